@@ -15,6 +15,6 @@ an upload in parts makes it fail, and a gateway that finds the attempt over must
 
 The new prefix is the complement of the id, and the fence names it. So the record has no new field, and a later move does not hide which set was dropped.
 
-**What it costs.** Nothing while all replicas are there, since the fence is tried first. If a site has gone unnoticed, that takes its 10 s. A conditional write that is under way at the last step gets 503.
+**What it costs.** Nothing while all replicas are there, since the fence is tried first. If a site has gone unnoticed, that takes its 10 s. A request that is under way at the last step begins again, or if it is a listing, may get 503.
 
 **What is left.** A bucket that holds anything, or has moved, still needs all its replicas.

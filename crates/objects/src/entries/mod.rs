@@ -378,7 +378,7 @@ impl Objects {
     }
 
     /// The record with which to start again, if this is the `outcome` because the set of `key` has been dropped.
-    fn after_fresh_start<T>(&self, bucket: &Bucket, key: &Key, outcome: &Result<T>) -> Option<Bucket> {
+    pub(crate) fn after_fresh_start<T>(&self, bucket: &Bucket, key: &Key, outcome: &Result<T>) -> Option<Bucket> {
         let later = matches!(outcome, Err(Error::BucketReplaced)).then(|| self.known_later(bucket))?;
         later.filter(|later| later.has_dropped(key.bucket()))
     }

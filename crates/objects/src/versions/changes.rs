@@ -73,7 +73,13 @@ impl Objects {
         for attempts in 1.. {
             let seen = Seen { lead, born, age: began.elapsed(), ..self.read_head(&bucket, key).await? };
             bucket = seen.bucket.clone();
-            match attempt(seen).await? {
+            let place = seen.place.clone();
+            let outcome = attempt(seen).await;
+            if let Some(newer) = self.after_fresh_start(&bucket, &place, &outcome) {
+                bucket = newer;
+                continue;
+            }
+            match outcome? {
                 Attempt::Done(outcome) => {
                     note_progress();
                     return Ok(outcome);

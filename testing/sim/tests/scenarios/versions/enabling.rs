@@ -217,7 +217,7 @@ fn a_failed_plain_write_on_one_replica_replaces_no_version() {
 fn versioning_begins_only_with_all_three_replicas_and_then_needs_two() {
     needs_rule("fence_needs_all_three", || {
         unversioned(calm(), async |s| {
-            s.w.put_version(s.near, &s.bucket, "not empty").await.unwrap();
+            s.begin_upload().await.unwrap();
             let (third, repair) = (s.w.replicas("")[2], s.w.stop_repair());
             s.stray_delete(third).await;
             s.w.crash(third);

@@ -1,11 +1,21 @@
 //! New buckets that get versioning while a site is away.
 
 use cobble_objects::{Attributes, BucketSettings, ListRequest, NewBucket, VersionId, Versioning};
-use cobble_sim::needs_rule;
+use cobble_sim::{Failure, needs_rule};
 use futures::future::join;
 use tokio::time::{Duration, sleep};
 
 use super::{Scene, calm, unversioned};
+
+impl Scene<'_> {
+    pub(super) async fn begin_upload(&self) -> Result<(), Failure> {
+        let bucket = self.bucket.clone();
+        let begun = self.w.as_member(self.far, |it| async move {
+            it.begin_multipart(&bucket, "k", None, None, &Attributes::default()).await
+        });
+        begun.await.map(drop)
+    }
+}
 
 #[test]
 fn a_bucket_is_made_with_versioning_while_a_site_is_away() {
@@ -48,28 +58,26 @@ fn an_empty_bucket_gets_versioning_without_the_replica_that_holds_a_failed_write
 /// Begins a PUT or an upload in parts at each moment of a fresh start.
 fn race(in_parts: bool) {
     let mut outcomes = Vec::new();
-    for delay in (0..1500).step_by(40) {
+    for delay in (0..2400).step_by(40) {
         unversioned(calm(), async |s| {
             s.w.crash(s.w.replicas("")[2]);
             s.w.wait(30).await;
-            let (old, name) = (s.bucket.clone(), s.bucket.name.clone());
+            let name = s.bucket.name.clone();
             let write = async {
                 sleep(Duration::from_millis(delay)).await;
-                let begin = |it: std::sync::Arc<cobble_objects::Objects>| async move {
-                    it.begin_multipart(&old, "k", None, None, &Attributes::default()).await
-                };
                 match in_parts {
-                    true => s.w.as_member(s.far, begin).await.is_ok(),
-                    false => s.w.put_version(s.far, &s.bucket, "k").await.is_ok(),
+                    true => s.begin_upload().await,
+                    false => s.w.put_version(s.far, &s.bucket, "k").await.map(drop),
                 }
             };
-            let (set, is_written) = join(s.w.set_versioning(s.near, &s.bucket, Versioning::Enabled), write).await;
+            let (set, written) = join(s.w.set_versioning(s.near, &s.bucket, Versioning::Enabled), write).await;
             let count = s.w.as_member(s.near, |it| async move {
                 let (bucket, all) = (it.current_bucket(&name).await?, ListRequest { limit: 9, ..<_>::default() });
                 let objects = it.list(&bucket, all.clone()).await?.items.len();
                 Ok(objects + it.list_multiparts(&bucket, all, None).await?.items.len())
             });
-            assert_eq!((is_written, count.await.unwrap()), (true, 1), "after {delay} ms");
+            written.unwrap_or_else(|error| panic!("after {delay} ms: {error:?}"));
+            assert_eq!(count.await.unwrap(), 1, "after {delay} ms");
             outcomes.push(set.is_ok());
         });
     }
