@@ -3,11 +3,7 @@
 //! Invariant: a file is deleted only once the index on disk names no place in it. A value that cannot be read keeps its
 //! row and its file, until the row is written again or deleted.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    sync::{Arc, atomic::Ordering::Relaxed},
-};
+use std::{collections::BTreeMap, io, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use cobble_host::{DiskError, disk::LARGE_TABLE};
@@ -18,6 +14,7 @@ use super::{
     engine::Engine,
     file_error,
     files::{FileSet, Kind, Place, ValueFile, drop_from_page_cache, stretches, write_behind},
+    tasks::Job,
 };
 use crate::scheduler::CHUNK;
 
@@ -27,14 +24,6 @@ const MAX_KEYS: u64 = 250_000;
 const KEYS_PER_STEP: usize = 256;
 /// A file is too small to keep apart if it is under this fraction of a new one.
 const SMALL_FILE: u64 = 8;
-
-/// Files to be emptied into one new file.
-#[derive(Default)]
-pub struct Job {
-    pub files: Vec<Arc<ValueFile>>,
-    /// Every key whose row may name a place in them.
-    pub keys: Vec<Bytes>,
-}
 
 pub struct Survey {
     pub jobs: Vec<Job>,

@@ -22,9 +22,8 @@ use cobble_host::{
 };
 use cobble_model::ranges::Ranges;
 use parking_lot::Mutex;
-use rust_rocksdb::{Cache, DB, FlushOptions, WriteBatch, WriteOptions};
+use rust_rocksdb::{Cache, DB, FlushOptions, WriteBatch};
 use rustix::fs::{FallocateFlags, fallocate};
-use serde::de::DeserializeOwned;
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{
@@ -32,25 +31,19 @@ use super::{
     cache::ValueCache,
     engine_error, file_error,
     files::Files,
+    index::{CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, room_to_rewrite, tables, unlogged},
     is_large,
     log::{Log, Spare},
     lookups::LookupCache,
     marks::{self, CLAIM_ROWS, Claim, Marks},
     options,
-    parity::{self, Outcome, Parity},
+    parity::{self, Outcome, Parity, Protected},
     record::{self, Checkpoint, Commit, Record, Replay},
     salvage::{self, ALL_KEYS},
-    tight::room_to_rewrite,
-    upkeep::Task,
+    tasks::Task,
 };
 use crate::{Reserve, scheduler::Scheduler};
 
-/// The checkpoint is kept at both ends of the index, so that one bad sector cannot take both.
-pub const CHECKPOINT_ROWS: [&[u8]; 2] = [b"\0log", b"\xfflog"];
-/// The ranges that go into [`LOST_TABLE`] once the log has been replayed, which may erase that table.
-pub const LOSSES_ROW: &[u8] = b"\0lost";
-/// There until the list of losses is erased, and far from it, so that damage to the list does not go unnoticed.
-pub const HAS_LOSSES_ROW: &[u8] = b"\xfflost";
 /// The last file that is kept for its **orphans**: values whose rows were lost.
 const KEPT_ROW: &[u8] = b"\0kept";
 
@@ -327,7 +320,17 @@ impl Engine {
     }
 
     pub fn update_parity(&self) -> Result<(), DiskError> {
-        self.parity.lock().update(self).map_err(file_error)
+        self.parity.lock().update(&self.protected(), |damage| self.note_damage(damage)).map_err(file_error)
+    }
+
+    pub fn protected(&self) -> Protected<'_> {
+        Protected {
+            db: &self.db,
+            folder: &self.index_folder,
+            size_of_tables: self.index_size(),
+            room: &self.room,
+            disk: &self.disk,
+        }
     }
 
     fn halt(&self, error: rust_rocksdb::Error) -> DiskError {
@@ -412,16 +415,6 @@ fn with_checkpoint(mut changes: WriteBatch, checkpoint: Checkpoint) -> WriteBatc
     changes
 }
 
-pub fn unlogged() -> WriteOptions {
-    let mut options = WriteOptions::default();
-    options.disable_wal(true);
-    options
-}
-
-pub fn decode<T: DeserializeOwned>(encoded: &[u8]) -> Result<T, DiskError> {
-    postcard::from_bytes(encoded).map_err(|error| DiskError::Corrupt(format!("a row does not decode: {error}")))
-}
-
 /// The index as a start finds it.
 struct OpenedIndex {
     db: DB,
@@ -465,7 +458,7 @@ impl OpenedIndex {
 
     fn read(folder: &Path, cache: &Cache) -> Result<Self, DiskError> {
         salvage::check_manifest(folder)?;
-        let is_new = salvage::tables(folder).map_err(file_error)?.is_empty();
+        let is_new = tables(folder).map_err(file_error)?.is_empty();
         let db = DB::open(&options::rows(cache, is_new), folder).map_err(engine_error)?;
         let get = |key| db.get(key).map_err(engine_error);
         let checkpoint = match get(CHECKPOINT_ROWS[0])? {

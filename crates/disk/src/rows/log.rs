@@ -22,10 +22,9 @@ use bytes::Bytes;
 use cobble_host::Batch;
 
 use super::{
-    compaction::Job,
     files::{Files, Kind, LARGEST_FILE, ValueFile, drop_from_page_cache, write_behind},
     record::{Checkpoint, Record},
-    upkeep::Task,
+    tasks::{Job, Task},
 };
 use crate::scheduler::{CHUNK, Scheduler};
 

@@ -9,6 +9,7 @@ mod cache;
 mod compaction;
 mod engine;
 mod files;
+mod index;
 mod log;
 mod lookups;
 mod marks;
@@ -20,6 +21,7 @@ mod receipt;
 mod record;
 mod salvage;
 mod sound_blocks;
+mod tasks;
 #[cfg(test)]
 mod tests;
 mod tight;
@@ -70,7 +72,7 @@ impl RocksStore {
     /// The store at once begins to read as much of its index into memory as `cache_size` allows.
     pub fn open_with_caches(dir: &Path, cache_size: u64) -> Result<Self, DiskError> {
         check_format(dir)?;
-        let (ask, tasks) = upkeep::channel();
+        let (ask, tasks) = tasks::channel();
         let engine = Arc::new(match Engine::open(dir, ask.clone()) {
             // The replay has met damage, and asked for a salvage.
             Err(DiskError::Corrupt(_)) => Engine::open(dir, ask.clone())?,
@@ -104,7 +106,7 @@ impl RocksStore {
 
     /// Whether the disk has the room that a salvage may need.
     pub fn has_room_for_salvage(&self) -> bool {
-        self.engine.room.available() >= tight::room_to_rewrite(self.engine.index_size())
+        self.engine.room.available() >= index::room_to_rewrite(self.engine.index_size())
     }
 
     /// Whether the next opening will try a salvage that this one did not.

@@ -17,14 +17,26 @@ use std::{
 };
 
 use bytes::Bytes;
+use rust_rocksdb::DB;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    engine::Engine,
     files::{PAGE, checksum, read_what_is_readable, sync_folder},
-    salvage::tables,
+    index::tables,
 };
-use crate::scheduler::CHUNK;
+use crate::{
+    Reserve,
+    scheduler::{CHUNK, Scheduler},
+};
+
+/// The open index whose files get parity.
+pub struct Protected<'a> {
+    pub db: &'a DB,
+    pub folder: &'a Path,
+    pub size_of_tables: u64,
+    pub room: &'a Reserve,
+    pub disk: &'a Scheduler,
+}
 
 /// So many bad spots in a stripe and its parity together can be repaired. For a large file that costs a sixteenth more
 /// room.
@@ -190,8 +202,8 @@ pub struct Parity {
 
 impl Parity {
     /// Brings the parity up to date. It is cheap if nothing has changed.
-    pub fn update(&mut self, engine: &Engine) -> io::Result<()> {
-        let (index, size_of_tables) = (&engine.index_folder, Some(engine.index_size()));
+    pub fn update(&mut self, open: &Protected, note_damage: impl Fn(&str)) -> io::Result<()> {
+        let (index, size_of_tables) = (open.folder, Some(open.size_of_tables));
         let manifest = index.join(fs::read_to_string(index.join("CURRENT"))?.trim_end());
         let (covered, sum) = if manifest == self.manifest { (self.covered, self.checksum) } else { (0, checksum(&[])) };
         if (fs::metadata(&manifest)?.len(), size_of_tables) == (covered as u64, self.size_of_tables) {
@@ -199,46 +211,46 @@ impl Parity {
         }
         let records = fs::read(&manifest)?;
         if records.get(..covered).is_none_or(|known| checksum(&[known]) != sum) {
-            engine.note_damage("its manifest has changed");
+            note_damage("its manifest has changed");
             return Ok(());
         }
         tidy(index)?;
         fs::create_dir_all(folder(index))?;
         if records.len() != covered {
             File::open(&manifest)?.sync_data()?;
-            protect(engine, &manifest, &records[..], records.len())?;
+            protect(open, &manifest, &records[..], records.len())?;
         }
         // Tables that find no room are tried again at the next call.
         *self = Self { manifest, covered: records.len(), checksum: checksum(&[&records]), size_of_tables: None };
-        protect_tables(engine)?;
+        protect_tables(open)?;
         self.size_of_tables = size_of_tables;
         Ok(())
     }
 }
 
 /// One that fails does not hold up the others.
-fn protect_tables(engine: &Engine) -> io::Result<()> {
-    let live = engine.db.live_files().map_err(io::Error::other)?;
-    let live = live.iter().map(|table| (engine.index_folder.join(table.name.trim_start_matches('/')), table.size));
+fn protect_tables(open: &Protected) -> io::Result<()> {
+    let live = open.db.live_files().map_err(io::Error::other)?;
+    let live = live.iter().map(|table| (open.folder.join(table.name.trim_start_matches('/')), table.size));
     let protect = |(table, size): (PathBuf, usize)| match File::open(&table) {
         // Compaction has deleted it meanwhile.
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-        file => protect(engine, &table, file?, size),
+        file => protect(open, &table, file?, size),
     };
     let outcomes: Vec<_> = live.filter(|(table, _)| !parity_of(table).exists()).map(protect).collect();
     outcomes.into_iter().collect()
 }
 
-fn protect(engine: &Engine, path: &Path, mut content: impl Read, len: usize) -> io::Result<()> {
-    engine.room.measure();
-    if engine.room.available() < LEAST_ROOM + (len / DATA_SHARDS * 2 * PARITY_SHARDS) as u64 {
+fn protect(open: &Protected, path: &Path, mut content: impl Read, len: usize) -> io::Result<()> {
+    open.room.measure();
+    if open.room.available() < LEAST_ROOM + (len / DATA_SHARDS * 2 * PARITY_SHARDS) as u64 {
         return Err(io::ErrorKind::StorageFull.into());
     }
     replace(&parity_of(path), |parity| {
         let mut buffer = vec![0; STRIPE.min(len)];
         for stripe in 0..len.div_ceil(STRIPE) {
             let bytes = &mut buffer[..STRIPE.min(len - stripe * STRIPE)];
-            bytes.chunks_mut(CHUNK).try_for_each(|chunk| engine.disk.in_background(|| content.read_exact(chunk)))?;
+            bytes.chunks_mut(CHUNK).try_for_each(|chunk| open.disk.in_background(|| content.read_exact(chunk)))?;
             parity.write_all(&encode(len, stripe, bytes)?)?;
         }
         Ok(())
@@ -254,14 +266,14 @@ mod tests {
     #[test]
     fn a_file_of_any_size_is_repaired_up_to_the_limit_and_left_alone_beyond_it() {
         let (dir, mut dice) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(0));
-        let engine = Engine::open(dir.path(), super::super::upkeep::channel().0).unwrap();
+        let engine = super::super::engine::Engine::open(dir.path(), super::super::tasks::channel().0).unwrap();
         let path = engine.index_folder.join("file");
         engine.update_parity().unwrap();
         for len in [1, 63, PAGE, PAGE + 1, 200_000, STRIPE, 2 * STRIPE + 5] {
             let mut bytes = vec![0; len];
             dice.fill(&mut bytes[..]);
             fs::write(&path, &bytes).unwrap();
-            protect(&engine, &path, &bytes[..], len).unwrap();
+            protect(&engine.protected(), &path, &bytes[..], len).unwrap();
             assert_eq!(repair_file(&path).unwrap(), Outcome::Sound);
             for (file, spots) in [(&path, 10), (&parity_of(&path), PARITY_SHARDS - 10)] {
                 let mut damaged = fs::read(file).unwrap();

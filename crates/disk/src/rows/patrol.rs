@@ -123,7 +123,7 @@ fn drop_if_it_has_gaps(file: &File, offset: u64, buffer: &mut [u8]) {
 #[test]
 fn damage_to_the_index_is_noticed_although_the_caches_hide_it() {
     let dir = tempfile::tempdir().unwrap();
-    let engine = Engine::open(dir.path(), super::upkeep::channel().0).unwrap();
+    let engine = Engine::open(dir.path(), super::tasks::channel().0).unwrap();
     let mut patrol = Patrol::default();
     let mut finds_damage = || {
         patrol.next = None;
@@ -139,7 +139,7 @@ fn damage_to_the_index_is_noticed_although_the_caches_hide_it() {
 #[test]
 fn the_first_round_reads_as_much_of_the_index_as_the_caches_size_allows() {
     let dir = tempfile::tempdir().unwrap();
-    let engine = Engine::open(dir.path(), super::upkeep::channel().0).unwrap();
+    let engine = Engine::open(dir.path(), super::tasks::channel().0).unwrap();
     let mut value = vec![0; 64 << 10];
     for number in 0..1000 {
         let mut row = rust_rocksdb::WriteBatch::default();

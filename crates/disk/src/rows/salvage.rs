@@ -20,13 +20,13 @@ use cobble_model::ranges::{Ranges, only};
 use rust_rocksdb::{DB, ReadOptions};
 
 use super::{
-    engine::{CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, unlogged},
     engine_error, file_error,
     files::{read_what_is_readable, sync_folder},
+    index::{CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, tables, unlogged},
     options,
     parity::{self, Outcome},
     precheck::precheck,
-    sound_blocks::SoundBlocks,
+    sound_blocks::{Put, SoundBlocks},
 };
 
 pub const ALL_KEYS: Range<Bytes> = Bytes::new()..Bytes::from_static(&[u8::MAX; 2]);
@@ -38,12 +38,6 @@ const HALVINGS: u32 = 2;
 /// An empty file in the index's folder, which asks the next start for a salvage.
 pub fn request(index: &Path) -> PathBuf {
     index.join("DAMAGED")
-}
-
-pub fn tables(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut files = fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()?;
-    files.retain(|path| path.extension().is_some_and(|extension| extension == "sst"));
-    Ok(files)
 }
 
 pub fn size_of_tables(folder: &Path) -> io::Result<u64> {
@@ -172,8 +166,6 @@ pub fn check_manifest(index: &Path) -> Result<(), DiskError> {
         _ => DiskError::Corrupt(error.to_string()),
     })
 }
-
-pub type Put<'a> = &'a dyn Fn(&[u8], &[u8]) -> Result<(), DiskError>;
 
 /// Copies what can be read of `range`, and adds the rest to `lost`.
 fn rescue(from: &DB, range: Range<Bytes>, halvings: u32, put: Put, lost: &mut Ranges) -> Result<(), DiskError> {

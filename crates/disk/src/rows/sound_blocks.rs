@@ -26,8 +26,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::{
     file_error,
     files::{is_about_the_process, read_what_is_readable},
-    salvage::Put,
 };
+
+pub type Put<'a> = &'a dyn Fn(&[u8], &[u8]) -> Result<(), DiskError>;
 
 const PLAIN: u8 = 0;
 const LZ4: u8 = 4;

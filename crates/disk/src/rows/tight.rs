@@ -9,20 +9,13 @@ use std::cmp::Reverse;
 use cobble_host::DiskError;
 use rust_rocksdb::{DBCompressionType, ErrorKind, compaction::CompactionOptions};
 
-use super::engine::Engine;
+use super::{engine::Engine, index::room_to_rewrite};
 
 /// The most that a compaction below the newest tables takes in: one table, and some ten times as much under it.
 const LARGEST_COMPACTION: u64 = 400 << 20;
-/// What a compaction leaves free for commits. Its parity takes less than a further eighth of its size.
-const MARGIN: u64 = 8 << 20;
 /// So many tables are merged at least. Beyond the smallest, each is at most twice as large as all newer ones together.
 const FEWEST_MERGED: usize = 4;
 const SMALLEST: u64 = 64 << 10;
-
-/// The room that it takes to write this much of the index again.
-pub fn room_to_rewrite(bytes: u64) -> u64 {
-    bytes + bytes / 8 + MARGIN
-}
 
 /// Turns RocksDB's compactions on or off, and stands in for them. Only one thread may call this.
 pub fn tend(engine: &Engine) -> Result<(), DiskError> {

@@ -7,7 +7,7 @@ use std::{
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
-        mpsc::{self, Receiver, SyncSender},
+        mpsc::{Receiver, SyncSender},
     },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
@@ -18,16 +18,15 @@ use futures::FutureExt;
 use tokio::sync::oneshot;
 
 use super::{
-    compaction::{Job, compact, survey},
+    compaction::{compact, survey},
     engine::Engine,
     file_error,
     patrol::Patrol,
+    tasks::{Job, Task},
     tight,
 };
 
 const TICK: Duration = Duration::from_secs(1);
-/// Logs whose keys may wait in memory.
-const MAX_TASKS: usize = 4;
 
 /// A file is rewritten once a third of it is dead. On a full node, once a thirty-second is.
 const TOLERANCE: u64 = 3;
@@ -41,16 +40,6 @@ const REST: u32 = 20;
 const STUCK_AFTER: Duration = Duration::from_secs(10);
 /// What a start writes beside the table of what it replays.
 const ROOM_TO_RESTART: u64 = 2 << 20;
-
-pub enum Task {
-    Compact(Job),
-    Reclaim(oneshot::Sender<Result<(), DiskError>>),
-    Stop,
-}
-
-pub fn channel() -> (SyncSender<Task>, Receiver<Task>) {
-    mpsc::sync_channel(MAX_TASKS)
-}
 
 /// Stops the thread when it is dropped.
 pub struct Upkeep {

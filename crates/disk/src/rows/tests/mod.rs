@@ -11,7 +11,7 @@ mod receipts;
 use super::{
     compaction::{compact, survey},
     files::Place,
-    upkeep::Task,
+    tasks::Task,
     *,
 };
 
@@ -29,7 +29,7 @@ impl Rig {
     }
 
     fn open(dir: TempDir) -> Self {
-        let (ask, tasks) = upkeep::channel();
+        let (ask, tasks) = tasks::channel();
         Self { engine: Arc::new(Engine::open(dir.path(), ask).unwrap()), tasks, dir }
     }
 

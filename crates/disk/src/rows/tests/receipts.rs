@@ -44,7 +44,7 @@ async fn a_commit_that_a_start_has_shown_has_a_receipt() {
     let rig = Rig::new();
     rig.put([0]);
     let start = rig.begin(1);
-    let salt = engine::decode::<record::Checkpoint>(&rig.engine.db.get(b"\0log").unwrap().unwrap()).unwrap().salt;
+    let salt = index::decode::<record::Checkpoint>(&rig.engine.db.get(b"\0log").unwrap().unwrap()).unwrap().salt;
     let rig = rig.crash_and(|| ());
     assert_eq!(rig.held().await, (vec![0, 1], vec![]));
     let receipts = marks::read_receipts(rig.dir.path(), salt);
@@ -96,8 +96,8 @@ fn only_the_receipt_that_a_later_commit_would_have_written_must_be_sound() {
     for commits in 1..=2 {
         let rig = Rig::new();
         (0..commits).for_each(|number| _ = rig.put([number]));
-        let salt = engine::decode::<record::Checkpoint>(&rig.engine.db.get(b"\0log").unwrap().unwrap()).unwrap().salt;
-        let claim: marks::Claim = engine::decode(&rig.engine.db.get(marks::CLAIM_ROWS[0]).unwrap().unwrap()).unwrap();
+        let salt = index::decode::<record::Checkpoint>(&rig.engine.db.get(b"\0log").unwrap().unwrap()).unwrap().salt;
+        let claim: marks::Claim = index::decode(&rig.engine.db.get(marks::CLAIM_ROWS[0]).unwrap().unwrap()).unwrap();
         let [own, next] = [commits, commits + 1].map(|number| rig.marks()[number as usize % 2].clone());
         overwrite(&own, 0, &[0xee; 512]);
         assert!(claim.is_known_to_be_last(rig.dir.path(), salt));
