@@ -31,16 +31,20 @@ pub(crate) struct Client {
     retry_after: Arc<AtomicU64>,
 }
 
+/// A client that speaks only HTTPS. With a `root` in PEM, it trusts that alone.
+pub fn https_agent(root: Option<&str>, time_limit: Duration) -> Result<Agent, ureq::Error> {
+    let roots = match root {
+        Some(root) => RootCerts::new_with_certs(&[Certificate::from_pem(root.as_bytes())?]),
+        None => RootCerts::WebPki,
+    };
+    let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(crate::provider()).root_certs(roots).build();
+    let config = Agent::config_builder().tls_config(tls).https_only(true).http_status_as_error(false);
+    Ok(config.timeout_global(Some(time_limit)).build().new_agent())
+}
+
 impl Client {
-    /// With a `root` in PEM, it trusts that alone.
     pub(crate) fn new(root: Option<&str>) -> Result<Self, ureq::Error> {
-        let roots = match root {
-            Some(root) => RootCerts::new_with_certs(&[Certificate::from_pem(root.as_bytes())?]),
-            None => RootCerts::WebPki,
-        };
-        let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(crate::provider()).root_certs(roots).build();
-        let config = Agent::config_builder().tls_config(tls).https_only(true).http_status_as_error(false);
-        Ok(Self { agent: config.timeout_global(Some(TIME_LIMIT)).build().new_agent(), retry_after: Arc::default() })
+        Ok(Self { agent: https_agent(root, TIME_LIMIT)?, retry_after: Arc::default() })
     }
 
     /// The seconds that the authority has asked for in a refusal, since this was last called.

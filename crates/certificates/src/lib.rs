@@ -38,6 +38,7 @@ use self::{
     store::Store,
 };
 pub use self::{
+    client::https_agent,
     files::{FilePair, FileStatus},
     pem::{Validity, provider},
     renewal::Summary,

@@ -47,7 +47,7 @@ pub use self::{
     dns::delegation::Delegate,
     ports::{Arrivals, PublicPorts, listen},
     register::Register,
-    settings::{InvalidSetting, Settings, SiteSettings, Stored},
+    settings::{InvalidSetting, PageUrl, ProviderSettings, Settings, SiteSettings, Stored, host},
     sites::{Condition, Endpoint, HEALTH_PATH, healthy_body},
     tcp::{TcpInfo, has_hung_up},
 };
@@ -180,6 +180,11 @@ impl Names {
         let has_long_served = self.serving_since.lock().is_some_and(|since| since.elapsed() > GOSSIP_TAKES);
         let texts = (self.cluster.is_caught_up() || has_long_served).then(|| self.texts.cached())?;
         Some(texts.into_iter().filter(|(name, _)| name == host).map(|(_, text)| text).collect())
+    }
+
+    /// The TXT values that the world's DNS has for a name, or `None` if it gives no answer.
+    pub async fn resolve_texts(&self, name: &str) -> Option<Vec<String>> {
+        dns::delegation::texts(self.settings().resolver, name).await
     }
 
     /// Says how to tell whether this node has a quorum. Only the first call counts.

@@ -2,7 +2,11 @@
 //!
 //! They are stored as the text that the operator gave, so a node keeps, and passes over, a key of a later release.
 
-use std::{collections::BTreeMap, net::Ipv4Addr, str::FromStr};
+use std::{
+    collections::BTreeMap,
+    net::{Ipv4Addr, SocketAddr},
+    str::FromStr,
+};
 
 use cobble_model::Site;
 use deunicode::deunicode;
@@ -49,6 +53,31 @@ pub struct Settings {
     pub acme_root: Option<String>,
     /// By their names as they stand in host names.
     pub sites: BTreeMap<String, SiteSettings>,
+    /// Where invitations lead, and the one origin at which passkeys and the provider work.
+    pub page_url: Option<PageUrl>,
+    pub provider: ProviderSettings,
+    /// For the proofs of members' domains, in place of the machine's own.
+    pub resolver: Option<SocketAddr>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct PageUrl {
+    /// As a browser writes it.
+    pub origin: String,
+    pub host: String,
+}
+
+/// The collective's OpenID Connect provider.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct ProviderSettings {
+    pub issuer: Option<String>,
+    pub client_id: Option<String>,
+    pub client_secret: Option<String>,
+    /// In PEM, for one that has no public certificate.
+    pub root: Option<String>,
+    /// Gives everybody whom it knows an account, which spares operators the invitations. It is off since some providers
+    /// know the whole world. Turn it on if yours knows only members. See `journal/signing-in.md`.
+    pub signs_up: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -80,6 +109,9 @@ impl Default for Settings {
             acme_directory: LETS_ENCRYPT.into(),
             acme_root: None,
             sites: BTreeMap::new(),
+            page_url: None,
+            provider: ProviderSettings::default(),
+            resolver: None,
         }
     }
 }
@@ -94,6 +126,7 @@ impl Settings {
             self.s3_domains.push(format!("s3.{domain}"));
             self.website_domains.push(format!("web.{domain}"));
             self.public_ports = true;
+            self.page_url = self.page_url.or_else(|| page_url(&format!("https://s3.{domain}")).ok());
         }
         for list in [&mut self.s3_domains, &mut self.website_domains] {
             list.sort();
@@ -109,6 +142,11 @@ impl Settings {
     fn set(&mut self, key: &str, value: &str) -> Result<(), String> {
         let value = insist(value, value.len() <= MAX_VALUE, "the value is too long")?;
         let flag = || parse::<bool>(&value, "true or false");
+        let https = || insist(&value, value.starts_with("https://"), "give an https:// URL");
+        let root = || {
+            let is_public_pem = value.contains("BEGIN CERTIFICATE") && !value.contains("PRIVATE KEY");
+            insist(&value, is_public_pem, &format!("give a certificate in PEM, as in {key}=\"$(cat root.pem)\""))
+        };
         match key {
             "domain" => self.domain = Some(host(&value)?),
             "name_servers" => self.name_servers = list(&value, host)?,
@@ -118,14 +156,15 @@ impl Settings {
             "public_ports" => self.public_ports = flag()?,
             "redirect_to_https" => self.redirect_to_https = flag()?,
             "acme_email" => self.acme_email = Some(insist(&value, value.contains('@'), "give an e-mail address")?),
-            "acme_directory" => {
-                self.acme_directory = insist(&value, value.starts_with("https://"), "give an https:// URL")?;
-            }
-            "acme_root" => {
-                let advice = "give a certificate in PEM, as in acme_root=\"$(cat root.pem)\"";
-                let is_public_pem = value.contains("BEGIN CERTIFICATE") && !value.contains("PRIVATE KEY");
-                self.acme_root = Some(insist(&value, is_public_pem, advice)?);
-            }
+            "acme_directory" => self.acme_directory = https()?,
+            "acme_root" => self.acme_root = Some(root()?),
+            "page_url" => self.page_url = Some(page_url(&value)?),
+            "oidc_issuer" => self.provider.issuer = Some(https()?),
+            "oidc_client_id" => self.provider.client_id = Some(value),
+            "oidc_client_secret" => self.provider.client_secret = Some(value),
+            "oidc_root" => self.provider.root = Some(root()?),
+            "oidc_sign_up" => self.provider.signs_up = flag()?,
+            "resolver" => self.resolver = Some(parse(&value, "an address with its port, such as 192.0.2.1:53")?),
             _ => {
                 let unknown = "there is no such setting; `cobble settings --help` lists them";
                 let (site, what) = key.strip_prefix("site.").and_then(|rest| rest.rsplit_once('.')).ok_or(unknown)?;
@@ -147,7 +186,9 @@ impl Settings {
     pub(crate) fn is_own_host(&self, host: &str) -> bool {
         let of_sites = self.domain.iter().flat_map(|domain| [format!("site.{domain}"), format!("ns.{domain}")]);
         let mut own = self.s3_domains.iter().chain(&self.website_domains).cloned().chain(of_sites);
-        own.any(|domain| is_within(host, &domain)) || self.name_servers.iter().any(|server| server == host)
+        own.any(|domain| is_within(host, &domain))
+            || self.name_servers.iter().any(|server| server == host)
+            || self.page_url.as_ref().is_some_and(|page| page.host == host)
     }
 
     pub(crate) fn weight_of(&self, site: &str) -> u32 {
@@ -191,7 +232,24 @@ fn list<T>(value: &str, item: impl Fn(&str) -> Result<T, String>) -> Result<Vec<
     value.split(',').map(|word| item(word.trim())).collect()
 }
 
-fn host(word: &str) -> Result<String, String> {
+/// Browsers offer passkeys only under a name, and only over HTTPS or on the machine itself.
+fn page_url(text: &str) -> Result<PageUrl, String> {
+    let (text, advice) = (text.trim_end_matches('/').to_ascii_lowercase(), "give https://HOST, with no path");
+    let (scheme, rest) = text.split_once("://").filter(|(_, rest)| !rest.contains('/')).ok_or(advice)?;
+    let (name, port) = rest.split_once(':').map_or((rest, None), |(name, port)| (name, Some(port)));
+    let host = if name == "localhost" { name.to_owned() } else { host(name)? };
+    let usual = match scheme {
+        "https" => 443,
+        "http" if is_within(&host, "localhost") => 80,
+        _ => return Err(advice.into()),
+    };
+    let port = port.map(|port| parse::<u16>(port, "a port")).transpose()?.filter(|&port| port != usual);
+    let origin = format!("{scheme}://{host}{}", port.map(|port| format!(":{port}")).unwrap_or_default());
+    Ok(PageUrl { origin, host })
+}
+
+/// A host name in lower case, or what is wrong with it.
+pub fn host(word: &str) -> Result<String, String> {
     let host = word.trim_end_matches('.').to_ascii_lowercase();
     let is_label = |part: &str| !part.is_empty() && label(part) == part;
     let is_host = host.len() <= MAX_DOMAIN && host.contains('.') && host.split('.').all(is_label);
@@ -227,6 +285,10 @@ mod tests {
             ("domain", "example..org"),
             ("name_servers", "a.example.org,192.0.2.1"),
             ("sigv2", "no"),
+            ("page_url", "http://s3.example.org"),
+            ("page_url", "https://192.0.2.1"),
+            ("page_url", "https://example.org/page"),
+            ("oidc_issuer", "http://id.example.org"),
             ("site.lyon.line_mbit", "fast"),
             ("site.lyon.colour", "1"),
             ("acme_root", "root.pem"),

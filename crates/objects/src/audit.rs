@@ -23,9 +23,11 @@ pub enum Log {
     Keys,
     Rotations,
     Quotas,
+    /// What members have done to their sign-ins and domains. A member can flood only this one.
+    Members,
 }
 
-const LOGS: [Log; 5] = [Log::Main, Log::Accounts, Log::Keys, Log::Rotations, Log::Quotas];
+const LOGS: [Log; 6] = [Log::Main, Log::Accounts, Log::Keys, Log::Rotations, Log::Quotas, Log::Members];
 
 impl Log {
     /// At three acts a day the main one lasts nine years. The others have room for two acts for each of 50,000 members.

@@ -26,6 +26,10 @@ pub enum Error {
     TooManyKeys(usize),
     #[error("only a key that may do everything, and is not being replaced, can change the account's keys")]
     MayNotManageKeys,
+    #[error("{0}")]
+    NotSignedIn(&'static str),
+    #[error("this needs a sign-in of the last ten minutes; sign in again")]
+    SignInAgain,
     #[error("versioning is suspended, so this would replace an old version, which this access key may not")]
     WouldLoseVersion,
     #[error("there is no such upload; it may have been completed or aborted")]

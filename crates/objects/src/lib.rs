@@ -27,7 +27,8 @@ mod writes;
 use std::sync::Arc;
 
 pub use accounts::{
-    Access, AccessKey, Account, AccountState, KeyState, MAX_KEYS, Manager, NewKey, Place, Scope, Signer,
+    Access, AccessKey, Account, AccountState, CHALLENGE_LASTS, Credential, Handle, Invited, KeyState, MAX_KEYS,
+    Manager, NewKey, Place, Scope, SharedLink, SignInMethod, Signer, WebAccess, short_hash,
 };
 pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
 pub use buckets::{catalog::NewBucket, holdings::MAX_BUCKETS};

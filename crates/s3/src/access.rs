@@ -128,6 +128,16 @@ impl Call<'_> {
     /// Whether the signer's key may be used for this. It says nothing of the rights of its account.
     fn is_in_scope(&self, bucket: &str, action: Action, key: Option<&str>) -> bool {
         let (scope, key) = (self.scope(), key.unwrap_or_default());
+        // A shared link shows what is there now: no older version, no tag, and no setting of the bucket.
+        if self.key.as_ref().is_some_and(|key| key.is_link()) {
+            let is_shown = match scope.is_a_folder() {
+                true => action == Action::GET || action == Action::LIST,
+                false => action == Action::GET && scope.names(bucket, key),
+            };
+            if !is_shown {
+                return false;
+            }
+        }
         match action.need {
             Need::Find => scope.touches(bucket),
             Need::List => scope.covers(bucket, self.query.get("prefix").unwrap_or_default()),

@@ -23,6 +23,7 @@ pub(crate) struct Context {
     pub names: Arc<Names>,
     pub rules: Rules,
     pub admission: Admission,
+    pub provider: cobble_identity::Provider,
 }
 
 /// Anybody can make up the name of a bucket or a key, so whoever makes this node ask others about one pays for that.

@@ -70,7 +70,8 @@ impl From<Error> for Refusal {
                 S3ErrorCode::InvalidArgument
             }
             Error::TooManyKeys(_) => return Self::custom(StatusCode::CONFLICT, "LimitExceeded", message),
-            Error::MayNotManageKeys | Error::WouldLoseVersion => S3ErrorCode::AccessDenied,
+            Error::SignInAgain => return Self::custom(StatusCode::FORBIDDEN, "SignInAgain", message),
+            Error::NotSignedIn(_) | Error::MayNotManageKeys | Error::WouldLoseVersion => S3ErrorCode::AccessDenied,
             Error::PreconditionFailed => S3ErrorCode::PreconditionFailed,
             Error::Conflict => return Self::custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message),
             Error::NoSuchUpload => S3ErrorCode::NoSuchUpload,

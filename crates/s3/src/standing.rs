@@ -30,13 +30,12 @@ impl Context {
     async fn serves_others(&self, payer: &Payer, bucket: &Bucket) -> Result<bool> {
         let is_active = |account: &Account| account.state == AccountState::Active;
         let now = self.objects.known_times().later();
-        let has_a_key = |account: &Account| account.keys.iter().any(|key| key.works_at(now));
         let Some(owner) = self.account(payer, &bucket.owner).await?.filter(is_active) else { return Ok(false) };
-        if payer.member().is_some() || has_a_key(&owner) {
+        if payer.member().is_some() || owner.is_attended(now) {
             return Ok(true);
         }
         for id in bucket.settings.heirs() {
-            if self.account(payer, id).await?.is_some_and(|heir| is_active(&heir) && has_a_key(&heir)) {
+            if self.account(payer, id).await?.is_some_and(|heir| is_active(&heir) && heir.is_attended(now)) {
                 return Ok(true);
             }
         }

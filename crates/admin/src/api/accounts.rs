@@ -166,3 +166,27 @@ pub struct Expiry {
     #[schema(required)]
     pub in_seconds: Option<u64>,
 }
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewMember {
+    pub name: String,
+    /// Limits that differ from the default quota's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub quota: Option<QuotaChange>,
+    /// Of the link. At most 90 days.
+    pub expires_in_seconds: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Lifetime {
+    /// At most 90 days.
+    pub expires_in_seconds: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct MemberLink {
+    pub account: String,
+    /// It works once, and is shown only now.
+    pub link: String,
+    pub expires: String,
+}

@@ -6,7 +6,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_objects::{AccessKey, AccountState, Usage};
+use cobble_objects::{AccountState, Usage};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
@@ -135,16 +135,15 @@ async fn rename(
     Ok(Json(describe(&admin, &*admin.objects.rename_account(&id, &new.name).await?, None)))
 }
 
-/// Replaces every key of an account that has not ended, in one change
+/// Replaces every key of an account that has not ended, in one change that also ends its sign-ins and shared links
 #[utoipa::path(post, path = "/accounts/{name}/rotate", request_body = Rotation, responses((status = OK, body = Vec<RotatedKey>)))]
 async fn rotate_account(
     State(admin): State<Arc<Admin>>,
     Path(name): Path<String>,
     Json(rotation): Json<Rotation>,
 ) -> Answer<Vec<RotatedKey>> {
-    let (account, now) = (admin.objects.account_named(&name).await?, admin.objects.times().await?.earlier());
-    let (lasts, overlap) = (|key: &AccessKey| !key.has_ended(now), Duration::from_secs(rotation.overlap_seconds));
-    let rotated = admin.objects.rotate_keys(&account.id, lasts, overlap).await?;
+    let account = admin.objects.account_named(&name).await?;
+    let rotated = admin.objects.rotate_account(&account.id, Duration::from_secs(rotation.overlap_seconds)).await?;
     if rotated.value.is_empty() {
         return Ok(Json(rotated.everywhere().map(|_| Vec::new())?));
     }

@@ -51,6 +51,7 @@ async fn acts(State(admin): State<Arc<Admin>>, Query(Cursor { after, limit }): Q
             Log::Keys => "new keys",
             Log::Rotations => "rotations",
             Log::Quotas => "quotas",
+            Log::Members => "members' own acts",
         };
         format!("The log has dropped its oldest entries on {kind} to make room: {dropped} or more.")
     };

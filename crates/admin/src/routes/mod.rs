@@ -4,6 +4,7 @@ mod accounts;
 mod audit;
 mod buckets;
 mod health;
+mod invitations;
 mod keys;
 mod layout;
 mod name;
@@ -83,6 +84,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .merge(layout::routes())
         .merge(name::routes())
         .merge(accounts::routes())
+        .merge(invitations::routes())
         .merge(keys::routes())
         .merge(suspensions::routes())
         .merge(audit::routes())

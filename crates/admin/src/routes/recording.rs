@@ -55,6 +55,8 @@ fn kind_of<'a>(route: &'a str, body: &Value) -> Option<(&'a str, Log, Order)> {
         "catch-up" | "trust-list/draft" => return None,
         "layout/accept-loss" if body["confirm"] == false => return None,
         "accounts" => ("create account", Log::Accounts, LogFirst),
+        "member-invitations" => ("invite member", Log::Accounts, LogFirst),
+        "accounts/{name}/sign-in-link" => ("make sign-in link", Log::Keys, LogFirst),
         "keys" if body["account"].is_null() => ("create account", Log::Accounts, LogFirst),
         "keys" => ("create key", Log::Keys, LogFirst),
         "keys/{id}/rotate" => ("rotate key", Log::Rotations, Urgent),

@@ -9,7 +9,7 @@ use cobble_admin::{
     words::{counted, listed, size},
 };
 
-use super::{Output, keys, list, say, spinner, suspensions::Restriction, table};
+use super::{Output, invitations::Links, keys, list, say, spinner, suspensions::Restriction, table};
 
 #[derive(clap::Args)]
 pub struct Account {
@@ -19,6 +19,10 @@ pub struct Account {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Make an account with the default quota, and a link by which its member joins in a browser
+    Invite(Links),
+    /// Make a link that restores a lost sign-in, or replaces an invitation. Using it removes the account's passkeys
+    SignInLink(Links),
     /// Make an account with the default quota, and its first key
     Create {
         name: String,
@@ -72,6 +76,8 @@ pub(super) fn path(account: &str) -> String {
 impl Account {
     pub fn run(self, client: &Client) -> Result<()> {
         match self.action {
+            Action::Invite(links) => links.invite(client),
+            Action::SignInLink(links) => links.renew(client),
             Action::Create { name, output } => {
                 let made = client.post::<CreatedKey>("accounts", &NewAccount { name, quota: None });
                 keys::hand_over(&keys::or_in_doubt(made, &output)?.key, &output)

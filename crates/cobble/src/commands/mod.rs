@@ -6,11 +6,13 @@ pub mod accounts;
 pub mod buckets;
 pub mod health;
 pub mod inspect;
+mod invitations;
 pub mod keys;
 pub mod layout;
 pub mod name;
 pub mod nodes;
 pub mod reclaim;
+mod roster;
 pub mod suspensions;
 pub mod upgrade;
 

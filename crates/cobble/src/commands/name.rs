@@ -23,6 +23,13 @@ Keys (a list has commas between its items):
   public_ports         Whether nodes listen on ports 80 and 443 even with no domain [default: false]
   s3_domains           Further domains under which BUCKET.DOMAIN addresses a bucket
   website_domains      Further domains under which BUCKET.DOMAIN serves its website
+  page_url             Where invitations lead. Passkeys work only there, so choose it once [default: https://s3.DOMAIN]
+  oidc_issuer          The OpenID Connect provider through which members may sign in. It sends them back to PAGE_URL/
+  oidc_client_id       What that provider calls the cluster
+  oidc_client_secret   The secret that goes with it
+  oidc_root            A root certificate in PEM, if the provider has no public one
+  oidc_sign_up         Whether everybody whom the provider knows gets an account, uninvited [default: false]
+  resolver             The IP:PORT at which members' domains are looked up [default: each machine's own]
   sigv2                Whether the old signature is accepted [default: true]";
 
 #[derive(clap::Args)]

@@ -4,7 +4,7 @@
 
 use std::{
     collections::BTreeSet,
-    net::{IpAddr, Ipv4Addr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     time::Duration,
 };
 
@@ -17,6 +17,7 @@ use tokio::{net::UdpSocket, time::timeout};
 
 use super::zone::{MAX_DATAGRAM, absolute, plain, serial};
 
+const PORT: u16 = 53;
 const TRIES: usize = 2;
 const TIMEOUT: Duration = Duration::from_millis(1500);
 const PARENT_SERVERS_TRIED: usize = 3;
@@ -34,8 +35,7 @@ pub struct Delegate {
 /// `None` if this machine has no resolver, or no server of the parent zone answers. Many routers do not let a node
 /// reach its own site's public address, so those in `own` count as answering without a query.
 pub(crate) async fn look_up(domain: &str, own: &[Ipv4Addr]) -> Option<Vec<Delegate>> {
-    let configuration = tokio::fs::read_to_string("/etc/resolv.conf").await.ok()?;
-    let resolver = configuration.lines().find_map(|line| line.strip_prefix("nameserver")?.trim().parse().ok())?;
+    let resolver = own_resolver().await?;
     let apex = absolute(domain);
     let referral = referral(resolver, &apex).await?;
     let describe = async |host: Name| {
@@ -51,6 +51,24 @@ pub(crate) async fn look_up(domain: &str, own: &[Ipv4Addr]) -> Option<Vec<Delega
         }
     };
     Some(join_all(servers_in(&referral, &apex).into_iter().map(describe)).await)
+}
+
+async fn own_resolver() -> Option<IpAddr> {
+    let configuration = tokio::fs::read_to_string("/etc/resolv.conf").await.ok()?;
+    configuration.lines().find_map(|line| line.strip_prefix("nameserver")?.trim().parse().ok())
+}
+
+/// The TXT values of a name in any zone, from this resolver or else from the machine's own.
+pub(crate) async fn texts(resolver: Option<SocketAddr>, name: &str) -> Option<Vec<String>> {
+    let resolver = match resolver {
+        Some(resolver) => resolver,
+        None => (own_resolver().await?, PORT).into(),
+    };
+    let text = |record: &Record| match &record.data {
+        RData::TXT(text) => String::from_utf8(text.txt_data.concat()).ok(),
+        _ => None,
+    };
+    Some(ask_at(resolver, &absolute(name), RecordType::TXT, true).await?.answers.iter().filter_map(text).collect())
 }
 
 async fn referral(resolver: IpAddr, apex: &Name) -> Option<Message> {
@@ -93,13 +111,17 @@ fn servers_in(reply: &Message, zone: &Name) -> BTreeSet<Name> {
         .collect()
 }
 
-/// Only a whole reply that says yes or no counts.
 async fn ask(server: IpAddr, name: &Name, kind: RecordType, recursive: bool) -> Option<Message> {
+    ask_at((server, PORT).into(), name, kind, recursive).await
+}
+
+/// Only a whole reply that says yes or no counts.
+async fn ask_at(server: SocketAddr, name: &Name, kind: RecordType, recursive: bool) -> Option<Message> {
     let mut query = Message::query();
     query.add_query(Query::query(name.clone(), kind)).metadata.recursion_desired = recursive;
     query.edns.insert(Edns::new()).set_max_payload(MAX_DATAGRAM);
     let socket = UdpSocket::bind(if server.is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).await.ok()?;
-    socket.connect((server, 53)).await.ok()?;
+    socket.connect(server).await.ok()?;
     let mut packet = [0; MAX_DATAGRAM as usize];
     for _ in 0..TRIES {
         socket.send(&query.to_vec().ok()?).await.ok()?;

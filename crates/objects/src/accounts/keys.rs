@@ -1,7 +1,8 @@
 //! An account's access keys: making, rotating and ending them.
 //!
 //! Invariant: no member gets a key that may do more, or lasts longer, than the one that asked for it. That one is
-//! judged in the same compare-and-set that makes the change, so a key that is being revoked cannot leave an heir.
+//! judged in the same compare-and-set that makes the change, so a key that is being revoked cannot leave an heir. Only the key
+//! of a sign-in that is minutes old makes longer ones, since it stands for the passkey.
 
 use std::{
     sync::{Arc, OnceLock},
@@ -132,9 +133,14 @@ impl Account {
     /// Fails unless they may change its keys. Returns when the keys that they make must end.
     fn admit(&self, manager: Manager, now: Date) -> Result<Option<Date>> {
         let Manager::Member(id) = manager else { return Ok(None) };
-        let may = |key: &&AccessKey| key.works_at(now) && key.may_manage() && self.state == AccountState::Active;
-        let key = self.key(id).filter(|key| may(key) || !rule("keys_are_judged_in_the_change"));
-        key.map(|key| key.expires).ok_or(Error::MayNotManageKeys)
+        Ok(self.manager(id, now)?.end_of_heirs(now))
+    }
+
+    /// The key with this id, if it may change the account.
+    pub(super) fn manager(&self, id: &str, now: Date) -> Result<AccessKey> {
+        let may = |key: &AccessKey| key.works_at(now) && key.may_manage() && self.state == AccountState::Active;
+        let key = self.any_key(id, now).filter(|key| may(key) || !rule("keys_are_judged_in_the_change"));
+        key.ok_or(Error::MayNotManageKeys)
     }
 
     /// Forgets the oldest keys that have ended, until there is room for one more.
@@ -146,8 +152,11 @@ impl Account {
         }
     }
 
-    fn into_signer(self, id: &str) -> Option<Signer> {
-        let key = self.keys.into_iter().find(|key| key.id == id)?;
+    fn into_signer(mut self, id: &str, objects: &Objects) -> Option<Signer> {
+        let key = match self.keys.iter().position(|key| key.id == id) {
+            Some(stored) => self.keys.swap_remove(stored),
+            None => self.any_key(id, objects.known_times().later())?,
+        };
         Some(Signer { account: self.id, account_state: self.state, key })
     }
 }
@@ -155,7 +164,7 @@ impl Account {
 impl Objects {
     /// This node's copy. It never takes a trip.
     pub fn known_key(&self, id: &str) -> Option<Signer> {
-        self.known_account(Account::id_of(id)?)?.into_signer(id)
+        self.known_account(Account::id_of(id)?)?.into_signer(id, self)
     }
 
     /// Takes a trip only if this node has not heard of the key, and the id could be one of ours.
@@ -166,7 +175,7 @@ impl Objects {
         let account = Account::id_of(id).ok_or(Error::NoSuchAccessKey)?;
         let _turn = self.account_lookups.acquire().await;
         let found = match self.known_key(id) {
-            None => Box::pin(self.current_account(account)).await.map_err(as_of_a_key)?.into_signer(id),
+            None => Box::pin(self.current_account(account)).await.map_err(as_of_a_key)?.into_signer(id, self),
             heard_meanwhile => heard_meanwhile,
         };
         found.ok_or(Error::NoSuchAccessKey)
@@ -196,6 +205,10 @@ impl Objects {
         let proposed_to = OnceLock::new();
         let added = self.edit_keys(account, manager, |account, latest_end| {
             if account.key(&key.id).is_none() {
+                let is_session = matches!(manager, Manager::Member(id) if account.key(id).is_none());
+                if is_session && latest_end.is_some() {
+                    return Err(Error::SignInAgain);
+                }
                 account.make_room(now);
                 if account.keys.len() >= MAX_KEYS {
                     return Err(Error::TooManyKeys(MAX_KEYS));
@@ -224,6 +237,23 @@ impl Objects {
         which: impl Fn(&AccessKey) -> bool + Send + Sync,
         overlap: Duration,
     ) -> Result<InForce<Vec<(String, AccessKey)>>> {
+        self.rotate(account, which, overlap, None).await
+    }
+
+    /// Rotates every key that has not ended. In the same change, and with no overlap, it ends the account's sign-ins, its
+    /// shared links, and the passkeys that were added with a key.
+    pub async fn rotate_account(&self, account: &str, overlap: Duration) -> Result<InForce<Vec<(String, AccessKey)>>> {
+        let now = self.times().await?.earlier();
+        self.rotate(account, |key| !key.has_ended(now), overlap, Some(self.random())).await
+    }
+
+    async fn rotate(
+        &self,
+        account: &str,
+        which: impl Fn(&AccessKey) -> bool + Send + Sync,
+        overlap: Duration,
+        seed: Option<[u8; 32]>,
+    ) -> Result<InForce<Vec<(String, AccessKey)>>> {
         self.cluster.hear_most_sites().await?;
         let now = self.times().await?.earlier();
         // All that this call has made, also in rounds that seemed lost.
@@ -234,6 +264,9 @@ impl Objects {
             let mut made = made.lock();
             if made.iter().any(|(_, new)| account.key(&new.id).is_some()) {
                 return Ok(());
+            }
+            if let Some(seed) = seed.filter(|&seed| account.web.seed != Some(seed)) {
+                account.web.rotate(seed);
             }
             let (mut successors, id) = (Vec::new(), account.id.clone());
             for old in account.keys.iter_mut().filter(|key| which(key)) {
@@ -313,7 +346,12 @@ impl Objects {
         self.edit_keys(account, manager, edit).await.map_err(as_of_a_key)?.everywhere()
     }
 
-    /// `edit` is told when the keys that it makes must end. A member pays as for a change to a bucket.
+    /// A member pays as for a change to a bucket.
+    pub fn charge_for_change(&self, account: &Account) -> Result<()> {
+        self.rate_limits.spend(&account.id, account.record_bytes().max(LEAST_CHARGE))
+    }
+
+    /// `edit` is told when the keys that it makes must end.
     async fn edit_keys(
         &self,
         id: &str,
@@ -324,7 +362,7 @@ impl Objects {
             if Account::id_of(key) != Some(id) {
                 return Err(Error::NoSuchAccessKey);
             }
-            self.rate_limits.spend(id, self.account(id).await?.record_bytes().max(LEAST_CHARGE))?;
+            self.charge_for_change(&self.account(id).await?)?;
         }
         let now = self.times().await?.later();
         let last = parking_lot::Mutex::new(None);

@@ -63,6 +63,9 @@ fn merge(mut days: Days, more: &Days) -> Days {
 impl Objects {
     /// Notes that a request's signature was good.
     pub fn note_use(self: &Arc<Self>, Signer { account, key, .. }: &Signer) {
+        if key.is_session() || key.is_link() {
+            return;
+        }
         let today = self.cluster.times().earlier().seconds() / DAY.as_secs();
         let mut noted = self.uses.0.lock();
         if noted.days.get(&key.id).is_some_and(|&day| day >= today) {

@@ -4,11 +4,15 @@
 //! record of the gossip map. An account's id is the id of its first key, and the id of each later key begins with it.
 
 mod ends;
+mod invitations;
 mod keys;
 mod last_use;
 mod names;
 mod scope;
+mod sharing;
+mod sign_in;
 mod stored;
+mod web;
 
 use std::sync::Arc;
 
@@ -21,8 +25,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::last_use::Uses;
 use self::stored::StoredAccount;
 pub use self::{
+    invitations::Invited,
     keys::{AccessKey, KeyState, MAX_KEYS, Manager, NewKey, Signer},
     scope::{Access, Place, Scope},
+    sign_in::CHALLENGE_LASTS,
+    web::{Credential, Handle, SharedLink, SignInMethod, WebAccess, short_hash},
 };
 use crate::{Error, InForce, Objects, Quota, QuotaChange, Result, record::Registered};
 
@@ -47,6 +54,9 @@ pub struct Account {
     /// It is stored beside the rest.
     #[serde(skip)]
     pub ends_set: ends::EndsSet,
+    /// So is this.
+    #[serde(skip)]
+    pub web: WebAccess,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,7 +95,8 @@ impl Account {
 
     /// What each copy of its record takes, roughly.
     pub fn record_bytes(&self) -> u64 {
-        cobble_model::format::encoded_len(self)
+        let web = self.web.seed.map_or(0, |_| cobble_model::format::encoded_len(&self.web));
+        cobble_model::format::encoded_len(self) + web
     }
 
     pub fn key(&self, id: &str) -> Option<&AccessKey> {
@@ -94,7 +105,8 @@ impl Account {
 
     /// The id of the account that a key of this id would belong to, if it could be one of ours.
     pub fn id_of(key: &str) -> Option<&str> {
-        let is_ours = [ID_LENGTH, ID_LENGTH + keys::SUFFIX_LENGTH].contains(&key.len()) && key.starts_with(ID_PREFIX);
+        let lengths = [0, keys::SUFFIX_LENGTH, web::DERIVED_LENGTH].map(|suffix| ID_LENGTH + suffix);
+        let is_ours = lengths.contains(&key.len()) && key.starts_with(ID_PREFIX);
         key.get(..ID_LENGTH).filter(|_| is_ours)
     }
 }
@@ -140,7 +152,9 @@ impl Objects {
         }
         urgently(self.edit_account(id, |account| {
             account.state = state;
-            account.keys.retain(|_| state != AccountState::Deleted);
+            if state == AccountState::Deleted {
+                (account.keys, account.web) = Default::default();
+            }
             Ok(())
         }))
         .await

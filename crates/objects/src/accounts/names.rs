@@ -14,7 +14,7 @@ use cobble_model::mutation::rule;
 use data_encoding::BASE32_NOPAD;
 
 use super::{
-    Account, AccountState, ID_LENGTH, ID_PREFIX, NewKey, StoredAccount,
+    Account, AccountState, ID_LENGTH, ID_PREFIX, NewKey, StoredAccount, WebAccess,
     keys::{check_name, in_doubt},
 };
 use crate::{Error, Objects, QuotaChange, Result, record::Registered};
@@ -42,35 +42,43 @@ impl Objects {
 
     /// The same with limits that differ from the default quota's.
     pub async fn create_account_with(&self, name: &str, limits: QuotaChange) -> Result<Arc<Account>> {
-        self.create_named(name, NewKey::named(name), limits).await
+        self.create_named(name, Some(NewKey::named(name)), WebAccess::default(), limits).await
     }
 
     /// Makes a key in an account of its own. If the name is taken, the account gets it with a few letters more.
     pub async fn create_lone_key(&self, key: NewKey) -> Result<Arc<Account>> {
-        match self.create_named(&key.name, key.clone(), QuotaChange::default()).await {
+        match self.create_named(&key.name, Some(key.clone()), WebAccess::default(), QuotaChange::default()).await {
             Err(Error::NameTaken(_)) => {
                 let name = format!("{}-{}", key.name, BASE32_NOPAD.encode(&self.random::<5>()).to_lowercase());
-                self.create_named(&name, key, QuotaChange::default()).await
+                self.create_named(&name, Some(key), WebAccess::default(), QuotaChange::default()).await
             }
             made => made,
         }
     }
 
-    async fn create_named(&self, name: &str, first: NewKey, limits: QuotaChange) -> Result<Arc<Account>> {
-        first.check()?;
+    /// It needs a `first` key or a seed in `web`, by which it knows its own account from a rival's.
+    pub(super) async fn create_named(
+        &self,
+        name: &str,
+        first: Option<NewKey>,
+        web: WebAccess,
+        limits: QuotaChange,
+    ) -> Result<Arc<Account>> {
+        first.as_ref().map_or_else(|| check_name(name), NewKey::check)?;
         check_trimmed(name)?;
         let mut id = format!("{ID_PREFIX}{}", BASE32_NOPAD.encode(&self.random::<16>()));
         id.truncate(ID_LENGTH);
         let (id, quota) = futures::try_join!(self.claim(name, &id), self.default_quota())?;
-        let key = self.make_key(id.clone(), first);
+        let key = first.map(|first| self.make_key(id.clone(), first));
         let account = Account {
             id,
             name: name.into(),
-            created: key.created,
+            created: key.as_ref().map_or_else(|| self.now(), |key| key.created),
             state: AccountState::Active,
             quota: limits.applied_to(quota),
-            keys: vec![key],
+            keys: Vec::from_iter(key),
             ends_set: Default::default(),
+            web,
         };
         let proposed = OnceLock::new();
         let make = |held: Option<StoredAccount>| {
@@ -81,11 +89,15 @@ impl Objects {
         if made.is_err() && proposed.get().is_some() {
             made = Box::pin(urgently(self.agree_on_rights(&account.id, make))).await;
         }
-        let keys = || proposed.get().into_iter().map(|it| (String::new(), it.keys[0].clone())).collect();
+        let keys =
+            || proposed.get().into_iter().flat_map(|it| &it.keys).map(|key| (String::new(), key.clone())).collect();
         let made = made.map_err(|error| in_doubt(error, name, keys()));
         // A node that has not heard of the account looks it up, and the secret is shown only now.
         let made = Account::from(made?.value.ok_or(Error::NoSuchAccount)?);
-        let is_ours = made.key(&account.id).is_some_and(|key| key.secret == account.keys[0].secret);
+        let is_ours = match account.keys.first() {
+            Some(first) => made.key(&first.id).is_some_and(|key| key.secret == first.secret),
+            None => made.web.seed == account.web.seed,
+        };
         if is_ours { Ok(Arc::new(made)) } else { Err(Error::NameTaken(name.into())) }
     }
 

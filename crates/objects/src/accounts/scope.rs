@@ -55,6 +55,10 @@ impl fmt::Display for Place {
 }
 
 impl Place {
+    pub(super) fn new(bucket: &str, prefix: &str) -> Self {
+        Self { bucket: bucket.into(), prefix: prefix.into() }
+    }
+
     fn holds(&self, bucket: &str, key: &str) -> bool {
         self.bucket == bucket && key.starts_with(&self.prefix)
     }
@@ -81,6 +85,15 @@ impl Scope {
     /// Whether it covers this key, and so every key that begins with it. The empty one stands for the whole bucket.
     pub fn covers(&self, bucket: &str, key: &str) -> bool {
         self.only.is_empty() || self.only.iter().any(|place| place.holds(bucket, key))
+    }
+
+    /// For a shared link: whether its place is a folder. Otherwise it is one object, and no prefix of others.
+    pub fn is_a_folder(&self) -> bool {
+        self.only.iter().all(|place| place.prefix.is_empty() || place.prefix.ends_with('/'))
+    }
+
+    pub fn names(&self, bucket: &str, key: &str) -> bool {
+        self.only.iter().any(|place| place.bucket == bucket && place.prefix == key)
     }
 
     pub fn may_add(&self, bucket: &str, key: &str) -> bool {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_model::Date;
 use serde::{Deserialize, Serialize};
 
-use super::{AccessKey, Account, AccountState, KeyState, Scope, ends::EndsSet};
+use super::{AccessKey, Account, AccountState, KeyState, Scope, WebAccess, ends::EndsSet};
 use crate::{Quota, Result, record::Registered};
 
 #[derive(Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub(super) enum StoredAccount {
     V2(Account),
     /// Since [`cobble_model::Format::RELEASE_0_4`], for one that has been changed and has a key with an end.
     V3(Account, EndsSet),
+    /// Since the same, for one that has used an invitation, a passkey or a link.
+    V4(Account, EndsSet, Box<WebAccess>),
 }
 
 /// An account with one key, which has the account's id and name, and may do everything.
@@ -53,11 +55,13 @@ impl From<StoredAccount> for Account {
             StoredAccount::V1(key) => key,
             StoredAccount::V2(account) => return account,
             StoredAccount::V3(account, ends_set) => return Self { ends_set, ..account },
+            StoredAccount::V4(account, ends_set, web) => return Self { ends_set, web: *web, ..account },
         };
         let state = if revoked { KeyState::Revoked } else { KeyState::Active };
         let (scope, replaced_by) = (Scope::default(), None);
         let key = AccessKey { id: id.clone(), secret, name: name.clone(), created, expires, state, replaced_by, scope };
-        Self { id, name, created, state: AccountState::Active, quota, keys: vec![key], ends_set: EndsSet::new() }
+        let (ends_set, web) = Default::default();
+        Self { id, name, created, state: AccountState::Active, quota, keys: vec![key], ends_set, web }
     }
 }
 
@@ -75,6 +79,7 @@ impl From<Account> for StoredAccount {
             });
         match simple.filter(|simple| Account::from(Self::V1(simple.clone())) == account) {
             Some(simple) => Self::V1(simple),
+            None if account.web.seed.is_some() => Self::V4(account.clone(), account.ends_set, account.web.into()),
             None if account.ends_set.is_empty() => Self::V2(account),
             None => Self::V3(account.clone(), account.ends_set),
         }
@@ -89,7 +94,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn arbitrary_bytes_never_panic_the_decoder(version in 0..3u8, rest: Vec<u8>) {
+        fn arbitrary_bytes_never_panic_the_decoder(version in 0..4u8, rest: Vec<u8>) {
             let _ = StoredAccount::from_value(&Bytes::from([&[version], &rest[..]].concat()));
         }
 

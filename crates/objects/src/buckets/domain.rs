@@ -1,7 +1,7 @@
 //! Members' own domain names, each pointing at the bucket that holds its website.
 //!
-//! Only operators assign them. If a bucket's name were enough, as on AWS, a member could take over a host name that
-//! others use to reach the cluster.
+//! Operators assign them, and so do members whose DNS proves the name theirs. If a bucket's name were enough, as on AWS, a
+//! member could take over a host name that others use to reach the cluster.
 
 use std::sync::Arc;
 

@@ -1,14 +1,17 @@
 //! Requests for [IAM](crate::iam), which share the port with S3. Their signatures name that service, and cover the body.
+//! Those that come before a sign-in have none, and go to `/?sign-in=`.
 
 use data_encoding::HEXLOWER;
 use hyper::{
-    HeaderMap, Method, StatusCode,
+    HeaderMap, Method, StatusCode, Uri,
     header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue},
 };
 use s3s::crypto::{Checksum as _, Sha256};
 
 use super::{
-    Client, Exchange, Request, Response, identify, response,
+    Client, Exchange, Request, Response, identify,
+    names::bucket_of,
+    response,
     signature::{Keyring, authenticate_for_iam},
 };
 use crate::{
@@ -22,9 +25,16 @@ use crate::{
 /// The longest scope, with every byte of it escaped, takes half of this.
 const MAX_BODY: usize = 8 << 10;
 
-pub(super) fn is_for_iam(request: &Request) -> bool {
+const UNSIGNED: &str = "/?sign-in=";
+
+fn is_unsigned(uri: &Uri) -> bool {
+    uri.path_and_query().is_some_and(|target| target == UNSIGNED)
+}
+
+pub(super) fn is_for_iam(context: &Context, request: &Request) -> bool {
     request.method() == Method::POST
-        && text(request.headers(), AUTHORIZATION).is_some_and(|header| header.contains("/iam/aws4_request"))
+        && (text(request.headers(), AUTHORIZATION).is_some_and(|header| header.contains("/iam/aws4_request"))
+            || (is_unsigned(request.uri()) && bucket_of(context, request).is_none()))
 }
 
 pub(super) async fn serve(context: &Context, client: &Client, request: Request, exchange: &Exchange) -> Response {
@@ -41,14 +51,19 @@ async fn answer(context: &Context, client: &Client, request: Request, exchange: 
     // so short a body fits into what its connection is allowed.
     let (stranger, _) = identify(context, client, Ok(None)).await?;
     let (head, body) = request.into_parts();
-    require!(head.uri.query().is_none(), InvalidRequest, "Send the parameters in the body.");
+    require!(head.uri.query().is_none() || is_unsigned(&head.uri), InvalidRequest, "Send the parameters in the body.");
     let body = read_whole(body, MAX_BODY).await?;
+    let parameters = Query::parse(Some(&String::from_utf8_lossy(&body)));
+    if is_unsigned(&head.uri) {
+        exchange.hold(context.admission.enter(&stranger, Some(MAX_BODY as u64)).await?);
+        exchange.name(iam::identify(iam::UNSIGNED, &parameters)?);
+        return iam::serve_stranger(context, &stranger, &parameters).await;
+    }
 
     let keys = Keyring::new(context, &stranger);
     let id = authenticate_for_iam(&keys, &head, &HEXLOWER.encode(&Sha256::checksum(&body))).await?;
     let (payer, _) = identify(context, client, keys.signer(Some(id.clone()))).await?;
     exchange.hold(context.admission.enter(&payer, Some(MAX_BODY as u64)).await?);
-    let parameters = Query::parse(Some(&String::from_utf8_lossy(&body)));
-    exchange.name(iam::identify(&parameters)?);
+    exchange.name(iam::identify(iam::SIGNED, &parameters)?);
     iam::serve(context, &payer, &id, &parameters).await
 }

@@ -93,7 +93,13 @@ impl Server {
         registry: &mut Registry,
     ) -> Self {
         let request_ids = RequestIds::new(objects.node().0, u64::from_le_bytes(objects.random()));
-        let context = Arc::new(Context { objects, names, rules: Rules::new(), admission: Admission::new(memory) });
+        let context = Arc::new(Context {
+            objects,
+            names,
+            rules: Rules::new(),
+            admission: Admission::new(memory),
+            provider: Default::default(),
+        });
         let api = api::service(context.clone());
         let (tls, metrics) = (tls::common_config(), Metrics::new(registry));
         let most_handed_over = (memory / MEMORY_PER_HANDOVER).min(MOST_HANDED_OVER) as usize;
@@ -166,7 +172,7 @@ impl Shared {
             Ok(Box::pin(website::serve(context, client, site, request, exchange)).await)
         } else if page::is_asked_for(context, &request) {
             Box::pin(page::serve(context, client, request, exchange)).await
-        } else if iam::is_for_iam(&request) {
+        } else if iam::is_for_iam(context, &request) {
             Ok(Box::pin(iam::serve(context, client, request, exchange)).await)
         } else if form::is_form(&request) {
             Box::pin(form::upload(context, client, request, exchange)).await
@@ -280,7 +286,7 @@ async fn identify_as(
     payer_of: fn(String) -> Payer,
 ) -> Result<(Payer, SigningKey)> {
     if let Ok(Some(Signer { account, key, .. })) = signer {
-        let member = payer_of(account);
+        let member = if key.is_link() { Payer::Links(account) } else { payer_of(account) };
         context.admission.note_signer(&client.slot, &member);
         return Ok((member, Some(Arc::new(key))));
     }

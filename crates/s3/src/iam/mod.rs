@@ -1,13 +1,21 @@
-//! The calls of Amazon's IAM by which members manage their own keys, and see their usage.
+//! The calls of Amazon's IAM by which members manage their own keys, and see their usage. Beside them, in
+//! the same form, are those that the members' page needs and Amazon does not have.
 //!
 //! Invariant: every call is about the signer's account. A name or an id in a request is looked for only within that, so
 //! another account's gets the same answer as one that does not exist.
 
+mod audit;
+mod domains;
+mod links;
+mod sign_in;
 mod user_name;
 
+use std::ops::Deref;
+
 use cobble_objects::{
-    AccessKey, Account, AccountState, Error, KeyState, MAX_BUCKETS, MAX_KEYS, Manager, NewKey, Quota,
+    AccessKey, Account, AccountState, Error, Handle, KeyState, MAX_BUCKETS, MAX_KEYS, Manager, NewKey, Quota,
 };
+use data_encoding::HEXLOWER;
 use hyper::StatusCode;
 use quick_xml::escape::escape;
 
@@ -22,7 +30,19 @@ use crate::{
 const NAMESPACE: &str = "https://iam.amazonaws.com/doc/2010-05-08/";
 
 /// Each action, with the parameters that it takes.
-const ACTIONS: [(&str, &[&str]); 7] = [
+type Actions = &'static [(&'static str, &'static [&'static str])];
+
+/// A member proves who they are by a `Ticket` and a passkey's `Answer`, or by a `Verifier` and the provider's `Code`.
+pub(crate) const UNSIGNED: Actions = &[
+    ("BeginProviderSignIn", &["Verifier"]),
+    ("BeginSignIn", &[]),
+    ("GetInvitation", &["Invitation"]),
+    ("GetPageOptions", &[]),
+    ("Join", &["Invitation", "Ticket", "Answer", "Verifier", "Code"]),
+    ("SignIn", &["Ticket", "Answer", "Verifier", "Code"]),
+];
+
+pub(crate) const SIGNED: Actions = &[
     ("CreateAccessKey", &["UserName"]),
     ("DeleteAccessKey", &["UserName", "AccessKeyId"]),
     ("GetAccessKeyLastUsed", &["AccessKeyId"]),
@@ -30,12 +50,23 @@ const ACTIONS: [(&str, &[&str]); 7] = [
     ("GetUser", &["UserName"]),
     ("ListAccessKeys", &["UserName", "Marker", "MaxItems"]),
     ("UpdateAccessKey", &["UserName", "AccessKeyId", "Status"]),
+    ("AddDomain", &["Bucket", "Host"]),
+    ("AddSignInMethod", &["Ticket", "Answer", "Verifier", "Code"]),
+    ("BeginPasskey", &[]),
+    ("CreateLink", &["Bucket", "Path", "Seconds"]),
+    ("DeleteDomain", &["Bucket", "Host"]),
+    ("DeleteLink", &["Id"]),
+    ("DeleteSignInMethod", &["Id"]),
+    ("ListDomains", &["Bucket"]),
+    ("ListLinks", &[]),
+    ("ListSignInMethods", &[]),
+    ("SignOut", &[]),
 ];
 
 /// The action that a request names, if all its parameters are understood.
-pub(crate) fn identify(parameters: &Query) -> Result<&'static str> {
-    let Some((action, known)) = ACTIONS.into_iter().find(|(name, _)| parameters.get("Action") == Some(name)) else {
-        let message = format!("The only actions are {}.", ACTIONS.map(|(name, _)| name).join(", "));
+pub(crate) fn identify(actions: Actions, parameters: &Query) -> Result<&'static str> {
+    let Some(&(action, known)) = actions.iter().find(|(name, _)| parameters.get("Action") == Some(name)) else {
+        let message = format!("The only actions are {}.", Vec::from_iter(actions.iter().map(|it| it.0)).join(", "));
         return Err(Refusal::custom(StatusCode::BAD_REQUEST, "InvalidAction", message));
     };
     let names: Vec<_> = parameters.pairs().map(|(name, _)| name).collect();
@@ -46,17 +77,37 @@ pub(crate) fn identify(parameters: &Query) -> Result<&'static str> {
     Ok(action)
 }
 
+/// The body of the answer to a request that nobody has signed.
+pub(crate) async fn serve_stranger(context: &Context, payer: &Payer, parameters: &Query) -> Result<String> {
+    let (action, caller) = (identify(UNSIGNED, parameters)?, Caller { context, payer, parameters });
+    let result = match action {
+        "BeginProviderSignIn" => caller.begin_at_provider().await?,
+        "BeginSignIn" => caller.begin_sign_in().await?,
+        "GetInvitation" => caller.invitation().await?,
+        "GetPageOptions" => caller.options(),
+        "Join" => caller.join().await?,
+        _ => caller.sign_in().await?,
+    };
+    Ok(answer(action, &result))
+}
+
+fn answer(action: &str, result: &str) -> String {
+    format!("<{action}Response xmlns=\"{NAMESPACE}\"><{action}Result>{result}</{action}Result></{action}Response>")
+}
+
 /// The body of the answer to a request that `signer` has signed.
 pub(crate) async fn serve(context: &Context, payer: &Payer, signer: &str, parameters: &Query) -> Result<String> {
-    let action = identify(parameters)?;
+    let action = identify(SIGNED, parameters)?;
     context.charge_for_account(payer, signer).await?;
     let account = context.objects.current_account(Account::id_of(signer).unwrap_or_default()).await.map_err(refuse)?;
-    let signer = account.key(signer).ok_or_else(|| refuse(Error::NoSuchAccount))?;
+    let signer = account.any_key(signer, context.objects.known_times().later());
+    let signer = &signer.ok_or_else(|| refuse(Error::NoSuchAccount))?;
     // The lookup may have waited for a line to come back.
     let works = account.state == AccountState::Active && signer.state == KeyState::Active;
     require!(works, InvalidAccessKeyId, "This access key was revoked or switched off, or its account suspended.");
+    require!(!signer.is_link() || action == "ListLinks", AccessDenied, "A shared link can only read its files.");
     let user = parameters.get("UserName").map(|name| user_name::parse(&account, name)).transpose()?.flatten();
-    let call = Call { context, payer, account: &account, signer, parameters };
+    let call = Call { caller: Caller { context, payer, parameters }, account: &account, signer };
     let result = match action {
         "CreateAccessKey" => call.create(user.unwrap_or_else(|| NewKey::named(&account.name))).await?,
         "DeleteAccessKey" => call.delete().await?,
@@ -64,9 +115,20 @@ pub(crate) async fn serve(context: &Context, payer: &Payer, signer: &str, parame
         "GetAccountSummary" => call.summary().await?,
         "GetUser" => call.user(),
         "ListAccessKeys" => call.list(user)?,
+        "AddDomain" => call.add_domain().await?,
+        "AddSignInMethod" => call.add_method().await?,
+        "BeginPasskey" => call.begin_method().await?,
+        "CreateLink" => call.create_link().await?,
+        "DeleteDomain" => call.remove_domain().await?,
+        "DeleteLink" => call.end_link().await?,
+        "DeleteSignInMethod" => call.remove_method().await?,
+        "ListDomains" => call.domains().await?,
+        "ListLinks" => call.links(),
+        "ListSignInMethods" => call.methods()?,
+        "SignOut" => call.sign_out().await?,
         _ => call.update().await?,
     };
-    Ok(format!("<{action}Response xmlns=\"{NAMESPACE}\"><{action}Result>{result}</{action}Result></{action}Response>"))
+    Ok(answer(action, &result))
 }
 
 /// The body of a refusal, as IAM's clients expect it.
@@ -86,6 +148,10 @@ fn elements<const N: usize>(elements: [(&str, &str); N]) -> String {
     elements.map(|(name, text)| format!("<{name}>{}</{name}>", escape(printable(text)))).concat()
 }
 
+fn members(items: impl Iterator<Item = String>) -> String {
+    items.map(|item| format!("<member>{item}</member>")).collect()
+}
+
 fn invalid(message: impl Into<String>) -> Refusal {
     Refusal::custom(StatusCode::BAD_REQUEST, "ValidationError", message.into())
 }
@@ -103,13 +169,37 @@ fn refuse(error: Error) -> Refusal {
     }
 }
 
-struct Call<'a> {
+/// A request, signed or not.
+struct Caller<'a> {
     context: &'a Context,
     payer: &'a Payer,
+    parameters: &'a Query,
+}
+
+impl Caller<'_> {
+    fn get(&self, name: &str) -> Result<&str> {
+        self.parameters.get(name).ok_or_else(|| invalid(format!("Give the parameter {name}.")))
+    }
+
+    fn handle(&self) -> Result<Handle> {
+        let bytes = HEXLOWER.decode(self.get("Id")?.as_bytes()).unwrap_or_default();
+        bytes.try_into().map_err(|_| invalid("Give an Id from the list."))
+    }
+}
+
+struct Call<'a> {
+    caller: Caller<'a>,
     /// As it is now, by quorum.
     account: &'a Account,
     signer: &'a AccessKey,
-    parameters: &'a Query,
+}
+
+impl<'a> Deref for Call<'a> {
+    type Target = Caller<'a>;
+
+    fn deref(&self) -> &Caller<'a> {
+        &self.caller
+    }
 }
 
 impl Call<'_> {
@@ -174,8 +264,7 @@ impl Call<'_> {
             self.visible().filter(|key| like.as_ref().is_none_or(|it| it.name == key.name)).collect();
         keys.retain(|key| Some(&*place(key)) >= self.parameters.get("Marker"));
         keys.sort_by_key(|key| place(key));
-        let page: String =
-            keys.iter().take(limit).map(|key| format!("<member>{}</member>", self.describe(key))).collect();
+        let page = members(keys.iter().take(limit).map(|key| self.describe(key)));
         let more = match keys.get(limit) {
             Some(next) => elements([("IsTruncated", "true"), ("Marker", &place(next))]),
             None => elements([("IsTruncated", "false")]),

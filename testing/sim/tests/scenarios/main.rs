@@ -29,6 +29,7 @@ mod forgeries;
 mod forgetting;
 mod gossip;
 mod housekeeping;
+mod invitations;
 mod joins;
 mod last_look;
 mod late_copies;

@@ -1,0 +1,80 @@
+//! What members open to others from their page: links that expire, and domains. Every node keeps both, so both are bounded.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_model::{Date, Format, format::encoded_len};
+
+use super::{AccessKey, Account, Handle, SharedLink, WebAccess};
+use crate::{DAY, Error, InForce, Objects, Result};
+
+const MAX_LINKS: usize = 100;
+const MAX_BYTES_OF_LINKS: u64 = 12 << 10;
+const LONGEST_LINK_DAYS: u32 = 366;
+const MAX_DOMAINS: usize = 10;
+
+impl Objects {
+    /// Edits the account of the key `signer`, which is judged in the same compare-and-set. `edit` gets that key and the time.
+    pub(super) async fn edit_web(
+        &self,
+        signer: &str,
+        edit: impl Fn(&mut WebAccess, &AccessKey, Date) -> Result<()> + Send + Sync,
+    ) -> Result<InForce<Arc<Account>>> {
+        self.require_format(Format::RELEASE_0_4)?;
+        let id = Account::id_of(signer).ok_or(Error::NoSuchAccessKey)?;
+        self.charge_for_change(&self.account(id).await?)?;
+        let (now, seed, last) = (self.times().await?.later(), self.random(), parking_lot::Mutex::new(None));
+        let edited = self.agree_on_account(id, |account| {
+            // A session that ends itself must not be refused when it meets its own earlier result.
+            let mut last = last.lock();
+            if last.as_ref() != Some(&account.web) {
+                let key = account.manager(signer, now)?;
+                account.web.seed.get_or_insert(seed);
+                account.web.links.retain(|link| link.expires > now);
+                edit(&mut account.web, &key, now)?;
+                *last = Some(account.web.clone());
+            }
+            Ok(())
+        });
+        edited.await
+    }
+
+    /// Returns the link's key. Like a grant, it outlasts the key that has made it.
+    pub async fn share(&self, signer: &str, bucket: &str, path: &str, lasts: Duration) -> Result<AccessKey> {
+        if lasts.is_zero() || lasts > DAY * LONGEST_LINK_DAYS {
+            return Err(Error::BadKey("let the link last between a second and a year"));
+        }
+        let (handle, created) = (self.random(), self.times().await?.earlier());
+        let link = SharedLink { handle, bucket: bucket.into(), path: path.into(), created, expires: created + lasts };
+        let shared = self.edit_web(signer, |WebAccess { links, .. }, _, _| {
+            if !links.contains(&link) {
+                links.push(link.clone());
+            }
+            if links.len() > MAX_LINKS || encoded_len(links) > MAX_BYTES_OF_LINKS {
+                return Err(Error::BadKey("an account may have 100 links, or fewer with long names; end one first"));
+            }
+            Ok(())
+        });
+        // A node that has not heard of the link looks it up.
+        shared.await?.value.link_key(&link).ok_or(Error::Contended)
+    }
+
+    pub async fn end_link(&self, signer: &str, handle: Handle) -> Result<()> {
+        let ended = self.edit_web(signer, |web, _, _| {
+            web.links.retain(|link| link.handle != handle);
+            Ok(())
+        });
+        ended.await?.everywhere().map(drop)
+    }
+
+    /// Call it before a member's own domain is assigned.
+    pub async fn count_domain(&self, signer: &str, host: &str) -> Result<()> {
+        let counted = self.edit_web(signer, |WebAccess { domains, .. }, _, _| {
+            if !domains.iter().any(|other| other == host) {
+                domains.push(host.into());
+            }
+            let too_many = Error::BadKey("you have added 10 domains; ask an operator to add any more");
+            if domains.len() > MAX_DOMAINS { Err(too_many) } else { Ok(()) }
+        });
+        counted.await.map(drop)
+    }
+}

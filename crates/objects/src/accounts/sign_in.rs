@@ -1,0 +1,203 @@
+//! Signing in to the members' page and out of it, and the ways to do so. Whoever calls has verified the credential.
+//!
+//! Invariant: a sign-in changes nothing that is gossiped. An identity at the provider leads to the one account that its
+//! **claim**, a register, names, and only while that account lists it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cobble_model::{Date, Format, mutation::rule};
+use data_encoding::HEXLOWER;
+
+use super::{
+    AccessKey, Account, AccountState, Credential, Handle, SignInMethod, WebAccess,
+    keys::check_name,
+    web::{FRESH_FOR, SESSION_LASTS, is_from_the_future, parts_of},
+};
+use crate::{Error, Objects, QuotaChange, Result};
+
+const MAX_METHODS: usize = 8;
+const MAX_SIGNED_OUT: usize = 16;
+/// A passkey has this long to answer a challenge.
+pub const CHALLENGE_LASTS: Duration = Duration::from_secs(600);
+/// Of one account, while they are remembered.
+const MAX_ANSWERED: usize = 64;
+const SEAL_REGISTER: &[u8] = b"seal of challenges";
+
+cobble_model::record!(const SEAL: [u8; 32] = "seal of challenges");
+cobble_model::record!(const ANSWERED: Vec<([u8; 16], u64, Date)> = "answered challenges");
+cobble_model::record!(const IDENTITY: String = "claim to an identity");
+
+fn claim_of(identity: &[u8; 16]) -> Vec<u8> {
+    [b"identity/", &identity[..]].concat()
+}
+
+impl Account {
+    pub fn method(&self, credential: &[u8; 16]) -> Option<&SignInMethod> {
+        self.web.methods.iter().find(|method| method.credential.id() == credential)
+    }
+}
+
+impl AccessKey {
+    /// When the keys that it makes must end.
+    pub(super) fn end_of_heirs(&self, now: Date) -> Option<Date> {
+        self.expires.filter(|_| !(self.is_session() && now < self.created + FRESH_FOR))
+    }
+
+    /// Fails unless it may give its account another way to sign in, which has no end.
+    pub fn check_may_vouch(&self, now: Date) -> Result<()> {
+        match self.end_of_heirs(now) {
+            _ if !self.may_manage() => Err(Error::MayNotManageKeys),
+            None => Ok(()),
+            Some(_) if self.is_session() => Err(Error::SignInAgain),
+            Some(_) => {
+                Err(Error::BadKey("a key that has an end cannot add a way to sign in; ask an operator for a link"))
+            }
+        }
+    }
+}
+
+impl Objects {
+    /// The key with which nodes seal the challenges that they hand out, so that none need be stored.
+    pub async fn seal_of_challenges(&self) -> Result<[u8; 32]> {
+        self.require_format(Format::RELEASE_0_4)?;
+        let mut held = self.cluster.gossip().get(SEAL_REGISTER);
+        if held.is_none() {
+            let (_turn, new) = (self.account_lookups.acquire().await, SEAL.encode(&self.random()));
+            held = self.cluster.change(SEAL_REGISTER, |held| held.is_none().then(|| new.clone())).await?;
+        }
+        Ok(SEAL.decode(&held.ok_or(Error::Unreadable)?)?)
+    }
+
+    /// Signs in by a passkey of `account` that has answered this challenge, unless that answer has been used.
+    pub async fn sign_in_once(&self, account: &Account, passkey: &[u8; 16], challenge: [u8; 16]) -> Result<AccessKey> {
+        let (attempt, now) = (self.cluster.random(), self.times().await?.earlier());
+        let decode = |held: Option<&Bytes>| held.map_or(Ok(Vec::new()), |held| ANSWERED.decode(held));
+        let note = |held: Option<&Bytes>| {
+            let mut answered = decode(held).ok()?;
+            answered.retain(|&(_, _, time)| time.abs_diff(now) < 2 * CHALLENGE_LASTS);
+            let is_new = answered.len() < MAX_ANSWERED && answered.iter().all(|&(other, ..)| other != challenge);
+            answered.push((challenge, attempt, now));
+            (is_new || !rule("a_challenge_is_answered_once")).then(|| ANSWERED.encode(&answered))
+        };
+        let held = self.cluster.change_quietly(&[b"answered/", account.id.as_bytes()].concat(), note).await?;
+        match decode(held.as_ref())?.into_iter().rfind(|&(other, ..)| other == challenge) {
+            Some((_, winner, _)) if winner == attempt => self.start_session(account, passkey).await,
+            Some(_) => Err(Error::NotSignedIn("this answer of the passkey has been used; try again")),
+            None => Err(Error::NotSignedIn("this account has signed in too often; try again in 20 minutes")),
+        }
+    }
+
+    pub(super) async fn start_session(&self, account: &Account, credential: &[u8; 16]) -> Result<AccessKey> {
+        if account.state != AccountState::Active {
+            return Err(Error::NotSignedIn("this account is suspended; ask an operator"));
+        }
+        let now = self.times().await?.earlier();
+        let key = account.method(credential).and_then(|method| account.session_key(method, now, self.random()));
+        key.ok_or(Error::NotSignedIn("this way to sign in has been removed; ask an operator for a link"))
+    }
+
+    /// Signs in by an identity at the provider, if an account has it.
+    pub async fn sign_in_as(&self, identity: &[u8; 16]) -> Result<Option<AccessKey>> {
+        let claim = self.cluster.lookup_quietly(&claim_of(identity)).await?;
+        let Some(account) = self.holder_of(identity, claim.as_ref()).await? else { return Ok(None) };
+        self.start_session(&account, identity).await.map(Some)
+    }
+
+    async fn holder_of(&self, identity: &[u8; 16], claim: Option<&Bytes>) -> Result<Option<Account>> {
+        let Some(claim) = claim else { return Ok(None) };
+        match self.current_account(&IDENTITY.decode(claim)?).await {
+            Err(Error::NoSuchAccount) => Ok(None),
+            found => Ok(Some(found?).filter(|account| account.method(identity).is_some())),
+        }
+    }
+
+    /// A passkey needs no claim, since it names its account itself.
+    pub(super) async fn claim_identity(&self, credential: &Credential, account: &str) -> Result<()> {
+        let Credential::Provider { id } = credential else { return Ok(()) };
+        let (register, ours) = (claim_of(id), IDENTITY.encode(&account.into()));
+        let mut held = self.cluster.lookup_quietly(&register).await?;
+        if self.holder_of(id, held.as_ref()).await?.is_none() {
+            held = self.cluster.change_quietly(&register, |now| (now == held.as_ref()).then(|| ours.clone())).await?;
+        }
+        let taken =
+            Error::NotSignedIn("your identity at the provider belongs to another account; remove it there first");
+        if held == Some(ours) { Ok(()) } else { Err(taken) }
+    }
+
+    /// Makes an account for an identity that has none, and signs in. A name never leads into somebody else's account: if
+    /// it is taken, it gets some letters more. Those depend only on the identity, so two tries meet in one account.
+    pub async fn sign_up(&self, identity: &[u8; 16], name: &str) -> Result<AccessKey> {
+        self.require_format(Format::RELEASE_0_4)?;
+        let credential = Credential::Provider { id: *identity };
+        let methods = vec![self.new_method(credential.clone(), false).await?];
+        let web = WebAccess { seed: Some(self.random()), methods, ..Default::default() };
+        let longer = |name: &str| format!("{name}-{}", HEXLOWER.encode(&identity[..4]));
+        // Operators' commands take an id in place of a name.
+        let is_usable = !name.trim().is_empty() && Account::id_of(name.trim()).is_none();
+        let name = if is_usable && check_name(&longer(name)).is_ok() { name.trim() } else { "member" };
+        for name in [name, &longer(name)] {
+            let id = match self.create_named(name, None, web.clone(), QuotaChange::default()).await {
+                Err(Error::NameTaken(_)) => match self.account_named(name).await {
+                    Err(Error::NoSuchAccount | Error::NameShared(..)) => continue,
+                    found => found?.id,
+                },
+                made => made?.id.clone(),
+            };
+            let account = self.current_account(&id).await?;
+            if account.method(identity).is_some() {
+                self.claim_identity(&credential, &id).await?;
+                return self.start_session(&account, identity).await;
+            }
+        }
+        Err(Error::NameTaken(name.into()))
+    }
+
+    pub(super) async fn new_method(&self, credential: Credential, was_added_by_a_key: bool) -> Result<SignInMethod> {
+        let created = self.times().await?.earlier();
+        Ok(SignInMethod { handle: self.random(), credential, created, was_added_by_a_key })
+    }
+
+    /// Gives the account of the key `signer` one more way to sign in.
+    pub async fn add_method(&self, signer: &str, credential: Credential) -> Result<()> {
+        self.require_format(Format::RELEASE_0_4)?;
+        self.claim_identity(&credential, Account::id_of(signer).ok_or(Error::NoSuchAccessKey)?).await?;
+        let method = self.new_method(credential, true).await?;
+        let added = self.edit_web(signer, |web, key, now| {
+            key.check_may_vouch(now)?;
+            if web.methods.iter().all(|other| other.credential.id() != method.credential.id()) {
+                web.methods.push(method.clone());
+            }
+            let too_many = Error::BadKey("an account may have 8 ways to sign in; remove one first");
+            if web.methods.len() > MAX_METHODS { Err(too_many) } else { Ok(()) }
+        });
+        added.await.map(drop)
+    }
+
+    /// Also ends the sessions that it has begun.
+    pub async fn remove_method(&self, signer: &str, handle: Handle) -> Result<()> {
+        let removed = self.edit_web(signer, |web, _, _| {
+            web.methods.retain(|method| method.handle != handle);
+            Ok(())
+        });
+        removed.await?.everywhere().map(drop)
+    }
+
+    /// Ends the session whose key this is.
+    pub async fn sign_out(&self, session: &str) -> Result<()> {
+        let (_, began, nonce) = parts_of(session).ok_or(Error::BadKey("this key is not that of a sign-in"))?;
+        let ended = self.edit_web(session, |web, _, now| {
+            // Twice as long as needed, so that no node with a slow clock lets one back in.
+            let matters = |began: Date| began + 2 * SESSION_LASTS > now && !is_from_the_future(began, now);
+            web.signed_out.retain(|&(_, began)| matters(began));
+            web.signed_out_before.take_if(|began| !matters(*began));
+            web.signed_out.push((nonce, began));
+            web.signed_out.sort_by_key(|&(_, began)| began);
+            if web.signed_out.len() > MAX_SIGNED_OUT {
+                web.signed_out_before = Some(web.signed_out.remove(0).1 + Duration::from_secs(1));
+            }
+            Ok(())
+        });
+        ended.await?.everywhere().map(drop)
+    }
+}
