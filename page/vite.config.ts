@@ -61,7 +61,8 @@ export default defineConfig(({ mode }) => ({
     proxy: {
       "/": {
         target: process.env.COBBLE_URL,
-        bypass: ({ headers, url }) => (headers.authorization || url?.includes("X-Amz-Signature=") ? undefined : url),
+        bypass: ({ headers, url }) =>
+          headers.authorization || /X-Amz-Signature=|sign-in=/.test(url ?? "") ? undefined : url,
       },
     },
   },

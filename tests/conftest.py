@@ -4,6 +4,7 @@ import pytest
 from browser import Browser
 from harness import Cluster
 from internet import Internet
+from page_name import Person
 
 
 @pytest.fixture(scope="module")
@@ -32,6 +33,19 @@ def browser():
     browser = Browser()
     yield browser
     browser.driver.quit()
+
+
+@pytest.fixture(scope="module")
+def persons_browser(cluster):
+    with closing(Person(cluster)) as made:
+        yield made
+
+
+@pytest.fixture
+def person(persons_browser, tmp_path):
+    """At the members' page, in a new tab, with a new account and a device that has no passkey yet."""
+    with persons_browser.in_new_tab(tmp_path) as tab:
+        yield tab
 
 
 @pytest.fixture

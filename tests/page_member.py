@@ -12,7 +12,8 @@ from wire import read
 
 class Member(Browser):
     def __init__(self, cluster: Cluster) -> None:
-        super().__init__(f"host-resolver-rules=MAP *.test {cluster.host}")
+        ours = f"MAP *.test {cluster.host}, MAP *.localhost {cluster.host}"
+        super().__init__(f"host-resolver-rules={ours}, MAP * ~NOTFOUND, EXCLUDE {cluster.host}")
         self.cluster, self.origin = cluster, f"http://store.test:{cluster.nodes[0].s3_port}"
         self.script, self.devtools = self.driver.execute_script, self.driver.execute_cdp_cmd
 

@@ -16,4 +16,8 @@ export const date = (iso: string) => DATE.format(new Date(iso));
 /** The last part of a key or a folder's prefix. */
 export const baseName = (key: string) => key.replace(/\/$/, "").split("/").at(-1) || "(no name)";
 
-export const messageOf = (error: unknown) => (error instanceof Error ? error.message : String(error));
+/** The store words many refusals for a terminal, with no capital and no full stop. */
+export function messageOf(error: unknown) {
+  const message = error instanceof Error ? error.message : String(error);
+  return message.endsWith(".") ? message : `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
+}

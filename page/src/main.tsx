@@ -1,13 +1,17 @@
 import { render } from "preact";
 import { useEffect, useReducer, useState } from "preact/hooks";
 import { Client } from "./api/http";
+import { messageOf } from "./format";
 import { link, useRoute } from "./route";
-import { forgetSession, type Session, signOut, storedSession } from "./session";
+import { finishErrand, forgetSession, type Session, signOut, storedSession } from "./session";
 import "./style.css";
 import { Queue } from "./uploads/queue";
 import { Buckets } from "./views/buckets";
 import { Folder } from "./views/folder";
+import { Join } from "./views/join";
 import { Keys } from "./views/keys";
+import { Links } from "./views/links";
+import { Shared } from "./views/shared";
 import { SignIn } from "./views/sign-in";
 import { Storage } from "./views/storage";
 import { Uploads } from "./views/uploads";
@@ -33,7 +37,12 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
   const tabs = [
     { name: "Files" },
     ...(session.only.length ? [] : [{ name: "Storage", view: "storage" }]),
-    ...(session.mayManageKeys ? [{ name: "Keys", view: "keys" }] : []),
+    ...(session.mayManageKeys
+      ? [
+          { name: "Links", view: "links" },
+          { name: "Keys", view: "keys" },
+        ]
+      : []),
   ];
   const shown = tabs.find((tab) => tab.view === view)?.view;
   function leave() {
@@ -61,6 +70,7 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
         {bucket && <Folder key={`${bucket}/${folder}`} member={member} queue={queue} bucket={bucket} folder={folder} />}
         {!bucket && !shown && <Buckets member={member} />}
         {shown === "storage" && <Storage member={member} />}
+        {shown === "links" && <Links member={member} />}
         {shown === "keys" && <Keys member={member} />}
       </main>
       <Uploads queue={queue} />
@@ -68,10 +78,17 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
   );
 }
 
-function Page() {
+function Page({ firstNotice }: { firstNotice: string }) {
+  const { invitation, shared, folder } = useRoute();
   const [session, setSession] = useState(storedSession);
-  const [notice, setNotice] = useState("");
-  if (!session) return <SignIn notice={notice} onSignIn={setSession} />;
+  const [notice, setNotice] = useState(firstNotice);
+  function begin(begun: Session) {
+    setSession(begun);
+    setNotice("");
+  }
+  if (shared) return <Shared key={shared} shared={shared} folder={folder} />;
+  if (invitation) return <Join token={invitation} notice={notice} onSignIn={begin} />;
+  if (!session) return <SignIn notice={notice} onSignIn={begin} />;
   function end(why: string) {
     // A late answer to an earlier session must not end a newer one.
     setSession((now) => (now === session ? undefined : now));
@@ -87,4 +104,6 @@ for (const name of ["dragover", "drop"]) {
     (event) => (event as DragEvent).dataTransfer?.types.includes("Files") && event.preventDefault(),
   );
 }
-render(<Page />, document.getElementById("page")!);
+void finishErrand()
+  .then(() => "", messageOf)
+  .then((notice) => render(<Page firstNotice={notice} />, document.getElementById("page")!));

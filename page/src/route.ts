@@ -5,14 +5,30 @@ export interface Route {
   view?: string;
   bucket?: string;
   folder?: string;
+  /** The token of an operator's link. */
+  invitation?: string;
+  /** The key of a member's link, as ID.SECRET. */
+  shared?: string;
 }
 
 export const link = (route: Route) => `#${new URLSearchParams(Object.entries(route).filter(([, value]) => value))}`;
 
-export const BUCKET_NAME = /^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$/;
+const BUCKET_NAME = /^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$/;
+
+export function checkBucketName(typed: string) {
+  if (BUCKET_NAME.test(typed.trim())) return typed.trim();
+  throw new Error("Use 3 to 63 small letters, digits, hyphens and dots, with a letter or a digit at each end.");
+}
 
 function current(): Route {
-  const { view, bucket = "", folder = "" } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  const {
+    view,
+    invitation,
+    shared,
+    bucket = "",
+    folder = "",
+  } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  if (invitation || shared) return { invitation, shared, folder };
   // Anybody can send a member a link, and a bucket with a slash in it would name an object.
   return BUCKET_NAME.test(bucket) ? { bucket, folder } : { view };
 }

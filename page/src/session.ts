@@ -1,13 +1,24 @@
 // Signing in and out. The key that a member types is traded for one that soon ends, and only that is stored, for
 // the life of the tab. A key that cannot be traded stays in memory, so a reload asks for it again.
-import { Client, isDeadKey, isRefusal, type Key, Refusal } from "./api/http";
+// A passkey or the provider gets such a key from the node.
+import { Client, isBadKey, isRefusal, type Key, Refusal } from "./api/http";
 import { accountName, createKey, deleteKey, isUnlimited, type KeyInfo, listKeys } from "./api/iam";
+import {
+  addMethod,
+  endSession,
+  keyFor,
+  passkeyProof,
+  type Proof,
+  takeProviderProof,
+  visitProvider,
+} from "./api/sign-in";
 
 export interface Session {
   key: Key;
   account: string;
-  /** The id of the key that the member typed. */
+  /** The id of the key that the member typed, or "". */
   signedInWith: string;
+  provenBy?: "passkey" | "provider";
   mayManageKeys: boolean;
   /** The buckets and folders to which the key is limited, if it is. */
   only: string[];
@@ -25,7 +36,7 @@ const MOST_SESSIONS = 5;
 const HOUR_MS = 3600_000;
 
 export const isSessionKey = (key: KeyInfo) => key.name === KEY_NAME && key.until !== undefined;
-export const isTraded = (session: Session) => session.key.id !== session.signedInWith;
+export const isTraded = (session: Session) => !session.provenBy && session.key.id !== session.signedInWith;
 
 export function storedSession(): Session | undefined {
   return JSON.parse(sessionStorage.getItem(STORED_AS) ?? "null") ?? undefined;
@@ -36,14 +47,13 @@ export function forgetSession({ key }: Session) {
 }
 
 export function explainBadKey(error: unknown): never {
-  const isWrong = isDeadKey(error) || (error instanceof Refusal && error.code === "SignatureDoesNotMatch");
-  throw isWrong
+  throw isBadKey(error)
     ? new Error("This key does not work. Check it for a slip, or ask an operator whether it has ended.")
     : error;
 }
 
 async function trade(client: Client, keys: KeyInfo[]) {
-  const others = keys.filter((it) => isSessionKey(it) && it.works && it.id !== client.key.id);
+  const others = keys.filter((it) => isSessionKey(it) && it.works && it.id !== client.key?.id);
   // Keys end at midnight, so this one lasts for 12 to 36 hours.
   const until = new Date(Date.now() + 36 * HOUR_MS).toISOString().slice(0, 10);
   try {
@@ -68,7 +78,51 @@ export async function signIn(typed: Key): Promise<Session> {
   return session;
 }
 
+export async function signInBy(proof: Proof, invitation?: string): Promise<Session> {
+  const provenBy = "Code" in proof ? "provider" : "passkey";
+  const session: Session = {
+    ...(await keyFor(proof, invitation)),
+    signedInWith: "",
+    provenBy,
+    mayManageKeys: true,
+    only: [],
+  };
+  sessionStorage.setItem(STORED_AS, JSON.stringify(session));
+  if (invitation) location.replace("#");
+  return session;
+}
+
+async function freshKey(member: Member) {
+  const { account, key } = await keyFor(await passkeyProof());
+  if (account !== member.account) throw new Error("That is the passkey of another account.");
+  return key;
+}
+
+/** The key with which the tab comes back must be of the last minutes. */
+export const connectProvider = async (member: Member) => visitProvider({ connectsWith: await freshKey(member) });
+
+/** For making what outlasts the sign-in. That takes the typed secret again, or a passkey within the last minutes. */
+export async function lastingly<T>(member: Member, secret: string, work: (client: Client) => Promise<T>) {
+  if (isTraded(member)) {
+    return work(new Client({ id: member.signedInWith, secret: secret.trim() })).catch(explainBadKey);
+  }
+  try {
+    return await work(member.client);
+  } catch (error) {
+    if (!(error instanceof Refusal && error.code === "SignInAgain" && member.provenBy === "passkey")) throw error;
+    return work(new Client(await freshKey(member)));
+  }
+}
+
+/** Does what this tab went to the provider for, if it has just come back from there. */
+export async function finishErrand() {
+  const back = takeProviderProof();
+  if (back?.connectsWith) await addMethod(new Client(back.connectsWith), back.proof);
+  else if (back) await signInBy(back.proof, back.invitation);
+}
+
 export async function signOut(session: Session) {
   forgetSession(session);
   if (isTraded(session)) await deleteKey(new Client(session.key), session.key.id);
+  if (session.provenBy) await endSession(new Client(session.key));
 }

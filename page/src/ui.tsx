@@ -52,13 +52,15 @@ export function Title({ children }: { children: string }) {
 interface FormProps {
   verb: string;
   danger?: boolean;
+  /** For a second choice. */
+  plain?: boolean;
   /** `field` gives "" for a box that is not ticked. `signal` tells that the form has been closed. */
   action(field: (name: string) => string, signal: AbortSignal): Promise<unknown>;
   onCancel?(): void;
   children?: ComponentChildren;
 }
 
-export function Form({ verb, danger, action, onCancel, children }: FormProps) {
+export function Form({ verb, danger, plain, action, onCancel, children }: FormProps) {
   const [{ isBusy, error }, setState] = useState({ isBusy: false, error: "" });
   const [closed] = useState(() => new AbortController());
   useLayoutEffect(() => () => closed.abort(), [closed]);
@@ -80,7 +82,7 @@ export function Form({ verb, danger, action, onCancel, children }: FormProps) {
             Cancel
           </button>
         )}
-        <button class={danger ? "danger" : "primary"} aria-disabled={isBusy}>
+        <button class={danger ? "danger" : plain ? "" : "primary"} aria-disabled={isBusy}>
           {isBusy ? "Working…" : verb}
         </button>
       </div>
@@ -130,6 +132,47 @@ export function CloseButton({ onClose }: { onClose(): void }) {
     <div class="buttons">
       <button onClick={onClose}>Close</button>
     </div>
+  );
+}
+
+export function Copyable({ label, text }: { label: string; text: string }) {
+  const block = useRef<HTMLPreElement>(null);
+  const [isCopied, setCopied] = useState(false);
+  function copy() {
+    // Plain HTTP has no `navigator.clipboard`.
+    if (block.current) getSelection()?.selectAllChildren(block.current);
+    setCopied(document.execCommand("copy"));
+  }
+  return (
+    <section>
+      <div class="bar">
+        <h3>{label}</h3>
+        <button aria-label={`Copy: ${label}`} onClick={copy}>
+          {isCopied ? "Copied" : "Copy"}
+        </button>
+      </div>
+      <pre ref={block}>{text}</pre>
+    </section>
+  );
+}
+
+/** `cursors` lead to the second page and each further one, up to the one that is shown. */
+export function Pages<T>({ cursors, next, onTurn }: { cursors: T[]; next?: T; onTurn(cursors: T[]): void }) {
+  if (!next && cursors.length === 0) return null;
+  function turn(to: T[]) {
+    onTurn(to);
+    scrollTo(0, 0);
+  }
+  return (
+    <nav class="pages" aria-label="Pages">
+      <button disabled={cursors.length === 0} onClick={() => turn(cursors.slice(0, -1))}>
+        Previous
+      </button>
+      <span>Page {cursors.length + 1}</span>
+      <button aria-disabled={!next} onClick={() => next && turn([...cursors, next])}>
+        Next
+      </button>
+    </nav>
   );
 }
 

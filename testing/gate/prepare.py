@@ -13,7 +13,7 @@ CARGO_FLAGS = ("--release", "--ignore-rust-version", "--locked")
 ALL_TESTS = (*CARGO_FLAGS, "--workspace", "--config", ".config/quick-build.toml")
 NEXTEST, DENY = "0.9.143", "0.22.3"
 VENV = TARGET / "venv"
-NPM_PROJECTS = ("page", "tests/javascript")
+NPM_PROJECTS = ("page", "tests/javascript", "tests/provider")
 # With these nextest needs no cargo, and so does not wait for the lints' lock on target/.
 BUILT_TESTS = ("--binaries-metadata", LOGS / "binaries.json", "--cargo-metadata", LOGS / "cargo.json")
 

@@ -29,6 +29,7 @@ export interface Request {
 
 export interface Answer {
   xml: Element | undefined;
+  body: string;
   header(name: string): string;
 }
 
@@ -48,6 +49,9 @@ export const isRefusal = (error: unknown, ...statuses: number[]): error is Refus
 
 export const isDeadKey = (error: unknown) =>
   error instanceof Refusal && ["InvalidAccessKeyId", "InvalidClientTokenId"].includes(error.code);
+
+export const isBadKey = (error: unknown) =>
+  isDeadKey(error) || (error instanceof Refusal && error.code === "SignatureDoesNotMatch");
 
 export const children = (parent: Element | undefined, name: string) => [...(parent?.getElementsByTagName(name) ?? [])];
 export const text = (parent: Element | undefined, name: string) => children(parent, name)[0]?.textContent ?? "";
@@ -125,11 +129,11 @@ function exchange(url: string, headers: Fields, { method, body, signal, onProgre
     xhr.onloadend = () => {
       clearTimeout(timer);
       signal?.removeEventListener("abort", abort);
-      const xml = xhr.responseText ? xhr.responseXML?.documentElement : undefined;
+      const xml = xhr.responseText.startsWith("<") ? xhr.responseXML?.documentElement : undefined;
       if (signal?.aborted) reject(signal.reason);
       else if (xhr.status === 0) reject(new Refusal(0, "", "The store does not answer. Check your connection."));
       else if (xhr.status < 300 && xml?.tagName !== "Error") {
-        resolve({ xml, header: (name) => xhr.getResponseHeader(name) ?? "" });
+        resolve({ xml, body: xhr.responseText, header: (name) => xhr.getResponseHeader(name) ?? "" });
       } else {
         const code = text(xml, "Code");
         const message = text(xml, "Message") || `The store refused this (${code || xhr.status}).`;
@@ -147,19 +151,20 @@ const mayPass = (error: unknown) =>
 
 export class Client {
   constructor(
-    readonly key: Key,
+    /** Without one, requests are not signed. */
+    readonly key?: Key,
     private readonly onDeadKey?: () => void,
   ) {}
 
   private signer(service = "s3") {
-    const credentials = { accessKeyId: this.key.id, secretAccessKey: this.key.secret };
+    const credentials = { accessKeyId: this.key?.id ?? "", secretAccessKey: this.key?.secret ?? "" };
     return new SignatureV4({ credentials, service, region: "us-east-1", sha256: Sha256, uriEscapePath: false });
   }
 
   async send(request: Request): Promise<Answer> {
     for (let attempt = 0; ; attempt++) {
       try {
-        const signed = await this.signer(request.service).sign(toSign(request));
+        const signed = this.key ? await this.signer(request.service).sign(toSign(request)) : toSign(request);
         return await exchange(urlOf(signed), signed.headers, request);
       } catch (error) {
         if (isDeadKey(error)) this.onDeadKey?.();

@@ -17,11 +17,13 @@ export interface KeyInfo extends Terms {
   created: string;
 }
 
-async function call(client: Client, Action: string, fields: Record<string, string> = {}) {
+export async function call(client: Client, Action: string, fields: Record<string, string> = {}) {
   const body = escapeFields({ Action, Version: "2010-05-08", ...fields });
   const headers = { "content-type": "application/x-www-form-urlencoded" };
-  const once = Action === "CreateAccessKey";
-  return (await client.send({ method: "POST", path: "", service: "iam", headers, body, once })).xml;
+  // A proof for signing in is good only once.
+  const once = ["CreateAccessKey", "CreateLink", "SignIn"].includes(Action) || "Code" in fields;
+  const query = client.key ? undefined : { "sign-in": "" };
+  return (await client.send({ method: "POST", path: "", service: "iam", query, headers, body, once })).xml;
 }
 
 function parseTerms(user: string): Terms {

@@ -11,6 +11,7 @@ export interface Name {
 
 export interface Entry extends Name {
   size: number;
+  etag: string;
   date: string;
   isLatest: boolean;
   /** A delete marker. */
@@ -45,6 +46,7 @@ export interface Unfinished {
 export const base64 = (bytes: Uint8Array) => btoa(String.fromCharCode(...bytes));
 export const element = (name: string, content: string | number) =>
   `<${name}>${String(content).replace(/[<>&\r\n\t]/g, (char) => `&#${char.charCodeAt(0)};`)}</${name}>`;
+export const checked = (body: string) => ({ body, headers: { "content-md5": base64(md5(utf8ToBytes(body))) } });
 const decoded = (parent: Element | undefined, name: string) =>
   decodeURIComponent(text(parent, name).replaceAll("+", " "));
 const isTruncated = (xml: Element | undefined) => text(xml, "IsTruncated") === "true";
@@ -86,6 +88,7 @@ export async function* pages(client: Client, listing: Listing, from: Cursor = {}
       key: decoded(it, "Key"),
       version: text(it, "VersionId") || undefined,
       size: Number(text(it, "Size")),
+      etag: text(it, "ETag"),
       date: text(it, "LastModified"),
       isLatest: text(it, "IsLatest") !== "false",
       isDeletion: it.tagName === "DeleteMarker",
@@ -120,16 +123,28 @@ export async function deleteObjects(client: Client, bucket: string, names: Name[
     ({ key, version }) => `<Object>${element("Key", key)}${version ? element("VersionId", version) : ""}</Object>`,
   );
   const body = `<Delete>${element("Quiet", "true")}${objects.join("")}</Delete>`;
-  const headers = { "content-md5": base64(md5(utf8ToBytes(body))) };
-  const { xml } = await client.send({ method: "POST", path: bucket, query: { delete: "" }, headers, body, signal });
+  const { xml } = await client.send({ method: "POST", path: bucket, query: { delete: "" }, ...checked(body), signal });
   const [failed] = children(xml, "Error");
   if (failed) throw new Error(`${text(failed, "Key")}: ${text(failed, "Message") || text(failed, "Code")}`);
 }
 
+/** `path` is BUCKET/KEY. */
+export function copy(client: Client, bucket: string, { key, version }: Name, path: string) {
+  const source = `${bucket}/${escapeUrl(key)}${version ? `?versionId=${escapeUrl(version)}` : ""}`;
+  return client.send({ method: "PUT", path, headers: { "x-amz-copy-source": source } });
+}
+
 /** Copies a version on top of the others, which all stay. */
-export function restore(client: Client, bucket: string, { key, version = "null" }: Name) {
-  const headers = { "x-amz-copy-source": `${bucket}/${escapeUrl(key)}?versionId=${escapeUrl(version)}` };
-  return client.send({ method: "PUT", path: `${bucket}/${key}`, headers });
+export const restore = (client: Client, bucket: string, { key, version = "null" }: Name) =>
+  copy(client, bucket, { key, version }, `${bucket}/${key}`);
+
+/** For a key that may not list. */
+export async function entryOf(client: Client, bucket: string, key: string): Promise<Entry> {
+  const { header } = await client.send({ method: "HEAD", path: `${bucket}/${key}` }).catch((error) => {
+    throw isRefusal(error, 404) ? new Error("This file has been deleted.") : error;
+  });
+  const [size, etag, date] = [Number(header("content-length")), header("etag"), header("last-modified")];
+  return { key, size, etag, date, isLatest: true, isDeletion: false };
 }
 
 export function createFolder(client: Client, bucket: string, prefix: string) {

@@ -1,16 +1,13 @@
 import { useState } from "preact/hooks";
 import { createBucket, keepVersions, listBuckets } from "../api/s3";
 import { messageOf } from "../format";
-import { BUCKET_NAME, link } from "../route";
+import { checkBucketName, link } from "../route";
 import type { Member } from "../session";
 import { Ask, Icon, Pending, Title, useLoad } from "../ui";
 
 function NewBucket({ member: { client }, onClose }: { member: Member; onClose(): void }) {
   async function make(field: (name: string) => string) {
-    const bucket = field("name").trim();
-    if (!BUCKET_NAME.test(bucket)) {
-      throw new Error("Use 3 to 63 small letters, digits, hyphens and dots, with a letter or a digit at each end.");
-    }
+    const bucket = checkBucketName(field("name"));
     await createBucket(client, bucket);
     if (field("versions")) {
       await keepVersions(client, bucket).catch((error) => {

@@ -1,24 +1,13 @@
 // One page of a folder, as a list or as a grid of pictures.
-import { useState } from "preact/hooks";
 import type { Client } from "../api/http";
-import { type Entry, pictureUrl } from "../api/s3";
+import type { Entry } from "../api/s3";
 import { baseName, count, date, size } from "../format";
-import { link } from "../route";
-import { Icon, useLoad } from "../ui";
+import { Icon } from "../ui";
+import { isPicture, Thumbnail } from "./picture";
 
-/** The store makes no thumbnails, so a tile costs its whole file. */
-const LARGEST_PICTURE = 20e6;
+export const PAGE_SIZE = 100;
 
-export const isPicture = (entry: Entry) =>
-  /\.(avif|bmp|gif|jpe?g|png|svg|webp)$/i.test(entry.key) && !entry.isDeletion && entry.size <= LARGEST_PICTURE;
-
-/** Only ever an `img` of the store's URL. There an SVG runs no script, as it would from a blob of this origin. */
-export function Picture({ client, bucket, entry }: { client: Client; bucket: string; entry: Entry }) {
-  const url = useLoad(() => pictureUrl(client, bucket, entry), entry).value;
-  const [broken, setBroken] = useState<string>();
-  if (!url || url === broken) return <Icon of="file" />;
-  return <img loading="lazy" decoding="async" draggable={false} alt="" src={url} onError={() => setBroken(url)} />;
-}
+export const isMostlyPictures = (files: Entry[]) => files.filter(isPicture).length > files.length / 2;
 
 interface Props {
   client: Client;
@@ -26,38 +15,42 @@ interface Props {
   folders: string[];
   files: Entry[];
   isGrid: boolean;
-  selected: string[];
-  onSelect(keys: string[]): void;
+  selected?: string[];
+  linkTo(folder: string): string;
+  onSelect?(keys: string[]): void;
   onOpen(key: string): void;
 }
 
-export function Entries({ client, bucket, folders, files, isGrid, selected, onSelect, onOpen }: Props) {
+export function Entries({ client, bucket, folders, files, isGrid, selected = [], linkTo, onSelect, onOpen }: Props) {
   const all = [...folders, ...files.map((it) => it.key)];
-  const box = (key: string) => (
-    <input
-      type="checkbox"
-      aria-label={`Select ${baseName(key)}`}
-      checked={selected.includes(key)}
-      onChange={(event) =>
-        onSelect(event.currentTarget.checked ? [...selected, key] : selected.filter((it) => it !== key))
-      }
-    />
-  );
+  const box = (key: string) =>
+    onSelect && (
+      <input
+        type="checkbox"
+        aria-label={`Select ${baseName(key)}`}
+        checked={selected.includes(key)}
+        onChange={(event) =>
+          onSelect(event.currentTarget.checked ? [...selected, key] : selected.filter((it) => it !== key))
+        }
+      />
+    );
   return (
     <>
-      <label class="choice all">
-        <input
-          type="checkbox"
-          checked={all.length > 0 && all.every((key) => selected.includes(key))}
-          onChange={(event) => onSelect(event.currentTarget.checked ? all : [])}
-        />
-        {selected.length ? `${selected.length} selected` : `Select ${count(all.length, "item")}`}
-      </label>
+      {onSelect && (
+        <label class="choice all">
+          <input
+            type="checkbox"
+            checked={all.length > 0 && all.every((key) => selected.includes(key))}
+            onChange={(event) => onSelect(event.currentTarget.checked ? all : [])}
+          />
+          {selected.length ? `${selected.length} selected` : `Select ${count(all.length, "item")}`}
+        </label>
+      )}
       <ul class={`entries ${isGrid ? "grid" : "list"}`}>
         {folders.map((folder) => (
           <li key={folder}>
             {box(folder)}
-            <a class="open" href={link({ bucket, folder })}>
+            <a class="open" href={linkTo(folder)}>
               <Icon of="folder" />
               <bdi>{baseName(folder)}</bdi>
             </a>
@@ -68,7 +61,7 @@ export function Entries({ client, bucket, folders, files, isGrid, selected, onSe
             {box(entry.key)}
             <button class="open" onClick={() => onOpen(entry.key)}>
               {isGrid && isPicture(entry) ? (
-                <Picture client={client} bucket={bucket} entry={entry} />
+                <Thumbnail key={entry.etag} client={client} bucket={bucket} entry={entry} />
               ) : (
                 <Icon of="file" />
               )}

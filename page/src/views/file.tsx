@@ -4,7 +4,7 @@ import type { Client } from "../api/http";
 import { deleteObjects, downloadUrl, type Entry, restore, versionsOf } from "../api/s3";
 import { baseName, date, messageOf, size } from "../format";
 import { Ask, Dialog, Pending, useLoad } from "../ui";
-import { isPicture, Picture } from "./entries";
+import { Preview } from "./picture";
 
 interface Props {
   client: Client;
@@ -13,7 +13,7 @@ interface Props {
 }
 
 /** The browser itself fetches the file, so its size does not matter, and a refusal does not replace the page. */
-async function download({ client, bucket, entry }: Props) {
+export async function download({ client, bucket, entry }: Props) {
   const href = await downloadUrl(client, bucket, entry);
   Object.assign(document.createElement("a"), { href, download: "" }).click();
 }
@@ -84,17 +84,19 @@ function Versions({
   );
 }
 
-export function FileDialog({ hasVersions, onClose, ...props }: Props & { hasVersions: boolean; onClose(): void }) {
+interface DialogProps extends Props {
+  hasVersions?: boolean;
+  onShare?(): void;
+  onClose(): void;
+}
+
+export function FileDialog({ hasVersions, onShare, onClose, ...props }: DialogProps) {
   const { client, bucket, entry: listed } = props;
   const versions = useLoad(async () => (hasVersions ? versionsOf(client, bucket, listed.key) : []), listed.key);
   const entry = versions.value?.find((it) => it.isLatest) ?? listed;
   return (
     <Dialog title={baseName(entry.key)} onClose={onClose}>
-      {isPicture(entry) && (
-        <div class="preview">
-          <Picture {...props} entry={entry} />
-        </div>
-      )}
+      <Preview {...props} entry={entry} />
       <div class="bar">
         <span class="quiet">
           {entry.isDeletion ? "Deleted" : size(entry.size)}, {date(entry.date)}
@@ -104,6 +106,7 @@ export function FileDialog({ hasVersions, onClose, ...props }: Props & { hasVers
             Download
           </button>
         )}
+        {onShare && !entry.isDeletion && <button onClick={onShare}>Share</button>}
         <button onClick={onClose}>Close</button>
       </div>
       {hasVersions && <Pending of={versions} />}

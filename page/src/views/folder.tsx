@@ -1,18 +1,19 @@
 // One folder, a page at a time, so that its size makes no difference.
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
+import { isFolder } from "../api/links";
 import { createFolder, type Cursor, deleteBucket, keepVersions, onePage, versioning } from "../api/s3";
 import { baseName, messageOf } from "../format";
 import { link } from "../route";
 import type { Member } from "../session";
-import { Ask, Pending, Title, useLoad } from "../ui";
+import { Ask, Pages, Pending, Title, useLoad } from "../ui";
 import { chosen, dropped, type Picked } from "../uploads/picked";
 import type { Queue } from "../uploads/queue";
 import { DeleteDialog } from "./delete";
-import { Entries, isPicture } from "./entries";
+import { Entries, isMostlyPictures, PAGE_SIZE } from "./entries";
 import { FileDialog } from "./file";
-
-const PAGE_SIZE = 100;
+import { ShareDialog } from "./links";
+import { WebsiteDialog } from "./website";
 
 function Trail({ bucket, folder }: { bucket: string; folder: string }) {
   const ends = [...folder.slice(0, -1).matchAll(/\//g)].map((slash) => folder.slice(0, slash.index + 1));
@@ -78,7 +79,6 @@ interface Props {
 
 export function Folder({ member, queue, bucket, folder }: Props) {
   const { client } = member;
-  /** `cursors` lead to the second page and each further one, up to the one that is shown. */
   const [where, setWhere] = useState({ start: "", withDeleted: false, cursors: [] as Cursor[] });
   const { start, withDeleted, cursors } = where;
   const [wantsGrid, setWantsGrid] = useState<boolean>();
@@ -91,7 +91,7 @@ export function Folder({ member, queue, bucket, folder }: Props) {
   const hasVersions = setting.value !== undefined && setting.value !== "never";
   const { folders = [], entries = [], next } = page.value ?? {};
   const files = entries.filter((it) => it.isLatest && !(it.key === folder && folder.endsWith("/")));
-  const isGrid = wantsGrid ?? files.filter(isPicture).length > files.length / 2;
+  const isGrid = wantsGrid ?? isMostlyPictures(files);
   const isEmpty = page.value && !next && folders.length + files.length === 0;
   const isWhole = !start && cursors.length === 0;
 
@@ -105,9 +105,11 @@ export function Folder({ member, queue, bucket, folder }: Props) {
     page.reload();
   }
   const upload = (picked: Picked[]) => queue.add(bucket, folder, picked);
+  const share = (path: string) => setDialog(<ShareDialog {...{ client, bucket, path }} onClose={close} />);
   const open = (key: string) => {
     const entry = files.find((it) => it.key === key);
-    setDialog(entry && <FileDialog {...{ client, bucket, entry, hasVersions }} onClose={close} />);
+    const onShare = member.mayManageKeys ? () => share(key) : undefined;
+    setDialog(entry && <FileDialog {...{ client, bucket, entry, hasVersions, onShare }} onClose={close} />);
   };
   function askToDelete() {
     const targets = selected.map((key) => ({ key, isFolder: folders.includes(key) }));
@@ -157,6 +159,14 @@ export function Folder({ member, queue, bucket, folder }: Props) {
         <Picker onPick={upload} />
         <Picker onPick={upload} folders />
         <button onClick={askForFolder}>New folder</button>
+        {member.mayManageKeys && isFolder(folder) && (
+          <>
+            <button onClick={() => share(folder)}>Share</button>
+            <button onClick={() => setDialog(<WebsiteDialog {...{ client, bucket, folder }} onClose={close} />)}>
+              Website
+            </button>
+          </>
+        )}
       </div>
       <DropTarget queue={queue} bucket={bucket} folder={folder} />
       <div class="bar tools">
@@ -187,19 +197,14 @@ export function Folder({ member, queue, bucket, folder }: Props) {
         <p class="empty">{isWhole ? "Nothing here yet. Drop files or folders on this page." : "No such files."}</p>
       )}
       {page.value && !isEmpty && (
-        <Entries {...{ client, bucket, folders, files, isGrid, selected }} onSelect={setSelected} onOpen={open} />
+        <Entries
+          {...{ client, bucket, folders, files, isGrid, selected }}
+          linkTo={(other) => link({ bucket, folder: other })}
+          onSelect={setSelected}
+          onOpen={open}
+        />
       )}
-      {(next || cursors.length > 0) && (
-        <nav class="pages" aria-label="Pages">
-          <button disabled={cursors.length === 0} onClick={() => go({ cursors: cursors.slice(0, -1) })}>
-            Previous
-          </button>
-          <span>Page {cursors.length + 1}</span>
-          <button aria-disabled={!next} onClick={() => next && go({ cursors: [...cursors, next] })}>
-            Next
-          </button>
-        </nav>
-      )}
+      <Pages cursors={cursors} next={next} onTurn={(to) => go({ cursors: to })} />
       {!folder && (
         <footer class="bar">
           {setting.value === "Enabled" && <span class="quiet">This bucket keeps older versions.</span>}

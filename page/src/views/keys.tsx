@@ -3,6 +3,7 @@ import { deleteKey, isUnlimited, type KeyInfo, listKeys } from "../api/iam";
 import { date } from "../format";
 import { isSessionKey, type Member } from "../session";
 import { Ask, Pending, Title, useLoad } from "../ui";
+import { Methods } from "./methods";
 import { NewKey } from "./new-key";
 
 const MAY = { full: "Everything", "read-only": "Only read", "add-only": "Read and add" };
@@ -21,7 +22,8 @@ export function Keys({ member }: { member: Member }) {
   const shown = keys.value?.filter((key) => key.works || !isSessionKey(key)) ?? [];
   const full = shown.filter((key) => key.works && isUnlimited(key) && !isSessionKey(key));
   /** Without it the member would be locked out, now or when the others end. */
-  const isLast = (key: KeyInfo) => full.includes(key) && full.every((it) => it === key || endOf(it) < endOf(key));
+  const isLast = (key: KeyInfo) =>
+    !member.provenBy && full.includes(key) && full.every((it) => it === key || endOf(it) < endOf(key));
   function close() {
     setMaking(false);
     setDoomed(undefined);
@@ -62,6 +64,7 @@ export function Keys({ member }: { member: Member }) {
           ))}
         </tbody>
       </table>
+      <Methods member={member} hasFullKey={full.some((key) => !key.until)} />
       {isMaking && <NewKey member={member} onClose={close} />}
       {doomed && (
         <Ask

@@ -1,10 +1,10 @@
 // Making a key, and the settings that put it to use.
-import { useRef, useState } from "preact/hooks";
-import { Client, type Key } from "../api/http";
+import { useState } from "preact/hooks";
+import type { Key } from "../api/http";
 import { createKey, type Terms } from "../api/iam";
 import { listBuckets } from "../api/s3";
-import { explainBadKey, isTraded, type Member } from "../session";
-import { CloseButton, Dialog, Form, useLoad } from "../ui";
+import { isTraded, lastingly, type Member } from "../session";
+import { CloseButton, Copyable, Dialog, Form, useLoad } from "../ui";
 
 /** No text of the member's is in these, but a bucket's name, which needs no quoting. */
 function settings({ id, secret }: Key, bucket: string, account: string) {
@@ -19,24 +19,15 @@ function settings({ id, secret }: Key, bucket: string, account: string) {
   };
 }
 
-function Copyable({ label, text }: { label: string; text: string }) {
-  const block = useRef<HTMLPreElement>(null);
-  const [isCopied, setCopied] = useState(false);
-  function copy() {
-    // Plain HTTP has no `navigator.clipboard`.
-    if (block.current) getSelection()?.selectAllChildren(block.current);
-    setCopied(document.execCommand("copy"));
-  }
+/** What `lastingly` needs. */
+export function SecretField({ member }: { member: Member }) {
+  if (!isTraded(member)) return null;
   return (
-    <section>
-      <div class="bar">
-        <h3>{label}</h3>
-        <button aria-label={`Copy: ${label}`} onClick={copy}>
-          {isCopied ? "Copied" : "Copy"}
-        </button>
-      </div>
-      <pre ref={block}>{text}</pre>
-    </section>
+    <label>
+      The secret that you signed in with
+      <input name="secret" type="password" required autocomplete="current-password" />
+      <small>The page has not kept it, and needs it to make something that lasts.</small>
+    </label>
   );
 }
 
@@ -49,11 +40,7 @@ export function NewKey({ member, onClose }: { member: Member; onClose(): void })
     // restic must be able to remove its locks.
     const except = access === "add-only" ? [`${bucket}/locks/`] : [];
     const terms = { name: field("name").trim(), access, only: bucket ? [bucket] : [], except, until: field("until") };
-    // No key outlasts the one that made it, so the page's own will not do.
-    const maker = isTraded(member)
-      ? new Client({ id: member.signedInWith, secret: field("secret").trim() })
-      : member.client;
-    setMade({ key: await createKey(maker, terms).catch(explainBadKey), bucket });
+    setMade({ key: await lastingly(member, field("secret"), (client) => createKey(client, terms)), bucket });
   }
   if (made) {
     return (
@@ -96,13 +83,7 @@ export function NewKey({ member, onClose }: { member: Member; onClose(): void })
           Ends when this day begins (optional)
           <input name="until" type="date" />
         </label>
-        {isTraded(member) && (
-          <label>
-            The secret that you signed in with
-            <input name="secret" type="password" required autocomplete="current-password" />
-            <small>The page has not kept it, and needs it to make a key that lasts.</small>
-          </label>
-        )}
+        <SecretField member={member} />
       </Form>
     </Dialog>
   );

@@ -1,0 +1,104 @@
+// Making a link to a file or a folder, and the list of such links.
+import { useState } from "preact/hooks";
+import type { Client } from "../api/http";
+import { createLink, deleteLink, isFolder, listLinks, type SharedLink } from "../api/links";
+import { baseName, date } from "../format";
+import type { Member } from "../session";
+import { Ask, CloseButton, Copyable, Dialog, Form, Pending, Title, useLoad } from "../ui";
+
+const DAY = 86_400;
+const LIFETIMES = { "A week": 7 * DAY, "An hour": 3600, "A day": DAY, "A month": 31 * DAY, "A year": 365 * DAY };
+
+function LinkDialog({ url, onClose }: { url: string; onClose(): void }) {
+  return (
+    <Dialog title="Your link" onClose={onClose}>
+      <Copyable label="Send this" text={url} />
+      <p class="quiet">You can end it at any time, under Links.</p>
+      <CloseButton onClose={onClose} />
+    </Dialog>
+  );
+}
+
+export function ShareDialog({
+  client,
+  bucket,
+  path,
+  onClose,
+}: {
+  client: Client;
+  bucket: string;
+  path: string;
+  onClose(): void;
+}) {
+  const [url, setUrl] = useState("");
+  if (url) return <LinkDialog url={url} onClose={onClose} />;
+  return (
+    <Dialog title={`Share ${baseName(path || bucket)}`} onClose={onClose}>
+      <Form
+        verb="Make link"
+        action={(field) => createLink(client, bucket, path, field("lasts")).then(setUrl)}
+        onCancel={onClose}
+      >
+        <p>
+          Whoever has the link can download{" "}
+          {isFolder(path) ? "all in this folder, also what you add later" : "this file"}. They can change nothing.
+        </p>
+        <label>
+          It works for
+          <select name="lasts">
+            {Object.entries(LIFETIMES).map(([name, seconds]) => (
+              <option key={name} value={seconds}>
+                {name}
+              </option>
+            ))}
+          </select>
+        </label>
+      </Form>
+    </Dialog>
+  );
+}
+
+export function Links({ member: { client } }: { member: Member }) {
+  const links = useLoad(() => listLinks(client), "links");
+  const [shown, setShown] = useState("");
+  const [doomed, setDoomed] = useState<SharedLink>();
+  return (
+    <>
+      <div class="bar">
+        <Title>Links</Title>
+      </div>
+      <Pending of={links} />
+      {links.value?.length === 0 && <p class="empty">You have no links. Open a file or a folder, and choose Share.</p>}
+      <table>
+        <tbody>
+          {links.value?.map((link) => (
+            <tr key={link.id}>
+              <td>
+                <bdi>
+                  {link.bucket}/{link.path}
+                </bdi>
+                <small>until {date(link.expires)}</small>
+              </td>
+              <td class="actions">
+                <button onClick={() => setShown(link.url)}>Show</button>
+                <button onClick={() => setDoomed(link)}>End</button>
+              </td>
+            </tr>
+          ))}
+        </tbody>
+      </table>
+      {shown && <LinkDialog url={shown} onClose={() => setShown("")} />}
+      {doomed && (
+        <Ask
+          title="End this link?"
+          verb="End link"
+          danger
+          action={() => deleteLink(client, doomed.id).then(links.reload)}
+          onClose={() => setDoomed(undefined)}
+        >
+          <p>It stops working at once. What has been downloaded stays with whoever has it.</p>
+        </Ask>
+      )}
+    </>
+  );
+}
