@@ -55,6 +55,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [stolen-node.md](stolen-node.md): taking the cluster back from a thief, and the design that a review sank
 - [operating.md](operating.md): telling a volunteer whether the data is safe
 - [members-page.md](members-page.md): one committed file, kept apart from members' files on the same host, with a traded key and uploads that resume by MD5
+- [signing-in.md](signing-in.md): invitations, passkeys, a provider and shared links, with keys that are derived and cost no gossip
 - [dashboard.md](dashboard.md): a day of the whole cluster's waits at no idle cost, when room runs out, and acting safely from a browser
 - [suspensions.md](suspensions.md): suspending and deleting whatever a policy says, and the audit log
 - [admin-api.md](admin-api.md): refusing what is not understood, logging every act, secrets in doubt, and deleting only what was shown

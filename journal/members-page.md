@@ -66,9 +66,6 @@ counts only whole accounts and the page must list the bucket. So it lists only t
 
 ## What is left
 
-- Invitations, passkeys and OpenID Connect. Each must end in a `Session` (`src/session.ts`), and needs a way to make a lasting key without the typed secret.
-- Keys that last an hour and take none of the 20 places. That needs a call like STS's.
-- Share links, publishing a website, domains and object lock.
-- Thumbnails: a tile loads its whole picture once it is near the screen, and pictures over 20 MB get none.
+- Object lock. Invitations, passkeys, links, websites and thumbnails are in [signing-in.md](signing-in.md).
 - Downloading a folder, restoring a whole folder, renaming, and a rule that removes old versions.
-- A dropped folder that is empty is not made. Only Chromium is tested, and no test cuts a site off under the page.
+- A dropped folder that is empty is not made. Only Chromium is tested.

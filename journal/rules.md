@@ -464,6 +464,8 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 |---|---|---|
 | A key that a failed change has made is not left without its secret | `secrets_in_doubt_are_handed_over` | `a_change_that_fails_and_takes_effect_hands_over_its_secrets` |
 | A name has one account | `a_name_has_one_claim` | `of_three_sites_that_create_one_name_at_once_one_wins` |
+| An invitation admits one credential | `an_invitation_is_used_once` | `of_three_who_use_one_invitation_through_three_sites_at_once_one_joins` |
+| A passkey's answer signs in once | `a_challenge_is_answered_once` | `a_passkeys_answer_signs_in_once_and_changes_nothing_that_is_gossiped` |
 | A revoked key leaves no heir, also through a gateway that has not heard | `keys_are_judged_in_the_change` | `a_gateway_that_has_not_heard_of_a_revocation_makes_no_key_for_the_thief` |
 | A node that returns judges rights by quorum | `returning_node_asks_a_quorum` | `a_site_that_was_stopped_paused_or_cut_off_obeys_no_key_that_was_revoked_meanwhile` |
 | A change of rights outwaits an absence that is too short to be noticed | `change_of_rights_waits_for_every_node` | `nor_does_a_node_that_was_away_only_while_the_revocation_was_made` |
