@@ -10,7 +10,7 @@
 //! | `wire`, `crypto` | packets, and the Noise handshake that keys them |
 //! | `session` | calls between two nodes: fragments, probes, windows |
 //! | `engine` | all peers: dialling, home routers, relays, the site's cap |
-//! | `network`, `socket` | the only parts that touch the world |
+//! | `network`, `socket`, `waits` | the only parts that touch the world |
 
 mod chance;
 mod crypto;
@@ -20,6 +20,7 @@ mod network;
 mod outbox;
 mod session;
 mod socket;
+mod waits;
 mod wire;
 
 use std::{net::SocketAddr, num::NonZeroU64, ops::Add};

@@ -4,7 +4,7 @@ use std::{
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr},
     task::{Context, Poll, ready},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
@@ -12,7 +12,10 @@ use noq_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
 use tokio::{io::Interest, net::UdpSocket};
 
-use crate::outbox::{Outbox, Route};
+use crate::{
+    outbox::{Outbox, Route},
+    waits::Waits,
+};
 
 /// Asked of the kernel, which may give less: 150 ms of a 200 Mbit/s line.
 const BUFFER_BYTES: usize = 4 << 20;
@@ -21,9 +24,6 @@ const BUFFER_BYTES: usize = 4 << 20;
 const DATAGRAM_BYTES: usize = 64 << 10;
 const DATAGRAMS_PER_CALL: usize = 8;
 const MAX_PACKETS_PER_SEND: usize = 40;
-
-/// If the newest packet seems to have waited for longer than this, it is the clock that has jumped.
-const LONGEST_LAG: Duration = Duration::from_secs(1);
 
 pub struct Socket {
     io: UdpSocket,
@@ -36,11 +36,7 @@ pub struct Inbox {
     bytes: Vec<u8>,
     datagrams: [RecvMeta; DATAGRAMS_PER_CALL],
     count: usize,
-    /// By the wall clock, since the kernel stamps packets by that.
-    read_at: Duration,
-    /// The least by which a packet has lately seemed to be read after it came. It is far from zero only if the wall
-    /// clock has jumped, or if this process is shown another one than the kernel's.
-    least_lag: Option<i128>,
+    waits: Waits,
 }
 
 impl Inbox {
@@ -49,21 +45,13 @@ impl Inbox {
             bytes: vec![0; DATAGRAMS_PER_CALL * DATAGRAM_BYTES],
             datagrams: Default::default(),
             count: 0,
-            read_at: Duration::ZERO,
-            least_lag: None,
+            waits: Waits::new(),
         }
-    }
-
-    fn lag(&self, datagram: &RecvMeta) -> Option<i128> {
-        Some(self.read_at.as_micros() as i128 - datagram.timestamp?.as_micros() as i128)
     }
 
     fn note_read(&mut self) {
-        self.read_at = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        if let Some(newest) = self.datagrams[..self.count].last().and_then(|datagram| self.lag(datagram)) {
-            let is_plausible = |least: &i128| newest - least < LONGEST_LAG.as_micros() as i128;
-            self.least_lag = Some(self.least_lag.filter(is_plausible).map_or(newest, |least| newest.min(least + 1)));
-        }
+        let newest = self.datagrams[..self.count].last().and_then(|datagram| datagram.timestamp);
+        self.waits.note_read(newest, self.count < DATAGRAMS_PER_CALL);
     }
 
     /// Each with the time for which it has lain in the socket.
@@ -73,8 +61,7 @@ impl Inbox {
         datagrams.filter(|(datagram, _)| datagram.addr.port() != 0).flat_map(|(datagram, bytes)| {
             let remote = SocketAddr::new(datagram.addr.ip().to_canonical(), datagram.addr.port());
             let route = Route::Direct { remote, local: datagram.dst_ip };
-            let waited = self.lag(datagram).zip(self.least_lag).map_or(0, |(lag, least)| (lag - least).max(0));
-            let waited = Duration::from_micros(waited as u64).min(LONGEST_LAG);
+            let waited = self.waits.of(datagram.timestamp);
             bytes[..datagram.len].chunks(datagram.stride.max(1)).map(move |packet| (route, waited, packet))
         })
     }
