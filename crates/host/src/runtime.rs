@@ -25,6 +25,9 @@ pub trait Runtime: Send + Sync + 'static {
     /// pace of the monotonic one too, by up to a tenth.
     fn oscillator(&self) -> Duration;
 
+    /// For how long the machine has been suspended since it booted, which the monotonic clock leaves out.
+    fn time_suspended(&self) -> Duration;
+
     /// Unpredictable enough for secrets.
     fn random(&self) -> u64;
 }
@@ -47,6 +50,11 @@ impl Runtime for RealRuntime {
 
     fn oscillator(&self) -> Duration {
         clock_gettime(ClockId::MonotonicRaw).try_into().unwrap_or_default()
+    }
+
+    fn time_suspended(&self) -> Duration {
+        let read = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default();
+        read(ClockId::Boottime).saturating_sub(read(ClockId::Monotonic))
     }
 
     fn random(&self) -> u64 {

@@ -50,16 +50,22 @@ pub async fn until_a_task_panics<T>(scenario: impl Future<Output = T>) -> T {
 pub struct Clock {
     began: Instant,
     error_micros: AtomicI64,
+    suspended: Mutex<Duration>,
 }
 
 impl Clock {
     pub fn new(began: Instant) -> Self {
-        Self { began, error_micros: AtomicI64::new(0) }
+        Self { began, error_micros: AtomicI64::new(0), suspended: Mutex::default() }
     }
 
     /// Jumps to this many seconds ahead of the right time, or behind it.
     pub fn set_error(&self, seconds: i64) {
         self.error_micros.store(seconds * 1_000_000, Relaxed);
+    }
+
+    /// Has the kernel report a suspension, in which the monotonic clock stood still.
+    pub fn add_suspension(&self, length: Duration) {
+        *self.suspended.lock() += length;
     }
 
     fn read(&self) -> u64 {
@@ -157,6 +163,10 @@ impl Runtime for Process {
 
     fn oscillator(&self) -> Duration {
         self.clock.began.elapsed()
+    }
+
+    fn time_suspended(&self) -> Duration {
+        *self.clock.suspended.lock()
     }
 
     fn random(&self) -> u64 {

@@ -51,7 +51,7 @@ pub(super) struct CatchUp {
 struct Presence {
     /// When this node was last in touch and yet may have been missing changes.
     doubted: Option<Instant>,
-    /// The machine's clock at the latest tick. Only that one goes on while the machine sleeps.
+    /// [`Cluster::time_with_sleep`] at the latest tick.
     ticked: Option<Date>,
     /// The [`Cluster::present_since`] for which it has caught up.
     caught_up: Option<Instant>,
@@ -89,12 +89,19 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 type Pulled = BTreeMap<NodeId, GossipIs>;
 
 impl Cluster {
+    /// A time that jumps when this machine has slept: at once if its kernel knows, and else when it hears the other
+    /// sites' clocks. A step of one site's wall clock does not move it, and so costs that site's requests no trip.
+    pub(super) fn time_with_sleep(&self) -> Date {
+        let date = if rule("clock_step_is_no_sleep") { self.peers.date() } else { self.host.runtime.wall_clock() };
+        date + if rule("suspension_is_absence") { self.host.runtime.time_suspended() } else { Duration::ZERO }
+    }
+
     /// Since when this node has not been stopped, paused or cut off. `None` while it is.
     fn present_since(&self) -> Option<Instant> {
         let in_touch = self.peers.health.in_touch_since()?;
         let presence = self.gossip.catch_up.presence.lock();
         let since = presence.doubted.map_or(in_touch, |doubted| doubted.max(in_touch));
-        (!presence.has_slept(self.host.runtime.wall_clock())).then_some(since)
+        (!presence.has_slept(self.time_with_sleep())).then_some(since)
     }
 
     /// Whether this node may have missed a change since then.
@@ -112,7 +119,7 @@ impl Cluster {
         let is_heard = |site: &Site| !self.peers.health.is_silent(site);
         let is_in_minority =
             self.layout().is_some_and(|layout| !self.make_most(&self.counted_sites(&layout), is_heard));
-        let (mut presence, now) = (self.gossip.catch_up.presence.lock(), self.host.runtime.wall_clock());
+        let (mut presence, now) = (self.gossip.catch_up.presence.lock(), self.time_with_sleep());
         if (is_in_minority && rule("minority_is_away")) || presence.has_slept(now) {
             presence.doubted = Some(Instant::now());
         }

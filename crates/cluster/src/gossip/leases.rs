@@ -68,7 +68,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, from, AskLease(last)| async move { Ok(cluster.grant_lease(from, last)) });
 }
 
-/// By both clocks, since the monotonic one stands still while the machine sleeps, and the other can be set back.
+/// By the monotonic clock, which stands still while the machine sleeps, and [`Cluster::time_with_sleep`], which can go back.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Moment(Instant, Date);
 
@@ -116,7 +116,7 @@ impl Cluster {
     }
 
     fn moment(&self) -> Moment {
-        Moment(Instant::now(), self.host.runtime.wall_clock())
+        Moment(Instant::now(), self.time_with_sleep())
     }
 
     fn grant_lease(&self, holder: NodeId, last: Option<Cursor>) -> Option<Grant> {

@@ -9,6 +9,7 @@ mod blocks;
 mod buckets;
 mod calendar;
 mod catch_up;
+mod clock_steps;
 mod clocks;
 mod copies;
 mod crowded_keys;
