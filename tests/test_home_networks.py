@@ -5,6 +5,7 @@ import os
 import re
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from botocore.exceptions import ClientError
@@ -113,3 +114,47 @@ def test_homes_with_no_forwarded_port_join_serve_and_keep_their_cap(internet, ne
     wait_for("the homes to talk directly", homes_make_a_quorum)
     assert cluster.s3(mate).get_object(Bucket=bucket, Key="small")["Body"].read() == b"with no relay"
     assert cluster.s3(porto).get_object(Bucket=bucket, Key="large")["Body"].read() == body
+
+
+def set_cap(node, value, logged):
+    file, seen = node.dir / "cobble.toml", len(node.log.read_text())
+    file.write_text(re.sub(r"(?m)^(# )?site_send_mbit = .*", f"site_send_mbit = {value}", file.read_text()))
+    wait_for(f"the log to say {logged}", lambda: logged in node.log.read_text()[seen:])
+
+
+def test_downloads_share_a_cap_that_is_set_by_the_hour_with_no_restart(internet, new_cluster):
+    cluster, home = new_cluster(), internet.home(2)
+    router = internet.namespaces[1]
+    lyon = join(cluster, "lyon", internet.open_site(1), None)
+    gent = [join(cluster, "gent", home, lyon) for _ in range(2)]
+    join(cluster, "porto", internet.open_site(3), lyon)
+    cluster.apply()
+    cluster.key = cluster.new_key("tests")
+    bucket, bodies = cluster.new_bucket(), {"large": os.urandom(1_500_000), "small": os.urandom(30_000)}
+    for key, body in bodies.items():
+        cluster.s3(gent[0]).put_object(Bucket=bucket, Key=key, Body=body)
+    clients = [cluster.s3(node) for node in gent]
+
+    def mbit_of(key, count):
+        def download(number):
+            assert clients[number % 2].get_object(Bucket=bucket, Key=key)["Body"].read() == bodies[key]
+
+        start = time.monotonic()
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(download, range(count)))
+        # The cap lets up to half a second's worth pass at once.
+        return count * len(bodies[key]) * 8e-6 / (time.monotonic() - start + 0.5)
+
+    earlier, later = (time.strftime("%H:%M", time.localtime(time.time() + hours * 3600)) for hours in (-3, 3))
+    for node in gent:
+        set_cap(node, f'{{ "{earlier}" = 4, "{later}" = "none" }}', "send_mbit=4")
+    assert mbit_of("large", 2) <= 4
+
+    set_cap(gent[0], '{ "25:00" = 90, "07:00" = 90 }', '"25:00" is no time of day')
+    assert mbit_of("small", 100) <= 4
+
+    # The router stands for a laptop on the LAN. At the cap these would take ten minutes, which counts as a hang.
+    internet.run(router, "nft add rule router in iifname lan accept")
+    url = clients[0].generate_presigned_url("get_object", {"Bucket": bucket, "Key": "large"})
+    curl = ["curl", "--silent", "--noproxy", "*", "--write-out", "%{size_download} ", *["-o", os.devnull, url] * 200]
+    assert run("ip", "netns", "exec", router, *curl).stdout.split() == ["1500000"] * 200

@@ -10,9 +10,11 @@ use cobble_disk::{BlockDisks, DiskState, Owner, Probe, Reserve, RocksStore, Stag
 use cobble_host::{
     Batch, Host, RealRuntime, Room, Rows, Scan, Store,
     disk::{LARGE_TABLE, LOST_TABLE},
+    uplink::Uplink,
 };
 use cobble_model::NodeId;
 use cobble_net::{Cap, Network, NodeKey};
+use tokio::sync::watch;
 
 use crate::{
     folder::{Folder, read_checked, write_checked},
@@ -118,6 +120,10 @@ impl RealMachine {
         }
     }
 
+    pub fn uplink(&self) -> Arc<dyn Uplink> {
+        self.network.clone()
+    }
+
     pub fn locator(&self) -> cobble_names::Locator {
         let network = self.network.clone();
         Arc::new(move |node| Some(network.address_of(node)?.ip()))
@@ -128,10 +134,13 @@ impl RealMachine {
     }
 
     /// Keeps telling the network which nodes share the site's cap.
-    pub async fn hold_to(self, cap: Cap, cluster: Arc<Cluster>) {
+    pub async fn hold_to(self, mut cap: watch::Receiver<Cap>, cluster: Arc<Cluster>) {
         loop {
-            self.network.set_cap(cap, cluster.site_mates());
-            tokio::time::sleep(NEIGHBOURS_CHECKED_EVERY).await;
+            self.network.set_cap(*cap.borrow(), cluster.site_mates());
+            tokio::select! {
+                Ok(()) = cap.changed() => {}
+                () = tokio::time::sleep(NEIGHBOURS_CHECKED_EVERY) => {}
+            }
         }
     }
 

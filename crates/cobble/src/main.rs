@@ -1,5 +1,6 @@
 //! The one binary. `init` and `serve` make and run a node; every other command is a client of a node's admin API.
 
+mod cap;
 mod commands;
 mod dev;
 mod folder;

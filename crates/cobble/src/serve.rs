@@ -10,7 +10,6 @@ use cobble_certificates::Certificates;
 use cobble_cluster::{Cluster, Contact, TrustList};
 use cobble_model::Format;
 use cobble_names::{Local, Names};
-use cobble_net::Cap;
 use cobble_objects::Objects;
 use futures::FutureExt;
 use prometheus_client::{metrics::gauge::ConstGauge, registry::Registry};
@@ -125,9 +124,7 @@ impl Serve {
         tokio::spawn(keep_label(cluster.clone(), folder.clone(), labelled_format));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
         tokio::spawn(remember_peers(cluster.clone(), machine.clone(), folder.clone(), trust_list.clone()));
-        if settings.cap() != Cap::default() {
-            tokio::spawn(machine.clone().hold_to(settings.cap(), cluster.clone()));
-        }
+        tokio::spawn(machine.clone().hold_to(crate::cap::follow(folder.clone(), &settings), cluster.clone()));
 
         let mut registry = Registry::with_prefix("cobble");
         let memory_limit = ConstGauge::new(memory::limit());
@@ -141,6 +138,7 @@ impl Serve {
             objects.clone(),
             names.clone(),
             certificates.clone(),
+            machine.uplink(),
             memory::limit(),
             &mut registry,
         );

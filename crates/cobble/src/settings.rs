@@ -1,21 +1,15 @@
 //! What `cobble.toml` holds. A name that this release does not know is an error, so a typo never passes silently.
 
-use std::{
-    net::SocketAddr,
-    num::{NonZeroU64, NonZeroUsize},
-    path::PathBuf,
-    time::Duration,
-};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use cobble_cluster::{Origin, Token, Tuning};
-use cobble_net::Cap;
 use serde::Deserialize;
 
+use crate::cap::Schedule;
+
 const MAX_SITE_NAME: usize = 64;
-/// With less, one block takes ten seconds.
-const MIN_CAP_MBIT: f64 = 1.0;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,11 +21,13 @@ pub struct Settings {
     pub listen: SocketAddr,
     #[serde(default)]
     pub advertise: Vec<String>,
-    /// These two caps keep a part of the line for the household. What it gains by that was not measured, and no entry of
-    /// the journal is about the caps: `journal/thin-lines.md` tells how Cobble gives way without them. They are off since
-    /// only the household knows its line, and a cap slows repair. Set them if the household finds its internet slow.
-    pub site_send_mbit: Option<f64>,
-    pub site_receive_mbit: Option<f64>,
+    /// These two caps keep a part of the line for the household: see `journal/capping-downloads.md`, and
+    /// `journal/thin-lines.md` for how Cobble gives way without them. They are off since only the household knows its
+    /// line, and a cap slows downloads and repair. Set them if the household finds its internet slow.
+    #[serde(default)]
+    pub site_send_mbit: Schedule,
+    #[serde(default)]
+    pub site_receive_mbit: Schedule,
     pub s3_listen: SocketAddr,
     pub admin_listen: SocketAddr,
     cluster: String,
@@ -77,21 +73,11 @@ impl Settings {
         );
         ensure!(settings.capacity >= ByteSize::mb(1), "the capacity is under 1MB: give it a unit, as in 100GB or 4TB");
         ensure!(settings.partitions > 0, "a cluster has at least one partition");
-        let is_usable = |cap: f64| cap >= MIN_CAP_MBIT;
-        ensure!(
-            settings.site_send_mbit.into_iter().chain(settings.site_receive_mbit).all(is_usable),
-            "a site's cap is at least {MIN_CAP_MBIT} Mbit/s; for none, take the line out"
-        );
         for address in &settings.advertise {
             let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
             ensure!(has_port, "the advertised address {address} has no port: write it as HOST:PORT");
         }
         Ok(settings)
-    }
-
-    pub fn cap(&self) -> Cap {
-        let in_bytes = |mbit: Option<f64>| NonZeroU64::new((mbit? * 1e6 / 8.0) as u64);
-        Cap { send: in_bytes(self.site_send_mbit), receive: in_bytes(self.site_receive_mbit) }
     }
 
     pub fn origin(&self) -> Result<Origin> {

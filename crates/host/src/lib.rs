@@ -9,6 +9,7 @@ pub mod disk;
 pub mod net;
 mod room;
 pub mod runtime;
+pub mod uplink;
 
 use std::sync::Arc;
 

@@ -10,9 +10,11 @@
 //! | `wire`, `crypto` | packets, and the Noise handshake that keys them |
 //! | `session` | calls between two nodes: fragments, probes, windows |
 //! | `engine` | all peers: dialling, home routers, relays, the site's cap |
+//! | `clients` | answers to S3 clients, which wait for room under that cap |
 //! | `network`, `socket`, `waits` | the only parts that touch the world |
 
 mod chance;
+mod clients;
 mod crypto;
 mod engine;
 mod key;

@@ -18,6 +18,7 @@ use cobble_host::{
     Class, NetError, Service, Transport,
     net::{Congestion, MAX_MESSAGE, Path},
     runtime::{expendable, extra_threads},
+    uplink::{Lane, Uplink},
 };
 use cobble_model::NodeId;
 use futures::{
@@ -34,6 +35,7 @@ use tokio::{
 
 use crate::{
     Cap, NodeKey, Settings, Traffic,
+    clients::Clients,
     engine::Engine,
     outbox::{Outbox, Request, Route, Ticket},
     session::Order,
@@ -53,6 +55,7 @@ const MAX_STRANGER_REQUESTS: usize = 64;
 /// The [`Transport`] of a real node. Dropping it frees its port.
 pub struct Network {
     shared: Arc<Shared>,
+    clients: Clients,
     tasks: Mutex<JoinSet<()>>,
 }
 
@@ -82,7 +85,9 @@ impl Network {
         let mut tasks = JoinSet::new();
         tasks.spawn(shared.clone().watch_own_addresses());
         tasks.spawn(shared.clone().run());
-        Ok(Arc::new(Self { shared, tasks: Mutex::new(tasks) }))
+        let granter = shared.clone();
+        let clients = Clients::start(&mut tasks, move |lane, wanted| granter.grant(lane, wanted));
+        Ok(Arc::new(Self { shared, clients, tasks: Mutex::new(tasks) }))
     }
 
     /// Tells every peer that this node is going, so that none waits for it, and fails every call from now on.
@@ -96,6 +101,7 @@ impl Network {
     /// Holds this node and its `neighbours`, the other nodes of its site, to a cap that they share. It is to be
     /// repeated every few seconds, to follow nodes that come, go or move.
     pub fn set_cap(&self, cap: Cap, neighbours: Vec<NodeId>) {
+        self.clients.follow(cap);
         self.shared.state.lock().engine.set_cap(cap, neighbours);
     }
 
@@ -132,7 +138,7 @@ impl Network {
 }
 
 /// A tunnel has no broadcast address, and is no LAN.
-fn is_lan_of(interface: &IfAddr, peer: IpAddr) -> bool {
+pub fn is_lan_of(interface: &IfAddr, peer: IpAddr) -> bool {
     !interface.is_loopback()
         && match (interface, peer.to_canonical()) {
             (IfAddr::V4(own), IpAddr::V4(peer)) => {
@@ -141,6 +147,12 @@ fn is_lan_of(interface: &IfAddr, peer: IpAddr) -> bool {
             (IfAddr::V6(own), IpAddr::V6(peer)) => own.ip & own.netmask == peer & own.netmask,
             _ => false,
         }
+}
+
+impl Uplink for Network {
+    fn ask(&self, client: IpAddr, lane: Lane, wanted: usize) -> Option<oneshot::Receiver<usize>> {
+        self.clients.ask(client, lane, wanted)
+    }
 }
 
 impl Transport for Network {
@@ -215,6 +227,12 @@ impl Shared {
             waker.wake();
         }
         self.follow_up(out);
+    }
+
+    fn grant(self: &Arc<Self>, lane: Lane, wanted: usize) -> Result<usize, Instant> {
+        let mut granted = Ok(wanted);
+        self.act(|engine, now, out| granted = engine.grant(now, lane, wanted, out));
+        granted
     }
 
     fn follow_up(self: &Arc<Self>, out: Outbox) {

@@ -32,7 +32,7 @@ const LOSS_PACKETS: RangeInclusive<f64> = 400.0..=2000.0;
 const REPORT_INTERVAL: Duration = Duration::from_millis(40);
 
 /// The imaginary queue is ignored up to this, since reports arrive in lumps, and it holds no more than that.
-const ALLOWANCE: Duration = Duration::from_millis(100);
+pub(super) const ALLOWANCE: Duration = Duration::from_millis(100);
 const MAX_BACKLOG: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -42,19 +42,21 @@ pub struct Line {
     pub congestion: Congestion,
     /// The sessions that have measured something since [`Engine::measure`].
     pub heard: foldhash::HashSet<SessionId>,
-    sending: Meter,
+    pub(super) sending: Meter,
     receiving: Meter,
+    /// For each lane of answers to clients, until when this node has used up its share of the cap.
+    pub(super) shares_spent_until: [Option<Instant>; 2],
     /// The other nodes of this site, and where their packets come from. Traffic with them is not on the line.
-    neighbours: Vec<NodeId>,
+    pub(super) neighbours: Vec<NodeId>,
     lan: HashSet<SocketAddr>,
     report: Option<Instant>,
 }
 
 #[derive(Default)]
-struct Meter {
-    bytes_per_second: Option<NonZeroU64>,
+pub(super) struct Meter {
+    pub bytes_per_second: Option<NonZeroU64>,
     empty_at: Option<Instant>,
-    unreported: u64,
+    pub unreported: u64,
 }
 
 impl Meter {
@@ -66,12 +68,15 @@ impl Meter {
     }
 
     fn count(&mut self, now: Instant, packet_len: usize) {
-        let bytes = packet_len as u64 + HEADERS;
+        self.spend(now, packet_len as u64 + HEADERS);
+    }
+
+    pub fn spend(&mut self, now: Instant, bytes: u64) {
         self.add(now, bytes);
         self.unreported += bytes;
     }
 
-    fn backlog(&self, now: Instant) -> Duration {
+    pub fn backlog(&self, now: Instant) -> Duration {
         self.empty_at.map_or(Duration::ZERO, |at| at - now)
     }
 }
@@ -142,7 +147,7 @@ impl Engine {
         }
     }
 
-    fn report_soon(&mut self, now: Instant) {
+    pub(super) fn report_soon(&mut self, now: Instant) {
         let at = self.line.report.or(Some(now + REPORT_INTERVAL));
         self.alarms.set(Alarm::Report, &mut self.line.report, at);
     }

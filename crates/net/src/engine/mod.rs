@@ -3,6 +3,7 @@
 //!
 //! After anything has happened to a session, [`Engine::settle`] decides what follows and when to look at it again.
 
+mod answers;
 mod contain;
 mod dial;
 #[cfg(feature = "fuzz")]

@@ -20,7 +20,7 @@ use crate::{
     access::MAX_KEY_BYTES,
     admission::{Payer, Slot},
     headers::{scheme, text},
-    presence::{DEAF_TIMEOUT, Line, Socket},
+    presence::{DEAF_TIMEOUT, Line, Pace, Socket},
     rules::policy_conditions::Source,
 };
 
@@ -160,7 +160,7 @@ impl Shared {
             client = self.admit(from, true, Line::new(&stream, carrier));
             first = client.first_byte(&stream, &mut stopping).await?;
         }
-        let stream = client.line.attach(stream);
+        let stream = client.line.attach(stream, Pace::new(self.uplink.clone(), client.ip));
         match first {
             Some(TLS_HANDSHAKE) => {
                 client.unless_evicted(Box::pin(self.converse_securely(stream, &client, stopping))).await

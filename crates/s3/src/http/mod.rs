@@ -21,15 +21,16 @@ mod website;
 use std::{pin::pin, sync::Arc};
 
 use cobble_certificates::Certificates;
+use cobble_host::uplink::Uplink;
 use cobble_names::Names;
 use cobble_objects::{Bucket, Objects, Signer};
 use hyper::{
     HeaderMap, Method, StatusCode,
     body::{Body as _, Incoming},
     header::{
-        ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_DISPOSITION, CONTENT_SECURITY_POLICY,
-        CONTENT_TYPE, DATE, EXPECT, HOST, HeaderName, HeaderValue, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH,
-        IF_UNMODIFIED_SINCE, ORIGIN, RANGE, X_CONTENT_TYPE_OPTIONS,
+        ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_DISPOSITION, CONTENT_LENGTH,
+        CONTENT_SECURITY_POLICY, CONTENT_TYPE, DATE, EXPECT, HOST, HeaderName, HeaderValue, IF_MATCH,
+        IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, ORIGIN, RANGE, X_CONTENT_TYPE_OPTIONS,
     },
     http::request::Parts,
 };
@@ -76,6 +77,7 @@ struct Shared {
     context: Arc<Context>,
     api: S3Service,
     certificates: Arc<Certificates>,
+    uplink: Arc<dyn Uplink>,
     tls: rustls::ServerConfig,
     /// Connections that this node carries for the other nodes of its site.
     most_handed_over: usize,
@@ -89,6 +91,7 @@ impl Server {
         objects: Arc<Objects>,
         names: Arc<Names>,
         certificates: Arc<Certificates>,
+        uplink: Arc<dyn Uplink>,
         memory: u64,
         registry: &mut Registry,
     ) -> Self {
@@ -103,7 +106,7 @@ impl Server {
         let api = api::service(context.clone());
         let (tls, metrics) = (tls::common_config(), Metrics::new(registry));
         let most_handed_over = (memory / MEMORY_PER_HANDOVER).min(MOST_HANDED_OVER) as usize;
-        Self(Arc::new(Shared { context, api, certificates, tls, most_handed_over, metrics, request_ids }))
+        Self(Arc::new(Shared { context, api, certificates, uplink, tls, most_handed_over, metrics, request_ids }))
     }
 }
 
@@ -145,6 +148,8 @@ impl Shared {
         let is_last = (came_by_name && self.should_move_on(client, &response, started).await) || is_last;
         response.headers_mut().extend(is_last.then(|| (CONNECTION, HeaderValue::from_static("close"))));
         client.line.note_answer();
+        let declared = || text(response.headers(), CONTENT_LENGTH)?.parse().ok();
+        client.line.expect(response.body().size_hint().exact().or_else(declared));
         self.dated(response)
     }
 

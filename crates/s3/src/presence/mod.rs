@@ -4,6 +4,7 @@
 //! ahead of it. So before an old request replaces what may be a newer write, the client must have taken a new [`probe`].
 //! A proxy takes that itself, so a request that has stood still for long replaces no newer write at all.
 
+mod pace;
 mod probe;
 mod socket;
 
@@ -27,7 +28,7 @@ use self::{
     socket::SocketView,
 };
 
-pub(crate) use self::{probe::Manner, socket::Socket};
+pub(crate) use self::{pace::Pace, probe::Manner, socket::Socket};
 
 /// How long a client may leave a response unread.
 pub(crate) const DEAF_TIMEOUT: Duration = Duration::from_secs(120);
@@ -81,14 +82,19 @@ impl Line {
         Self { socket, carrier, probes, last_answer: Mutex::new(Age::of(age)), client_clock }
     }
 
-    pub(crate) fn attach(&self, stream: TcpStream) -> Socket {
-        let (socket, view) = Socket::new(stream);
+    pub(crate) fn attach(&self, stream: TcpStream, pace: Pace) -> Socket {
+        let (socket, view) = Socket::new(stream, pace);
         self.socket.get_or_init(|| view);
         socket
     }
 
     pub(crate) fn with_probes<S>(&self, stream: S) -> Probed<'_, S> {
         self.probes.carry(stream)
+    }
+
+    /// Tells the [`Pace`] how long the body of the next answer is.
+    pub(crate) fn expect(&self, length: Option<u64>) {
+        self.socket.get().inspect(|socket| socket.expect(length));
     }
 
     pub(crate) fn note_answer(&self) {

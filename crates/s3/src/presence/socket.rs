@@ -4,7 +4,7 @@ use std::{
     io::{self, IoSlice},
     pin::Pin,
     sync::{Arc, Weak},
-    task::{Context, Poll},
+    task::{Context, Poll, ready},
 };
 
 use cobble_names::{TcpInfo, has_hung_up};
@@ -14,8 +14,11 @@ use tokio::{
     net::TcpStream,
 };
 
+use super::Pace;
+
 struct Counted {
     stream: TcpStream,
+    pace: Pace,
     written: u64,
 }
 
@@ -27,8 +30,8 @@ pub(crate) struct Socket(Arc<Mutex<Counted>>);
 pub(super) struct SocketView(Weak<Mutex<Counted>>);
 
 impl Socket {
-    pub(super) fn new(stream: TcpStream) -> (Self, SocketView) {
-        let shared = Arc::new(Mutex::new(Counted { stream, written: 0 }));
+    pub(super) fn new(stream: TcpStream, pace: Pace) -> (Self, SocketView) {
+        let shared = Arc::new(Mutex::new(Counted { stream, pace, written: 0 }));
         let view = SocketView(Arc::downgrade(&shared));
         (Self(shared), view)
     }
@@ -43,10 +46,25 @@ impl SocketView {
         TcpInfo::of(&self.0.upgrade()?.lock().stream).ok()
     }
 
+    pub(super) fn expect(&self, length: Option<u64>) {
+        if let Some(socket) = self.0.upgrade() {
+            socket.lock().pace.expect(length);
+        }
+    }
+
     /// The bytes that have been handed to the kernel.
     pub(super) fn written(&self) -> Option<u64> {
         Some(self.0.upgrade()?.lock().written)
     }
+}
+
+fn first_bytes<'a>(slices: &'a [IoSlice<'_>], mut count: usize) -> Vec<IoSlice<'a>> {
+    let cut = |slice: &'a IoSlice<'_>| {
+        let length = slice.len().min(count);
+        count -= length;
+        IoSlice::new(&slice[..length])
+    };
+    slices.iter().map(cut).collect()
 }
 
 impl AsyncRead for Socket {
@@ -65,8 +83,12 @@ impl AsyncWrite for Socket {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Counted { stream, written } = &mut *self.0.lock();
+        let Counted { stream, pace, written } = &mut *self.0.lock();
+        let wanted = slices.iter().map(|slice| slice.len()).sum();
+        let room = ready!(pace.poll_room(cx, wanted));
+        let slices = if room < wanted { &first_bytes(slices, room)[..] } else { slices };
         Pin::new(stream).poll_write_vectored(cx, slices).map_ok(|length| {
+            pace.note_written(length);
             *written += length as u64;
             length
         })
