@@ -190,6 +190,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-many-lost-blocks.md](bug-many-lost-blocks.md): many lost blocks kept a move from ending
 - [bug-marker-at-the-end-of-a-page.md](bug-marker-at-the-end-of-a-page.md): a lone delete marker at the end of a page never expired
 - [bug-overdue-by-a-clock-step.md](bug-overdue-by-a-clock-step.md): a step of the clock made fresh requests overdue
+- [bug-clock-step-slows-requests.md](bug-clock-step-slows-requests.md): a step of one site's clock was taken for a sleep
 - [bug-read-with-one-free-disk.md](bug-read-with-one-free-disk.md): a read got 503 although one disk had time
 - [bug-reads-outlast-the-winner.md](bug-reads-outlast-the-winner.md): reads that met a dead deletion went on competing after one of them had won
 - [bug-same-lost-blocks-sought.md](bug-same-lost-blocks-sought.md): blocks that were lost for good kept others from being sought

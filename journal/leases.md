@@ -45,7 +45,7 @@ By the code:
 
 ## What is assumed
 
-- **One of a machine's two clocks runs while it stands still.** A virtual machine that is frozen with both goes on with the lease that it had, for up to 3.5 s of its own time. Nothing in it can tell that time has passed.
+- **A machine's kernel [counts the time](bug-clock-step-slows-requests.md) for which it stands still.** A virtual machine that is frozen with its clocks goes on with the lease that it had, for up to 3.5 s of its own time. Nothing in it can tell that time has passed.
   The only cure is to ask others before each answer, which is the second option above.
 - **No group of nodes is cut off from their own sites and the changing node, and yet spans most sites.** That takes a split inside a site. To the rest, such a node looks just like a dead one. A rule that covered it would have to
   refuse revocations while single nodes are dead in a few sites, which at 120 old desktops is most days. With three sites the least case is three cuts at once: a site is cut off from the other two, except for one node, which is

@@ -470,6 +470,8 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A node that returns judges rights by quorum | `returning_node_asks_a_quorum` | `a_site_that_was_stopped_paused_or_cut_off_obeys_no_key_that_was_revoked_meanwhile` |
 | A change of rights outwaits an absence that is too short to be noticed | `change_of_rights_waits_for_every_node` | `nor_does_a_node_that_was_away_only_while_the_revocation_was_made` |
 | A pull from a node that was away too proves nothing | `witness_must_be_caught_up` | `sites_that_were_away_together_do_not_take_each_others_word` |
+| A machine that was suspended has been away | `suspension_is_absence` | `a_machine_that_wakes_from_a_suspension_catches_up_before_it_trusts_its_gossip` |
+| One whose clock was stepped has not | `clock_step_is_no_sleep` | `a_step_of_one_sites_clock_costs_no_request_a_trip_for_its_key` |
 | Sites that are cut off together are away | `minority_is_away` | `two_sites_that_hear_only_each_other_are_away_and_acknowledge_no_revocation` |
 | And acknowledge no change of rights | `change_of_rights_needs_most_sites` | the same |
 | All sites but the expelled ones are enough for a change of rights | `expelled_sites_do_not_count` | `keys_can_be_ended_while_half_of_the_layouts_sites_are_expelled` |
