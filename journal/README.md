@@ -65,6 +65,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [transport.md](transport.md): QUIC, TCP or datagrams of our own
 - [large-sites.md](large-sites.md): the storms of dials, handshakes and warnings among 1,000 nodes
 - [full-line.md](full-line.md): a thin line that fell behind once, and stayed full
+- [capping-downloads.md](capping-downloads.md): how answers to clients share a site's cap with the traffic between sites
 - [thin-lines.md](thin-lines.md): what gives way on a line that is offered too much, and in which order
 - [near-blocks.md](near-blocks.md): writing a thumbnail in one trip
 - [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
