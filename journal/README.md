@@ -34,6 +34,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [strict-requests.md](strict-requests.md): refusing what is not understood completely, and fuzzing for it
 - [admission.md](admission.md): what a stranger or one member can cost a node, and who pays
 - [s3-front.md](s3-front.md): what the `s3s` library does, and what we do
+- [streams-of-a-gallery.md](streams-of-a-gallery.md): how a visitor gets many HTTP/2 streams without costing a crowd its room
 - [one-name.md](one-name.md): leading members to a live site by DNS, and what their tools make of it
 - [certificates.md](certificates.md): who orders certificates, and where thousands of them lie
 

@@ -48,6 +48,17 @@ def test_the_guide_ends_with_https_under_every_name(internet, visit):
     assert internet["porto"].findings() == set()
 
 
+def test_a_gallery_of_small_and_large_pictures_comes_whole_over_many_streams(internet):
+    member, site = internet["member"], "https://ada-site.web.example.org"
+    member.run(
+        "mkdir gallery; head -c 26000 /dev/urandom > gallery/small; head -c 700000 /dev/urandom > gallery/large\n"
+        "aws s3 sync gallery s3://ada-site --acl public-read"
+    )
+    fetch = f"curl -sZ --parallel-max 100 -w '%{{http_code}} %{{num_connects}},' '{site}/{{large,small}}?[1-45]'"
+    assert sorted(member.out(f"{fetch} -o 'gallery/#1-#2'").split(",")[:-1]) == ["200 0"] * 89 + ["200 1"]
+    member.run("for copy in gallery/*-*; do cmp $copy ${copy%-*}; done; rm -r gallery")
+
+
 def test_a_buckets_names_lead_to_its_home_and_the_plain_name_to_two_sites(internet):
     member = internet["member"]
     member.run("aws s3api create-bucket --bucket far --create-bucket-configuration LocationConstraint=porto")

@@ -36,10 +36,9 @@ use crate::{
     presence::{DEAF_TIMEOUT, Socket},
 };
 
-const MAX_STREAMS: u32 = 16;
 /// Of a request's head, and of what a stream has waiting to be sent.
 const MAX_BUFFER: u32 = 16 << 10;
-/// Each stream may hold a head and a short response, 48 kB, and a connection's place stands for 128 kB.
+/// Each of its own 16 streams may hold a head and a short response, 48 kB, and a connection's place stands for 128 kB.
 const PLACES: usize = 6;
 /// Websites take no bodies, so the protocol's least will do.
 const WINDOW: u32 = 65_535;
@@ -67,18 +66,24 @@ impl Shared {
         mut stopping: watch::Receiver<()>,
     ) -> io::Result<()> {
         let places: Vec<_> = (1..PLACES).map(|_| self.context.admission.connect(client.ip)).collect();
-        let signs = Arc::new(Signs::default());
-        let service = service_fn(|request| {
-            let (shared, client, signs) = (self.clone(), client.clone(), signs.clone());
+        let (signs, room) = (Arc::new(Signs::default()), self.spare_streams.connect());
+        let service = service_fn(|mut request: hyper::Request<Incoming>| {
+            let (shared, client, signs, room) = (self.clone(), client.clone(), signs.clone(), room.clone());
             async move {
+                let turn = room.turn().await;
+                request.extensions_mut().insert(turn.clone());
                 let mut response = shared.respond_in_http2(request, &client).await;
                 response.headers_mut().remove(CONNECTION).inspect(|_| signs.should_close.notify_one());
-                let note = move |frame| (signs.has_sent.store(true, Relaxed), frame).1;
+                let note = move |frame| {
+                    let _held_by_the_body = &turn;
+                    signs.has_sent.store(true, Relaxed);
+                    frame
+                };
                 Ok::<_, Infallible>(response.map(|body| body.map_frame(note)))
             }
         });
         let mut builder = http2::Builder::new(Streams);
-        builder.timer(TokioTimer::new()).max_concurrent_streams(MAX_STREAMS).max_header_list_size(MAX_BUFFER);
+        builder.timer(TokioTimer::new()).max_concurrent_streams(room.most()).max_header_list_size(MAX_BUFFER);
         builder.max_send_buf_size(MAX_BUFFER as usize);
         builder.initial_connection_window_size(WINDOW).initial_stream_window_size(WINDOW);
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));

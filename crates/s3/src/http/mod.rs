@@ -15,6 +15,7 @@ mod plain_read;
 mod request_id;
 pub(crate) mod signature;
 mod steering;
+mod streams;
 mod tls;
 mod website;
 
@@ -81,6 +82,7 @@ struct Shared {
     tls: rustls::ServerConfig,
     /// Connections that this node carries for the other nodes of its site.
     most_handed_over: usize,
+    spare_streams: streams::SpareStreams,
     metrics: Metrics,
     request_ids: RequestIds,
 }
@@ -106,7 +108,18 @@ impl Server {
         let api = api::service(context.clone());
         let (tls, metrics) = (tls::common_config(), Metrics::new(registry));
         let most_handed_over = (memory / MEMORY_PER_HANDOVER).min(MOST_HANDED_OVER) as usize;
-        Self(Arc::new(Shared { context, api, certificates, uplink, tls, most_handed_over, metrics, request_ids }))
+        let spare_streams = streams::SpareStreams::new(memory);
+        Self(Arc::new(Shared {
+            context,
+            api,
+            certificates,
+            uplink,
+            tls,
+            most_handed_over,
+            spare_streams,
+            metrics,
+            request_ids,
+        }))
     }
 }
 

@@ -11,7 +11,7 @@ use hyper::{
 use percent_encoding::percent_decode_str;
 use s3s::{Body, dto::WebsiteConfiguration};
 
-use super::{Client, Exchange, Request, Response, bucket_in_host, identify, response};
+use super::{Client, Exchange, Request, Response, bucket_in_host, identify, response, streams::StreamTurn};
 use crate::{
     access::{Action, MAX_KEY_BYTES},
     admission::Payer,
@@ -60,6 +60,7 @@ pub(super) async fn serve(
             bucket: &bucket,
             site: &site,
             query: request.uri.query(),
+            stream: request.extensions.get(),
             with_body: request.method == Method::GET,
         };
         visit.answer(&path.ok_or_else(|| refusal!(InvalidURI))?).await
@@ -72,6 +73,8 @@ struct Visit<'a> {
     bucket: &'a Bucket,
     site: &'a WebsiteConfiguration,
     query: Option<&'a str>,
+    /// Only in HTTP/2.
+    stream: Option<&'a Arc<StreamTurn>>,
     with_body: bool,
 }
 
@@ -125,6 +128,9 @@ impl Visit<'_> {
     async fn page(&self, call: &Call<'_>, key: &str, object: &Object) -> Result<Response> {
         if let Some((_, place)) = object.attributes.fields.iter().find(|(field, _)| *field == Field::WebsiteRedirect) {
             return moved(StatusCode::MOVED_PERMANENTLY, place);
+        }
+        if let Some(stream) = self.stream.filter(|_| self.with_body) {
+            stream.make_room_for(object.summary.size).await;
         }
         let wanted = Wanted { body: self.with_body, part: None };
         let Download { status, headers, body } = call.download(self.bucket, key, object, wanted).await?;

@@ -1,0 +1,115 @@
+//! How many streams of one HTTP/2 connection are served at once. A connection pays for a few of its own, and borrows more
+//! while the node has them to spare. So a gallery loads in a trip or two, and a crowd waits and is not refused for it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+const OWN_STREAMS: u32 = 16;
+/// Chromium opens no more.
+const MOST_STREAMS: u32 = 256;
+
+/// What one borrowed stream may hold. An object takes one for each so many bytes, up to what a transfer holds at a time.
+const BYTES_PER_STREAM: u64 = 64 << 10;
+const MOST_PER_OBJECT: u64 = 32;
+/// With this, borrowed streams take a quarter of the strangers' room for requests.
+const MEMORY_PER_SPARE_STREAM: u64 = 16 << 20;
+/// The waiting heads of a connection can hold 4 MB, so all together hold a sixteenth of the node's memory at worst.
+const MEMORY_PER_BORROWER: u64 = 64 << 20;
+/// The strangers' room grows no further.
+const MOST_MEMORY: u64 = 8 << 30;
+
+/// What one node has to lend.
+pub(super) struct SpareStreams {
+    streams: Arc<Semaphore>,
+    borrowers: Arc<Semaphore>,
+}
+
+/// Of one connection.
+pub(super) struct StreamRoom {
+    own: Arc<Semaphore>,
+    spare: Arc<Semaphore>,
+    borrower: Option<OwnedSemaphorePermit>,
+}
+
+/// Lasts until the stream's body has ended.
+pub(super) struct StreamTurn {
+    room: Arc<StreamRoom>,
+    is_borrowed: bool,
+    permits: Mutex<Vec<OwnedSemaphorePermit>>,
+}
+
+impl SpareStreams {
+    pub(super) fn new(memory: u64) -> Self {
+        let one_per = |bytes: u64| Arc::new(Semaphore::new((memory.min(MOST_MEMORY) / bytes) as usize));
+        Self { streams: one_per(MEMORY_PER_SPARE_STREAM), borrowers: one_per(MEMORY_PER_BORROWER) }
+    }
+
+    pub(super) fn connect(&self) -> Arc<StreamRoom> {
+        let (own, spare) = (Arc::new(Semaphore::new(OWN_STREAMS as usize)), self.streams.clone());
+        Arc::new(StreamRoom { own, spare, borrower: self.borrowers.clone().try_acquire_owned().ok() })
+    }
+}
+
+impl StreamRoom {
+    /// How many streams the client may open.
+    pub(super) fn most(&self) -> u32 {
+        if self.borrower.is_some() { MOST_STREAMS } else { OWN_STREAMS }
+    }
+
+    pub(super) async fn turn(self: Arc<Self>) -> Arc<StreamTurn> {
+        let (permit, is_borrowed) = tokio::select! {
+            biased;
+            own = self.own.clone().acquire_owned() => (own, false),
+            spare = self.spare.clone().acquire_owned() => (spare, true),
+        };
+        Arc::new(StreamTurn { room: self, is_borrowed, permits: Mutex::new(permit.into_iter().collect()) })
+    }
+}
+
+impl StreamTurn {
+    /// Waits until an object of this size may be sent. If too little can be borrowed for it, that takes an own stream.
+    pub(super) async fn make_room_for(&self, bytes: u64) {
+        if !self.is_borrowed {
+            return;
+        }
+        match self.room.spare.clone().try_acquire_many_owned((bytes / BYTES_PER_STREAM).min(MOST_PER_OBJECT) as u32) {
+            Ok(more) => self.permits.lock().push(more),
+            Err(_) => {
+                let own = self.room.own.clone().acquire_owned().await;
+                *self.permits.lock() = own.into_iter().collect();
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    fn all_turns(room: &Arc<StreamRoom>) -> Vec<Arc<StreamTurn>> {
+        (0..room.most()).map_while(|_| room.clone().turn().now_or_never()).collect()
+    }
+
+    #[test]
+    fn a_lone_visitor_gets_all_streams_and_each_of_a_crowd_its_own() {
+        let spare = SpareStreams::new(4 << 30);
+        let rooms: Vec<_> = (0..100).map(|_| spare.connect()).collect();
+        let turns: Vec<_> = rooms.iter().map(all_turns).collect();
+        assert_eq!([0, 1, 2, 99].map(|visitor| turns[visitor].len()), [256, 32, 16, 16]);
+        assert_eq!(rooms.iter().filter(|room| room.most() > OWN_STREAMS).count(), 64);
+    }
+
+    #[test]
+    fn large_objects_wait_for_the_connections_own_streams() {
+        let mut turns = all_turns(&SpareStreams::new(4 << 30).connect());
+        let last = turns.pop().unwrap();
+        assert!(last.make_room_for(26_000).now_or_never().is_some());
+        assert!(last.make_room_for(3_000_000).now_or_never().is_none());
+        turns.remove(0);
+        assert!(last.make_room_for(3_000_000).now_or_never().is_some());
+    }
+}
