@@ -277,6 +277,12 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A bucket without rules or parts costs no scans | `bucket_without_rules_is_not_scanned` | `a_bucket_without_rules_is_scanned_only_if_it_has_parts` |
 | A read is refused only when no replica has time | `third_disk_is_tried` | `a_read_succeeds_while_any_one_disk_has_time` |
 | Also if two refuse before the third has answered | `third_disk_is_tried_unheard` | `a_read_succeeds_although_two_disks_refuse_it_before_the_third_replica_has_answered` |
+| Overloaded disks do no work twice, and refuse within a second | `extra_calls_have_a_budget` | `overloaded_disks_refuse_a_read_within_a_second_over_any_links` |
+| The replicas of a burst keep the same writes | `queues_go_by_priority` | `a_burst_through_all_three_replicas_at_once_does_not_waste_what_their_disks_take` |
+| Too little CPU leaves no request waiting for long | `work_queues_for_the_cpu` | `twice_what_the_processors_carry_keeps_them_at_useful_work_and_the_rest_is_refused_at_once` |
+| Nor does it let one member starve the others | `priority_follows_the_members_rate` | `a_flood_starves_no_other_member` |
+| Nor a gateway drown its replicas | `gateway_heeds_a_cut_off` | `a_gateway_with_time_to_spare_stops_sending_what_busy_replicas_would_refuse` |
+| A stall is no overload | `pause_is_no_overload` | `what_piles_up_while_all_nodes_stall_is_not_refused` |
 | Replicas that fail every call are not called busy | `late_retry_is_no_overload` | `replicas_that_kept_failing_a_request_are_not_called_busy_because_its_last_retry_was_late` |
 | A slow disk that only makes third copies is avoided too | `third_copy_reports_a_slow_disk` | `a_slow_disk_that_only_makes_third_copies_is_steered_around` |
 | A small block does not wait for a slow local disk | `small_block_comes_from_the_sooner_site` | `a_small_block_comes_from_another_site_while_the_local_disk_is_slow` |

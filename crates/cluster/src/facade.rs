@@ -375,8 +375,8 @@ impl Cluster {
         self.table.recovering_partitions(|partition| self.blocks.has_all_readable(partition))
     }
 
-    /// Members' requests are waiting for the processor, so repair goes slowly for a moment.
-    pub fn note_overload(&self) {
-        self.peers.cpu_throttle.note_overload();
+    /// The queue in which members' requests take their turns.
+    pub fn cpu(&self) -> &Arc<crate::Cpu> {
+        &self.peers.cpu
     }
 }

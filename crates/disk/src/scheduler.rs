@@ -2,14 +2,14 @@
 //!
 //! A spinning disk does about 150 operations a second, and whatever is handed to the kernel can be neither reordered
 //! nor taken back. So reads wait here instead, in one queue for each [`Lane`], and only a few reach the disk at once.
-//! A read whose caller has gone is dropped, and one that would wait too long is refused before it waits at all.
+//! A read whose caller has gone is dropped, and a [`Queue`] that is too long refuses the least urgent.
 //!
 //! Syncs do not queue. The scheduler sees how long they take, and on a disk that cannot keep up it spaces them out, so
 //! that each carries more changes. That spacing is its one measure of how slow the disk is: background work rests in
 //! proportion to it, and on a fast disk nothing rests at all. Repair's reads also take whatever time members leave.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     fs::{self, File},
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
@@ -18,8 +18,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cobble_host::{DiskError, disk::DiskFuture};
-use futures::{FutureExt, future::ready};
+use cobble_host::{
+    DiskError,
+    disk::DiskFuture,
+    priority::Urgency,
+    queue::{Bounds, Queue},
+};
+use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use tokio::sync::oneshot;
 
@@ -40,14 +45,6 @@ const BACKGROUND_REST: u32 = 2;
 /// Background work does not rest on a disk that nobody else has used for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
 
-/// A burst, such as a page of thumbnails, may queue this long. A queue that has not been empty for as long is overload,
-/// which waiting does not cure, and it is kept shorter. The idea is that of CoDel. But a disk at nine tenths of its
-/// capacity has 25 reads waiting for 7% of the time, and 60 for 0.2%, and that is no reason to refuse a member.
-const BURST_WAIT: Duration = Duration::from_millis(1500);
-const OVERLOAD_WAIT: Duration = Duration::from_millis(600);
-/// Each read moves the mean time of its lane by one part in this many.
-const SMOOTHING: u32 = 32;
-
 /// The queues of reads. Lookups read an index, which is nearly always in the page cache, and must not wait behind
 /// seeks.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,8 +56,12 @@ pub enum Lane {
 }
 
 impl Lane {
-    fn is_background(self) -> bool {
-        matches!(self, Self::BackgroundLookup | Self::BackgroundSeek)
+    fn bounds(self) -> Bounds {
+        match self {
+            Self::Lookup | Self::Seek => Bounds::READS,
+            // Its callers bound it.
+            Self::BackgroundLookup | Self::BackgroundSeek => Bounds::count(usize::MAX),
+        }
     }
 
     /// Two seeks keep a disk busy. With more, a sync and every index lookup would wait behind them all.
@@ -73,28 +74,12 @@ impl Lane {
     }
 }
 
-/// Returns whether it ran, which it does not if its caller has gone.
-type QueuedRead = Box<dyn FnOnce() -> bool + Send>;
+/// Takes its turn or its refusal. Returns whether it was still wanted, which it is not if its caller has gone.
+type QueuedRead = Box<dyn FnOnce(Result<(), DiskError>) -> bool + Send>;
 
-#[derive(Default)]
-struct Queue {
-    waiting: VecDeque<QueuedRead>,
+struct Reads {
+    waiting: Queue<QueuedRead>,
     running: u32,
-    mean_time: Duration,
-    /// Since when every thread has been taken.
-    saturated: Option<Instant>,
-}
-
-impl Queue {
-    /// How long a new job would take, with its time in the queue.
-    fn wait(&self, lane: Lane) -> Duration {
-        self.mean_time + self.mean_time * self.waiting.len() as u32 / lane.threads()
-    }
-
-    fn is_too_long(&self, lane: Lane) -> bool {
-        let Some(since) = self.saturated else { return false };
-        self.wait(lane) - self.mean_time > if since.elapsed() > BURST_WAIT { OVERLOAD_WAIT } else { BURST_WAIT }
-    }
 }
 
 #[derive(Default)]
@@ -107,12 +92,19 @@ struct Pace {
     seekers: u32,
 }
 
-#[derive(Default)]
 pub struct Scheduler {
-    queues: [Mutex<Queue>; 4],
+    queues: [Mutex<Reads>; 4],
     pace: Mutex<Pace>,
     /// A sync has ended, or the last of members' seeks.
     freed: Condvar,
+}
+
+impl Default for Scheduler {
+    fn default() -> Self {
+        let lanes = [Lane::Lookup, Lane::Seek, Lane::BackgroundLookup, Lane::BackgroundSeek];
+        let queues = lanes.map(|lane| Reads { waiting: Queue::new(lane.bounds()), running: 0 }.into());
+        Self { queues, pace: Mutex::default(), freed: Condvar::new() }
+    }
 }
 
 impl Scheduler {
@@ -129,18 +121,18 @@ impl Scheduler {
         lane: Lane,
         read: impl FnOnce() -> Result<T, DiskError> + Send + 'static,
     ) -> DiskFuture<T> {
-        let mut queue = self.queues[lane as usize].lock();
-        if !lane.is_background() && queue.is_too_long(lane) {
-            return ready(Err(DiskError::Busy)).boxed();
-        }
         let (tell, told) = oneshot::channel();
-        queue.waiting.push_back(Box::new(move || !tell.is_closed() && tell.send(read()).is_ok()));
+        let job: QueuedRead = Box::new(move |turn| !tell.is_closed() && tell.send(turn.and_then(|()| read())).is_ok());
+        let mut queue = self.queues[lane as usize].lock();
+        let refused = queue.waiting.push(Urgency::current(), job);
         if queue.running < lane.threads() {
             queue.running += 1;
             let scheduler = self.clone();
             tokio::task::spawn_blocking(move || scheduler.work_off(lane));
-        } else {
-            queue.saturated.get_or_insert_with(Instant::now);
+        }
+        drop(queue);
+        if let Some(refused) = refused {
+            refused(Err(DiskError::Busy));
         }
         told.map(|told| told.unwrap_or_else(|_| Err(DiskError::Io("a read was broken off".into())))).boxed()
     }
@@ -149,6 +141,7 @@ impl Scheduler {
         let (mut took, seekers) = (None, u32::from(lane == Lane::Seek));
         self.pace.lock().seekers += seekers;
         while let Some(job) = self.next_job(lane, took) {
+            let job = || job(Ok(()));
             let (ran, time) = timed(|| match lane {
                 Lane::Lookup => job(),
                 Lane::Seek => {
@@ -175,11 +168,11 @@ impl Scheduler {
     fn next_job(&self, lane: Lane, last_took: Option<Duration>) -> Option<QueuedRead> {
         let mut queue = self.queues[lane as usize].lock();
         if let Some(took) = last_took {
-            queue.mean_time = (queue.mean_time * (SMOOTHING - 1) + took) / SMOOTHING;
+            queue.waiting.note_work(1, took / lane.threads());
         }
-        let job = queue.waiting.pop_front();
+        let job = queue.waiting.pop();
         if job.is_none() {
-            (queue.running, queue.saturated) = (queue.running - 1, None);
+            queue.running -= 1;
         }
         job
     }
@@ -236,7 +229,8 @@ impl Scheduler {
 
     /// How long a member's seek would now take, with its time in the queue.
     pub fn wait(&self) -> Duration {
-        self.queues[Lane::Seek as usize].lock().wait(Lane::Seek)
+        let seeks = &self.queues[Lane::Seek as usize].lock().waiting;
+        seeks.backlog() + seeks.pace() * Lane::Seek.threads()
     }
 }
 
@@ -281,7 +275,7 @@ mod tests {
     /// Takes every thread for members' seeks until the barrier is waited on, on a disk whose seeks take 100 ms.
     fn occupied() -> (Arc<Scheduler>, Arc<Barrier>, Vec<DiskFuture<()>>) {
         let (scheduler, threads) = (Arc::<Scheduler>::default(), Lane::Seek.threads() as usize);
-        scheduler.queues[Lane::Seek as usize].lock().mean_time = Duration::from_millis(100);
+        scheduler.queues[Lane::Seek as usize].lock().waiting.note_work(threads, Duration::from_millis(100));
         let barrier = Arc::new(Barrier::new(threads + 1));
         let hold = |barrier: Arc<Barrier>| {
             scheduler.run(Lane::Seek, move || {

@@ -7,6 +7,8 @@
 
 pub mod disk;
 pub mod net;
+pub mod priority;
+pub mod queue;
 mod room;
 pub mod runtime;
 pub mod uplink;

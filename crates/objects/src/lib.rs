@@ -111,9 +111,8 @@ impl Objects {
         objects
     }
 
-    /// Members' requests are waiting for the processor.
-    pub fn note_overload(&self) {
-        self.cluster.note_overload();
+    pub fn cpu(&self) -> &Arc<cobble_cluster::Cpu> {
+        self.cluster.cpu()
     }
 
     /// The cluster's time. One node's wrong clock does not move it.

@@ -6,6 +6,7 @@
 
 mod calendar;
 mod clock;
+mod cpu;
 mod distances;
 mod error;
 mod formats;
@@ -16,7 +17,6 @@ mod health;
 pub mod lines;
 mod links;
 mod nodes;
-mod overload;
 pub mod paxos;
 pub mod quorum;
 pub mod requester;
@@ -32,13 +32,13 @@ use tokio::sync::{Semaphore, oneshot};
 pub use self::{
     calendar::{Calendar, CalendarNote},
     clock::{Clocks, ClusterClock, StampClock, StampReading, Times, outlasting_its_stamps},
+    cpu::Cpu,
     error::{Error, LateWrite, Result},
     formats::{FormatNote, Formats},
     generation::Generation,
     health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Link, OUT_OF_TOUCH_AFTER, Status, TICK},
     lines::Direction,
     nodes::{Contact, Membership, NodeRecord, Release},
-    overload::CpuThrottle,
 };
 use self::{lines::Lines, rpc::Router};
 
@@ -64,7 +64,7 @@ pub struct Peers {
     pub health: Health,
     pub lines: Lines,
     pub clock: ClusterClock,
-    pub cpu_throttle: CpuThrottle,
+    pub cpu: Arc<Cpu>,
     stragglers: Arc<Semaphore>,
 }
 
@@ -87,7 +87,7 @@ impl Peers {
             health: Health::new(site.clone()),
             lines: Lines::new(site.clone()),
             clock: ClusterClock::new(runtime.wall_clock()),
-            cpu_throttle: CpuThrottle::default(),
+            cpu: Cpu::start(runtime.clone()),
             stragglers: Arc::new(Semaphore::new(MAX_STRAGGLERS)),
             node: OnceLock::new(),
             id,

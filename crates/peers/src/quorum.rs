@@ -86,6 +86,11 @@ impl<T> Calls<T> {
         self.pending.push(call.map(move |reply| Event::Done(node, reply)).boxed());
     }
 
+    /// Takes a late call for one that is on time, until `late_at`.
+    pub fn await_until(&mut self, node: NodeId, late_at: Instant) {
+        self.set(node, CallState::Awaited).late_at = Some(late_at);
+    }
+
     pub fn warner(&mut self) -> Warner<T> {
         self.warnings.get_or_insert_with(mpsc::unbounded_channel).0.clone()
     }

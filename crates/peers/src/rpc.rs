@@ -1,8 +1,9 @@
 //! Typed calls between nodes.
 //!
-//! A request is the call's id, the sender's [`FormatState`] and the newest format that it reads, in a byte each. Then
-//! comes the call in postcard, and the fingerprint of the trust list if the cluster has one. A reply is a `Result` in
-//! postcard and then its sender's format state, or that byte alone if the formats do not match.
+//! A request is the call's id, the sender's [`FormatState`] and the newest format that it reads, in a byte each. If it is
+//! made for a member, the last of these has its top bit set, and two bytes of [`Urgency`] follow. Then comes the call in
+//! postcard, and the fingerprint of the trust list if the cluster has one. A reply is a `Result` in postcard and then its
+//! sender's format state, or that byte alone if the formats do not match.
 //!
 //! A format state is read after its message was encoded, so it is only an upper bound, and no decoder may depend on it.
 //! A call that changes takes a new id. Every call may be sent twice, so handlers are idempotent. A node calls itself
@@ -11,7 +12,10 @@
 use std::{any::type_name, collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::{Class, DiskError, NetError};
+use cobble_host::{
+    Class, DiskError, NetError,
+    priority::{Priority, Urgency},
+};
 #[cfg(feature = "fixtures")]
 use cobble_model::format::fixtures::{Sample, samples_of};
 use cobble_model::{
@@ -131,10 +135,26 @@ fn time_limit(class: Class) -> Duration {
     }
 }
 
+/// In a request's third byte.
+const HAS_URGENCY: u8 = 0x80;
+
+/// All that comes before the call, but for the format state.
+fn header(id: u8, newest: Format, urgency: Option<Urgency>) -> Vec<u8> {
+    let mut request = Vec::with_capacity(128);
+    request.extend([id, 0, newest.0 | urgency.map_or(0, |_| HAS_URGENCY)]);
+    request.extend(urgency.into_iter().flat_map(Urgency::to_bytes));
+    request
+}
+
+cobble_model::fixture!("header of a member's call", bytes {
+    let long_after = tokio::time::Instant::now() + Duration::from_secs(3600);
+    header(16, Format::RELEASE_0_4, Some(Urgency { priority: Priority::draw(100, u64::MAX), due: long_after }))
+});
+
 impl Peers {
-    fn request<C: Call>(&self, call: &C) -> Bytes {
-        let mut request = Vec::with_capacity(128);
-        request.extend([C::ID, 0, self.formats.newest.0]);
+    fn request<C: Call>(&self, call: &C, urgency: Option<Urgency>) -> Bytes {
+        let is_understood = self.formats.state().format >= Format::RELEASE_0_4;
+        let request = header(C::ID, self.formats.newest, urgency.filter(|_| is_understood));
         let mut request = encode_after(request, call);
         request[1] = self.formats.state().to_byte();
         request.extend(self.generation.trailer());
@@ -146,7 +166,7 @@ impl Peers {
         if peer == self.id() {
             self.straggle(self.call(peer, call).map(drop));
         } else if self.knows(peer) {
-            let request = self.request(call);
+            let request = self.request(call, None);
             self.lines.meter(peer, C::ID).count(Direction::Out, request.len());
             self.net.tell(peer, request);
         }
@@ -157,7 +177,8 @@ impl Peers {
         peer: NodeId,
         call: &C,
     ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + 'static + use<C> {
-        let (request, peers) = (self.request(call), self.clone());
+        let urgency = Some(Urgency::current()).filter(|urgency| urgency.priority != Priority::VITAL);
+        let (request, peers) = (self.request(call, urgency), self.clone());
         async move {
             let exchange = async {
                 if peer == peers.id() {
@@ -171,7 +192,13 @@ impl Peers {
                 meter.count(Direction::Out, request.len());
                 let reply = peers.net.call(peer, C::CLASS, request).await;
                 reply.inspect(|reply| meter.count(Direction::In, reply.len())).map_err(|error| match error {
-                    NetError::Congested => Failure::Refused(Refusal::Busy),
+                    NetError::Congested => {
+                        // Unlike the peer's own refusal, this may well come of its silence.
+                        if C::CLASS == Class::Request {
+                            peers.missed(peer);
+                        }
+                        Failure::Refused(Refusal::Busy)
+                    }
                     _ => Failure::Unreachable,
                 })
             };
@@ -182,6 +209,11 @@ impl Peers {
             let reply = Some(reply).filter(|_| peers.formats.hear(peer, FormatState::from_byte(format)));
             match reply.and_then(|reply| postcard::from_bytes(reply).ok()).ok_or(Failure::Unreachable)? {
                 Err(Refusal::UnknownCall(_)) => Err(Refusal::UnknownCall(name_of::<C>().into()).into()),
+                // It makes no suspect. Nor does it clear one, since a node whose disk hangs refuses too.
+                Err(Refusal::Busy) => {
+                    peers.health.abandoned(peer);
+                    Err(Refusal::Busy.into())
+                }
                 reply => Ok(reply?),
             }
         }
@@ -195,8 +227,8 @@ fn reply<T: Serialize>(formats: &Formats, outcome: &Result<T, Refusal>) -> Optio
 }
 
 type Answer = BoxFuture<'static, Option<Bytes>>;
-/// Takes a request without its first three bytes. `None` if it is malformed, or of another generation than this node's.
-type Handler<N> = Box<dyn Fn(&Arc<N>, &Peers, NodeId, &[u8]) -> Option<Answer> + Send + Sync>;
+/// Takes a request without its header. `None` if it is malformed, or of another generation than this node's.
+type Handler<N> = Box<dyn Fn(&Arc<N>, &Peers, NodeId, Option<Urgency>, &[u8]) -> Option<Answer> + Send + Sync>;
 
 struct Route<N> {
     name: &'static str,
@@ -214,7 +246,7 @@ struct Route<N> {
 /// The calls that an `N` answers, by id. Each crate has a function `routes` that registers its own.
 pub struct Router<N>(BTreeMap<u8, Route<N>>);
 
-impl<N: 'static> Router<N> {
+impl<N: Send + Sync + 'static> Router<N> {
     pub fn new(routes: fn(&mut Self)) -> Self {
         let mut router = Self(BTreeMap::new());
         routes(&mut router);
@@ -226,7 +258,7 @@ impl<N: 'static> Router<N> {
     where
         F: Future<Output = Result<C::Reply, Refusal>> + Send + 'static,
     {
-        let handler: Handler<N> = Box::new(move |node, peers, from, request| {
+        let handler: Handler<N> = Box::new(move |node, peers, from, urgency, request| {
             let (call, trailer) = postcard::take_from_bytes(request).ok()?;
             if !peers.generation.is_named_by(trailer) && rule("generations_do_not_mix") {
                 return None;
@@ -234,7 +266,19 @@ impl<N: 'static> Router<N> {
             let (formats, meter) = (peers.formats.clone(), peers.lines.meter(from, C::ID));
             meter.count(Direction::In, request.len());
             let encode = move |outcome| reply(&formats, &outcome).inspect(|it| meter.count(Direction::Out, it.len()));
-            Some(handle(node.clone(), from, call).map(encode).boxed())
+            let node = node.clone();
+            let Some(urgency) = urgency else {
+                return Some(handle(node, from, call).map(encode).boxed());
+            };
+            // A call to itself has had its turn at the door, and a block that has crossed a line is too dear to refuse.
+            let cpu = (from != peers.id() && C::CLASS == Class::Request).then(|| peers.cpu.clone());
+            let in_turn = async move {
+                if let Some(cpu) = cpu {
+                    cpu.turn(urgency).await.map_err(|_| Refusal::Busy)?;
+                }
+                handle(node, from, call).await
+            };
+            Some(urgency.scope(in_turn).map(encode).boxed())
         });
         let route = Route {
             name: name_of::<C>(),
@@ -250,14 +294,16 @@ impl<N: 'static> Router<N> {
     }
 
     /// Adds the calls that one `part` of an `N` answers.
-    pub fn include<P: 'static>(&mut self, routes: fn(&mut Router<P>), part: fn(&N) -> &Arc<P>) {
+    pub fn include<P: Send + Sync + 'static>(&mut self, routes: fn(&mut Router<P>), part: fn(&N) -> &Arc<P>) {
         for (id, inner) in Router::new(routes).0 {
             let handle = inner.handler;
             let route = Route {
                 name: inner.name,
                 open: inner.open,
                 only_reads: inner.only_reads,
-                handler: Box::new(move |node: &Arc<N>, peers, from, call| handle(part(node), peers, from, call)),
+                handler: Box::new(move |node: &Arc<N>, peers, from, urgency, call| {
+                    handle(part(node), peers, from, urgency, call)
+                }),
                 #[cfg(feature = "fuzz")]
                 decoders: inner.decoders,
                 #[cfg(feature = "fixtures")]
@@ -276,6 +322,11 @@ impl<N: 'static> Router<N> {
     pub fn answer(&self, node: &Arc<N>, peers: &Peers, from: NodeId, request: &[u8]) -> Answer {
         let at_once = |reply| futures::future::ready(reply).boxed();
         let &[id, format, newest, ref call @ ..] = request else { return at_once(None) };
+        let (newest, urgency, call) = match call.split_first_chunk() {
+            _ if newest & HAS_URGENCY == 0 => (newest, None, call),
+            Some((&urgency, call)) => (newest & !HAS_URGENCY, Some(Urgency::from_bytes(urgency)), call),
+            None => return at_once(None),
+        };
         let (route, is_known, formats) = (self.0.get(&id), peers.knows(from), &peers.formats);
         if !is_known && !route.is_some_and(|route| route.open) {
             return at_once(None);
@@ -288,7 +339,7 @@ impl<N: 'static> Router<N> {
             return at_once(Some(vec![own.to_byte()].into()));
         }
         match route {
-            Some(route) => (route.handler)(node, peers, from, call).unwrap_or_else(|| at_once(None)),
+            Some(route) => (route.handler)(node, peers, from, urgency, call).unwrap_or_else(|| at_once(None)),
             None => at_once(reply::<()>(formats, &Err(Refusal::UnknownCall(String::new())))),
         }
     }

@@ -38,7 +38,6 @@ mod iam;
 mod intake;
 mod json;
 mod ops;
-mod overload;
 mod pending;
 mod presence;
 mod rules;

@@ -12,17 +12,12 @@ use cobble_model::{BlockHash, PartitionId, ranges::only};
 use futures::FutureExt;
 use imbl::{OrdMap, OrdSet};
 use parking_lot::Mutex;
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep, sleep_until},
-};
+use tokio::{sync::watch, time::sleep};
 
-use super::{Dice, Process, damage::Damage};
+use super::{Dice, Process, arm::Arm, damage::Damage};
 
 const READ_MILLIS: RangeInclusive<u64> = 0..=1;
 const SYNC_MILLIS: RangeInclusive<u64> = 1..=8;
-/// A spinning disk turns members' reads away once they would queue this long.
-const LONGEST_QUEUE: Duration = Duration::from_millis(250);
 const CAPACITY: u64 = 1 << 40;
 
 type RowMap = OrdMap<Bytes, Bytes>;
@@ -96,7 +91,8 @@ struct State {
     has_had_damage: bool,
     surprises: u64,
     rows_scanned: u64,
-    arm: Option<Arm>,
+    /// If it spins. Each large row that a member asks for is then a seek.
+    arm: Option<Arc<Arm>>,
 }
 
 impl State {
@@ -109,29 +105,6 @@ impl State {
         let Some((size, reserve)) = self.small else { return (u64::MAX, u64::MAX) };
         let available = size.saturating_sub(self.image.row_bytes + self.block_bytes());
         (available, available.saturating_sub(reserve))
-    }
-}
-
-/// Of a spinning disk with no cache: each large row that a member asks for is a seek.
-struct Arm {
-    seek: Duration,
-    free_at: Instant,
-    seeks: u64,
-    refuses: bool,
-}
-
-impl Arm {
-    fn queue(&self) -> Duration {
-        self.free_at.saturating_duration_since(Instant::now())
-    }
-
-    /// Returns when the seek ends.
-    fn seek(&mut self) -> Result<Instant, DiskError> {
-        if self.refuses || self.queue() > LONGEST_QUEUE {
-            return Err(DiskError::Busy);
-        }
-        (self.free_at, self.seeks) = (self.free_at.max(Instant::now()) + self.seek, self.seeks + 1);
-        Ok(self.free_at)
     }
 }
 
@@ -165,12 +138,12 @@ impl Disk {
 
     /// From now on, members' reads of large rows take turns, and each takes this long.
     pub fn spin(&self, seek: Duration) {
-        self.state.lock().arm = Some(Arm { seek, free_at: Instant::now(), seeks: 0, refuses: false });
+        self.state.lock().arm = Some(Arm::new(Some(seek)));
     }
 
     /// It spins, and refuses every seek, although it reports no queue. So it is when a queue has only just grown.
     pub fn refuse_seeks(&self) {
-        self.state.lock().arm = Some(Arm { seek: Duration::ZERO, free_at: Instant::now(), seeks: 0, refuses: true });
+        self.state.lock().arm = Some(Arm::new(None));
     }
 
     pub fn rows_scanned(&self) -> u64 {
@@ -179,7 +152,7 @@ impl Disk {
 
     /// Since it began to [spin](Disk::spin).
     pub fn seeks(&self) -> u64 {
-        self.state.lock().arm.as_ref().map_or(0, |arm| arm.seeks)
+        self.state.lock().arm.as_ref().map_or(0, |arm| arm.seeks())
     }
 
     /// Lookups of rows that begin from now on find the rows as they are this much later. Others overtake them.
@@ -406,11 +379,11 @@ impl Mount {
 impl Rows for Mount {
     fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
         let is_large = keys.iter().any(|key| key[0] == LARGE_TABLE);
-        let seek = self.view.disk.state.lock().arm.as_mut().filter(|_| is_large).map(Arm::seek);
+        let seek = self.view.disk.state.lock().arm.as_ref().filter(|_| is_large).map(Arm::seek);
         let found = self.view.get(keys);
         let Some(ends) = seek else { return found };
         Box::pin(async move {
-            sleep_until(ends?).await;
+            ends.await?;
             found.await
         })
     }
@@ -460,7 +433,7 @@ impl Store for Mount {
     }
 
     fn wait(&self) -> Duration {
-        self.view.disk.state.lock().arm.as_ref().map_or(Duration::ZERO, |arm| arm.queue() + arm.seek)
+        self.view.disk.state.lock().arm.as_ref().map_or(Duration::ZERO, |arm| arm.wait())
     }
 }
 

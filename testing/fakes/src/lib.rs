@@ -1,12 +1,14 @@
 //! Stand-ins for everything in `cobble_host`. They draw all their choices from seeded [`Dice`], and take every liberty
 //! that the interfaces allow.
 
+mod arm;
 mod calls;
 mod damage;
 mod dice;
 mod disk;
 mod net;
 mod process;
+mod processor;
 
 pub use calls::{Calls, Trap};
 pub use dice::{Dice, shifted};

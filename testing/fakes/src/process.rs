@@ -9,7 +9,7 @@ use std::{
         Arc,
         atomic::{AtomicI64, Ordering::Relaxed},
     },
-    task::{Poll, Waker},
+    task::{Poll, Waker, ready},
     time::Duration,
 };
 
@@ -20,7 +20,10 @@ use parking_lot::Mutex;
 use tokio::{task::JoinSet, time::Instant};
 use tracing::{Instrument, Span};
 
-use super::Dice;
+use super::{
+    Dice,
+    processor::{Place, Processor},
+};
 
 /// What a right clock shows when a run begins: 1 January 2030, in microseconds.
 const FIRST_MOMENT: u64 = 1_893_456_000_000_000;
@@ -86,12 +89,30 @@ pub struct Process {
     clock: Arc<Clock>,
     span: Span,
     state: Arc<Mutex<State>>,
+    processor: Arc<Processor>,
     tasks: Mutex<JoinSet<Option<()>>>,
 }
 
 impl Process {
     pub fn new(dice: Dice, clock: Arc<Clock>, span: Span) -> Arc<Self> {
-        Arc::new(Self { dice, clock, span, state: Arc::new(Mutex::new(State::Running)), tasks: Mutex::default() })
+        Arc::new(Self {
+            dice,
+            clock,
+            span,
+            state: Arc::new(Mutex::new(State::Running)),
+            processor: Arc::default(),
+            tasks: Mutex::default(),
+        })
+    }
+
+    /// From now on each step of a task, from one wait to the next, takes the node's one core for this long.
+    pub fn set_cpu_cost(&self, step: Duration) {
+        self.processor.set_step(step);
+    }
+
+    /// How many steps its tasks have taken.
+    pub fn steps(&self) -> u64 {
+        self.processor.steps()
     }
 
     /// Starts `work` as one of this process's tasks. The result is `None` if the process dies first.
@@ -136,7 +157,7 @@ impl Runtime for Process {
         if self.is_dead() {
             return;
         }
-        let state = self.state.clone();
+        let (state, processor, mut place) = (self.state.clone(), self.processor.clone(), Place::default());
         let gated = poll_fn(move |context| {
             match &mut *state.lock() {
                 State::Running => {}
@@ -146,6 +167,7 @@ impl Runtime for Process {
                     return Poll::Pending;
                 }
             }
+            ready!(processor.poll_turn(&mut place, context));
             task.as_mut().poll(context)
         });
         let mut tasks = self.tasks.lock();

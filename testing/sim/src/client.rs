@@ -76,14 +76,14 @@ impl World {
 
     fn write(&self, node: NodeId, name: &str, value: Option<Value>) -> impl Started<()> + use<> {
         let (request, key, name) = (self.request(node), self.key(name), name.to_owned());
-        self.on(node, move |cluster| async move {
+        self.through_the_door(node, move |cluster| async move {
             request.write(&name, value, outlasting_its_stamps(write_once(&cluster, &key, value.map(content)))).await
         })
     }
 
     pub fn get(&self, node: NodeId, name: &str) -> impl Started<Option<Value>> + use<> {
         let (request, key, name) = (self.request(node), self.key(name), name.to_owned());
-        self.on(node, |cluster| async move {
+        self.through_the_door(node, |cluster| async move {
             let found = cluster.read(&key).await?.entry.and_then(|entry| entry.content);
             let value = found.as_ref().map(|found| value_of(&found.head));
             request.read(&name, if found == value.map(content) { Action::Read(value) } else { Action::Torn });
@@ -115,7 +115,7 @@ impl World {
             ..ListQuery::default()
         };
         let (request, prefix, after) = (self.request(node), prefix.to_owned(), after.map(String::from));
-        self.on(node, |cluster| async move {
+        self.through_the_door(node, |cluster| async move {
             let is_judged = query.delimiter.is_none();
             let page = fetch_page(&cluster, query).await?;
             if is_judged {

@@ -124,7 +124,7 @@ impl World {
         T: Send + 'static,
     {
         let world = self.clone();
-        self.on(node, move |_| work(world.objects(node)))
+        self.through_the_door(node, move |_| work(world.objects(node)))
     }
 
     pub(crate) fn request_in(&self, node: NodeId, bucket: &Bucket) -> Request {

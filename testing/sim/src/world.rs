@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cobble_cluster::{Cluster, Contact, Origin, Settings, Token, TrustList, Tuning};
-use cobble_host::{Class, Host};
+use cobble_host::{Class, Host, priority::Urgency};
 use cobble_model::{Format, NodeId, Site};
 use cobble_objects::Objects;
 use parking_lot::Mutex;
@@ -53,6 +53,8 @@ pub struct World {
     pub(crate) record: Arc<Mutex<Record>>,
     /// That of the request which is just being started, if anybody follows it.
     trail: Arc<Mutex<Option<Trail>>>,
+    /// Who makes the requests that go through this handle.
+    member: u64,
 }
 
 impl World {
@@ -61,7 +63,16 @@ impl World {
         let net = Network::new(dice.of("network"), cobble_cluster::message_name);
         let began = Instant::now();
         let record = Record::new(began);
-        Self { setup: setup.into(), dice, began, net, machines: Arc::default(), record, trail: Arc::default() }
+        Self {
+            setup: setup.into(),
+            dice,
+            began,
+            net,
+            machines: Arc::default(),
+            record,
+            trail: Arc::default(),
+            member: 0,
+        }
     }
 
     /// What an operator does on the first day.
@@ -241,6 +252,31 @@ impl World {
         async { started.ok_or(Failure::Down)?.await.ok_or(Failure::Down)?.map_err(Into::into) }
     }
 
+    /// The same, for a member's request, which takes its turn at the node's door and gets a priority there.
+    pub(crate) fn through_the_door<T, E, F, W>(
+        &self,
+        node: NodeId,
+        work: W,
+    ) -> impl Future<Output = Result<T, Failure>> + use<T, E, F, W>
+    where
+        W: FnOnce(Arc<Cluster>) -> F,
+        F: Future<Output = Result<T, E>> + Send + 'static,
+        T: Send + 'static,
+        E: Into<Failure> + From<cobble_cluster::Error> + Send + 'static,
+    {
+        let member = self.member;
+        self.on(node, move |cluster| {
+            let (cpu, request) = (cluster.cpu().clone(), Box::pin(work(cluster)));
+            async move { Urgency::request(Some(cpu.enter(cpu.count_request(member)).await?), request).await }
+        })
+    }
+
+    /// A handle whose requests count as another member's where nodes share out their time.
+    #[must_use]
+    pub fn for_member(&self, member: u64) -> Self {
+        Self { member, ..self.clone() }
+    }
+
     /// Has the one request that `start` starts leave its branches in `trail`.
     pub(crate) fn following<T>(&self, trail: &Trail, start: impl FnOnce() -> T) -> T {
         *self.trail.lock() = Some(trail.clone());
@@ -331,6 +367,16 @@ impl World {
         self.machine(node, |machine| machine.process.clone()).inspect(|process| process.pause());
     }
 
+    /// Until the node restarts or [heals](Self::heal), each step of one of its tasks takes its one core for this long.
+    pub fn set_cpu_cost(&self, node: NodeId, step: Duration) {
+        self.machine(node, |machine| machine.process.clone()).inspect(|process| process.set_cpu_cost(step));
+    }
+
+    /// How many such steps the node has taken since it started.
+    pub fn steps(&self, node: NodeId) -> u64 {
+        self.machine(node, |machine| machine.process.clone()).map_or(0, |process| process.steps())
+    }
+
     pub fn resume(&self, node: NodeId) {
         info!("{node:?} thaws");
         self.machine(node, |machine| machine.process.clone()).inspect(|process| process.resume());
@@ -353,6 +399,7 @@ impl World {
         self.net.heal();
         for node in self.nodes() {
             self.disk(node).mend();
+            self.set_cpu_cost(node, Duration::ZERO);
             self.resume(node);
         }
         let stopped = self.nodes().into_iter().filter(|&node| !self.is_running(node));

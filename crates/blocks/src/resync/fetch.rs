@@ -353,7 +353,7 @@ impl Blocks {
         self: &Arc<Self>,
         MissingBlock { block, found_in, sources, .. }: MissingBlock,
     ) -> (PartitionId, bool) {
-        self.peers.cpu_throttle.turn().await;
+        self.peers.cpu.turn_of_repair().await;
         let Some(fetching) = self.backlog.begin_fetch(block) else { return (block.partition, false) };
         let _room = self.concurrency.room_for(block.len).await;
         let is_endangered = sources.len() == 1;

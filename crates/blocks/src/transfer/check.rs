@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
+use cobble_host::priority::{Priority, Urgency};
 use cobble_model::{NodeId, mutation::rule};
 use futures::{
     FutureExt,
@@ -65,7 +66,8 @@ impl Blocks {
         }
         // Twice the usual lateness lets one lost packet be sent again.
         let silent_at = asked + (self.peers.health.asking(peer, asked) * 2 + CHECK_EVERY / 2).min(LONGEST_SILENCE);
-        let outcome = ask(self.clone(), peer, asked, silent_at).boxed().shared();
+        // It serves every transfer, and must not be refused for the sake of the one that happens to begin it.
+        let outcome = Urgency::new(Priority::VITAL).scope(ask(self.clone(), peer, asked, silent_at)).boxed().shared();
         checks.extend(outcome.downgrade().map(|outcome| (peer, Check { asked, silent_at, outcome })));
         Check { asked, silent_at, outcome }
     }

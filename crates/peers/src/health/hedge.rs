@@ -13,10 +13,6 @@ use super::{Health, PeerTrack, SLACK, SiteHealth, Status, Tracks};
 /// A site is degraded while two of about its last sixteen calls were late.
 const LATENESS_CALLS: f32 = 16.0;
 const OFTEN_LATE: f32 = 1.25 / LATENESS_CALLS;
-/// One round in four may be hedged from its start, which covers all that one troubled site in twelve takes part in. The
-/// bound keeps a cluster that is late because it is overloaded from making that much worse.
-const ROUNDS_PER_HEDGE: u32 = 4;
-pub(super) const MAX_HEDGE_CREDIT: u32 = 32 * ROUNDS_PER_HEDGE;
 
 impl SiteHealth {
     pub(super) fn note_late_call(&mut self) {
@@ -50,7 +46,7 @@ impl PeerTrack<'_> {
 
 impl Tracks {
     /// Then it is CPU that is short, or this site's own line, and one more call would only add to that.
-    fn is_slow_everywhere(&self) -> bool {
+    pub(super) fn is_slow_everywhere(&self) -> bool {
         self.sites.iter().filter(|site| site.is_slow()).count() > self.sites.len() / 2
     }
 }
@@ -66,12 +62,11 @@ impl Health {
                 (slowest, is_risky) = (slowest.max(peer.usual()), is_risky || peer.status() > Status::Up);
             }
         }
-        let credit = MAX_HEDGE_CREDIT.min(tracks.hedge_credit + 1);
-        tracks.hedge_credit = credit;
         let Some(peer) = tracks.peer(third, now) else { return false };
         let (status, is_nearer) = (peer.status(), peer.usual() + SLACK < slowest);
         let may_help = match status {
             Status::Saturated => false,
+            Status::Up | Status::Degraded if peer.has_lately_refused() => false,
             // During a move, a quick replica may be left out only because no quorum needs it.
             Status::Up | Status::Degraded if peer.likely() < slowest => false,
             Status::Up => is_risky || is_nearer,
@@ -80,8 +75,6 @@ impl Health {
             Status::Suspect if peer.is_saturated() => false,
             Status::Suspect | Status::Unheard | Status::Away => return peer.take_second_chance(),
         };
-        let hedges = may_help && credit >= ROUNDS_PER_HEDGE && !tracks.is_slow_everywhere();
-        tracks.hedge_credit -= if hedges { ROUNDS_PER_HEDGE } else { 0 };
-        hedges
+        may_help && !tracks.is_slow_everywhere() && tracks.budget.spend_in_advance()
     }
 }

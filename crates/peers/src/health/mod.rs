@@ -3,11 +3,13 @@
 //! A gateway cannot know in advance that a link has gone silent. So a node that is late once becomes a suspect, and is
 //! not relied on until it answers again; a site from which nothing has come since makes all its nodes suspects, here
 //! and on this node's neighbours. An answer is expected after the [link](crate::links)'s round trip, plus the node's
-//! own [`delay`], plus that of its [`disks`]. From these follows when to [`hedge`].
+//! own [`delay`], plus that of its [`disks`]. From these follows when to [`hedge`]. A refusal makes no suspect, and
+//! tells only of the node's [`load`].
 
 mod delay;
 mod disks;
 mod hedge;
+mod load;
 mod pause;
 mod touch;
 
@@ -18,7 +20,10 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use self::{delay::Delay, hedge::MAX_HEDGE_CREDIT};
+use self::{
+    delay::Delay,
+    load::{Budget, Refusals},
+};
 use crate::links::{LinkEstimate, SLACK, UNKNOWN_ROUND_TRIP};
 
 pub use self::disks::{CHEAP_SEEK, DiskReport, DiskWork};
@@ -95,6 +100,7 @@ struct Track {
     excused_until: Option<Instant>,
     suspect: bool,
     second_chance: Option<Instant>,
+    refusals: Refusals,
 }
 
 impl Track {
@@ -140,8 +146,7 @@ struct Tracks {
     nodes: HashMap<NodeId, (Track, usize)>,
     /// When a request last found this node cut off.
     last_refusal: Option<Instant>,
-    /// In rounds.
-    hedge_credit: u32,
+    budget: Budget,
     is_line_full: bool,
     pauses: pause::Pauses,
     touch: touch::Touch,
@@ -259,7 +264,7 @@ impl Health {
             sites: Vec::new(),
             nodes: HashMap::default(),
             last_refusal: None,
-            hedge_credit: MAX_HEDGE_CREDIT,
+            budget: Budget::FULL,
             is_line_full: false,
             pauses: Default::default(),
             touch: Default::default(),

@@ -121,6 +121,11 @@ impl Slot {
         self.close.notified().await;
     }
 
+    /// The first member who signed a request on it, or else its address.
+    pub(super) fn payer(&self) -> Payer {
+        self.place.lock().payer.clone()
+    }
+
     /// Does nothing if it is among these connections already.
     pub(super) fn move_to(&self, connections: &Arc<Connections>, payer: &Payer) {
         let mut place = self.place.lock();

@@ -2,8 +2,7 @@
 //!
 //! Every request in progress holds a **permit**, weighted by the memory that it can tie up. A payer may hold as much as
 //! is still free (dynamic thresholds, as in a switch's shared buffer). So a lone one gets half of the room, and a flood
-//! always leaves some for a newcomer. While the node is short of CPU, permits are counted too, and whoever holds more
-//! than an equal share is refused. S3 clients then slow down by themselves. Nothing waits here, so there is no queue.
+//! always leaves some for a newcomer. Nothing waits here, so there is no queue.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -16,10 +15,6 @@ pub(super) const BYTES_PER_WEIGHT: u64 = 64 << 10;
 
 /// A transfer on a crowded node holds one block in flight and fills or drains another.
 const MOST_BYTES_HELD: u64 = 2 << 20;
-
-/// What one member may hold on a node with memory enough: 4,096 small requests, which is 13,000 a second at 300 ms, or
-/// about 120 large transfers in 256 MiB.
-pub(crate) const MAX_OVERLOAD_LIMIT: usize = 4096;
 
 /// Six large transfers.
 const WEIGHT_OF_A_BROWSER: usize = 200;
@@ -37,9 +32,6 @@ pub(super) struct Fairness {
 #[derive(Default)]
 struct HeldPermits {
     total: usize,
-    /// It is the number of requests that takes the processor, whatever they weigh. At twice this nobody is let in.
-    overload_permits: usize,
-    permits: usize,
     by_payer: HashMap<Payer, usize>,
 }
 
@@ -51,20 +43,12 @@ pub(crate) struct Permit {
 
 impl Fairness {
     pub(super) fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { limit, held: Mutex::new(HeldPermits { overload_permits: limit, ..HeldPermits::default() }) })
-    }
-
-    pub(super) fn in_progress(&self) -> usize {
-        self.held.lock().permits
+        Arc::new(Self { limit, held: Mutex::default() })
     }
 
     /// Of all the permits that are held.
     pub(super) fn weight(&self) -> usize {
         self.held.lock().total
-    }
-
-    pub(super) fn set_overload_permits(&self, permits: usize) {
-        self.held.lock().overload_permits = permits;
     }
 
     /// Who should give way so that `payer` can have this weight: whoever holds most, if the room is short, and that is
@@ -82,13 +66,9 @@ impl Fairness {
         let weight = weight.min(self.limit / 2);
         let mut held = self.held.lock();
         let own = held.by_payer.get(payer).copied().unwrap_or(0);
-        let has_its_share = || own > 0 && own >= held.total.min(self.limit) / held.by_payer.len();
-        let is_overloaded =
-            held.permits >= 2 * held.overload_permits || (held.permits >= held.overload_permits && has_its_share());
-        if is_overloaded || held.total + own + weight > 2 * self.limit {
+        if held.total + own + weight > 2 * self.limit {
             return None;
         }
-        held.permits += 1;
         held.add(payer, weight);
         Some(Permit { fairness: self.clone(), payer: payer.clone(), weight })
     }
@@ -127,7 +107,6 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let mut held = self.fairness.held.lock();
-        held.permits -= 1;
         held.total -= self.weight;
         let Some(own) = held.by_payer.get_mut(&self.payer) else { return };
         *own -= self.weight;
@@ -138,8 +117,11 @@ impl Drop for Permit {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
+
+    /// What one member may hold on a node with memory enough.
+    pub const MOST_PERMITS: usize = 4096;
 
     fn named(member: &str) -> Payer {
         Payer::Member(member.into())
@@ -151,10 +133,10 @@ mod tests {
 
     #[test]
     fn a_flood_fills_an_idle_node_and_still_leaves_others_their_share() {
-        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
+        let fairness = Fairness::new(MOST_PERMITS);
         let first = flood(&fairness, "flood", 0);
         let second = flood(&fairness, "other", 0);
-        assert_eq!((first.len(), second.len()), (MAX_OVERLOAD_LIMIT, MAX_OVERLOAD_LIMIT / 2));
+        assert_eq!((first.len(), second.len()), (MOST_PERMITS, MOST_PERMITS / 2));
         assert!(fairness.take(&named("third"), weight_of_transfer(None)).is_some());
 
         drop((first, second));
@@ -163,30 +145,21 @@ mod tests {
 
     #[test]
     fn ten_floods_still_leave_room_for_a_newcomer() {
-        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
+        let fairness = Fairness::new(MOST_PERMITS);
         let _floods: Vec<_> = (0..10).flat_map(|member| flood(&fairness, &member.to_string(), 0)).collect();
         assert!(fairness.take(&named("newcomer"), 1).is_some());
     }
 
     #[test]
-    fn an_overloaded_node_counts_requests_and_not_their_size() {
-        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
-        fairness.set_overload_permits(100);
-        let transfers = flood(&fairness, "flood", 1 << 30);
-        assert_eq!(transfers.len(), 100);
-        assert!(fairness.take(&named("other"), 1).is_some());
-    }
-
-    #[test]
     fn large_transfers_are_bounded_however_many_members_send_them() {
-        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
+        let fairness = Fairness::new(MOST_PERMITS);
         let permits: Vec<_> = (0..1000).flat_map(|member| flood(&fairness, &member.to_string(), 1 << 30)).collect();
-        assert!(permits.len() as u64 * MOST_BYTES_HELD <= 2 * MAX_OVERLOAD_LIMIT as u64 * BYTES_PER_WEIGHT);
+        assert!(permits.len() as u64 * MOST_BYTES_HELD <= 2 * MOST_PERMITS as u64 * BYTES_PER_WEIGHT);
     }
 
     #[test]
     fn a_response_is_charged_until_its_last_byte_is_gone() {
-        let fairness = Fairness::new(MAX_OVERLOAD_LIMIT);
+        let fairness = Fairness::new(MOST_PERMITS);
         let mut turn = fairness.take(&named("deaf"), 1).unwrap();
         turn.grow_to(1 << 20);
         let unsent = Arc::new(turn).attach(vec![0; 1 << 20].into()).slice(1000..);

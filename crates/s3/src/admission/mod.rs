@@ -9,17 +9,21 @@
 //! | Open connections | `connections` | 1/2 | 1/8 |
 //! | Requests in progress | `fairness` | 1/4 | 1/8 |
 //! | Calls to other sites that a short request can cause | `rate` | | |
+//! | Time on processors and disks, here and on the replicas | the priority that [`Cpu::enter`] gives | | |
 
 mod connections;
 mod fairness;
 mod rate;
 
 use std::{
+    hash::{BuildHasher, RandomState},
     net::{IpAddr, Ipv6Addr},
     sync::Arc,
     time::Duration,
 };
 
+use cobble_cluster::Cpu;
+use cobble_host::priority::{Priority, Urgency};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use self::{
@@ -27,14 +31,11 @@ use self::{
     fairness::{BYTES_PER_WEIGHT, Fairness},
     rate::RateLimit,
 };
-pub(crate) use self::{
-    connections::Slot,
-    fairness::{MAX_OVERLOAD_LIMIT, Permit},
-};
+pub(crate) use self::{connections::Slot, fairness::Permit};
 use crate::error::{Refusal, Result};
 
-/// Clients may tie up a quarter of the node's memory, within these limits. The greater one allows `MAX_OVERLOAD_LIMIT`
-/// requests.
+/// Clients may tie up a quarter of the node's memory, within these limits. The greater one allows a member 4,096
+/// small requests, which is 13,000 a second at 300 ms, or about 120 large transfers in 256 MiB.
 const LEAST_MEMORY: u64 = 128 << 20;
 const MOST_MEMORY: u64 = 2 << 30;
 
@@ -57,9 +58,11 @@ pub(crate) const COST_OF_LOOKUP: u64 = 1024;
 const REFUSAL_DELAY: Duration = Duration::from_secs(2);
 /// By then the requests of a connection that was closed have ended.
 const GIVING_WAY_TAKES: Duration = Duration::from_millis(500);
-/// All members together are refused without that delay this many times a second, which takes a twentieth of a core. It
-/// is three times a node's share of the peak, so an overload that is no flood holds no connections open.
-const PROMPT_REFUSALS: u64 = 1000;
+/// Members are refused as fast as a tenth of the processor allows: three times for every five pieces of work that begin,
+/// or 1,000 times a second on a node with time to spare. Beyond that the refusals of each wait in line, for up to this.
+const STARTS_PER_REFUSAL: f64 = 5.0 / 3.0;
+const BETWEEN_REFUSALS: Duration = Duration::from_millis(1);
+const LONGEST_REFUSAL: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Payer {
@@ -107,7 +110,10 @@ impl Share {
 pub(crate) struct Admission {
     members: Share,
     strangers: Share,
-    prompt_refusals: RateLimit,
+    /// It counts microseconds.
+    refusals: RateLimit,
+    cpu: Arc<Cpu>,
+    payers: RandomState,
 }
 
 fn slow_down() -> Refusal {
@@ -116,12 +122,14 @@ fn slow_down() -> Refusal {
 
 impl Admission {
     /// `memory` is all that the node may use.
-    pub(crate) fn new(memory: u64) -> Self {
+    pub(crate) fn new(memory: u64, cpu: Arc<Cpu>) -> Self {
         let bytes = (memory / 4).clamp(LEAST_MEMORY, MOST_MEMORY);
         Self {
             members: Share::new(bytes / 2, bytes / 4, RATE_OF_A_MEMBER),
             strangers: Share::new(bytes / 8, bytes / 8, RATE_OF_A_STRANGER),
-            prompt_refusals: RateLimit::new(PROMPT_REFUSALS, 1),
+            refusals: RateLimit::new(1_000_000, 1),
+            cpu,
+            payers: RandomState::new(),
         }
     }
 
@@ -140,19 +148,51 @@ impl Admission {
         }
     }
 
-    /// As [`Admission::admit`], for a request that has just arrived. A flood waits for its refusals.
+    /// As [`Admission::admit`], for a request that has just arrived, and first waits for its turn on the processor.
     pub(crate) async fn enter(&self, payer: &Payer, bytes: Option<u64>) -> Result<Permit> {
+        if Urgency::current().priority == Priority::VITAL {
+            self.take_turn(payer).await?.begin_request();
+        }
         let (mut turn, arrived) = (self.admit(payer, bytes), Instant::now());
         if turn.is_err() && payer.member().is_none() {
             // The refusal may have made a hoarder give way.
             Box::pin(sleep(GIVING_WAY_TAKES)).await;
             turn = self.admit(payer, bytes);
         }
-        let is_prompt = || self.prompt_refusals.reserve(payer, 1, Instant::now()) == Some(Duration::ZERO);
-        if turn.is_err() && !(payer.member().is_some() && is_prompt()) {
-            Box::pin(sleep_until(arrived + REFUSAL_DELAY)).await;
+        if turn.is_err() {
+            self.delay_refusal(payer, arrived).await;
         }
         turn
+    }
+
+    /// The turn of a request whose signature is yet to be checked. `None` unless a member has used its connection.
+    pub(crate) async fn enter_early(&self, connection: &Slot) -> Option<Result<Urgency>> {
+        let payer = connection.payer();
+        payer.member()?;
+        Some(self.take_turn(&payer).await)
+    }
+
+    async fn take_turn(&self, payer: &Payer) -> Result<Urgency> {
+        let count = |payer: Option<&Payer>| self.cpu.count_request(self.payers.hash_one(payer));
+        let of_all_strangers = if payer.member().is_none() { count(None) } else { 0 };
+        let (rate, arrived) = (count(Some(payer)).max(of_all_strangers / PAYERS_AT_FULL_RATE as u32), Instant::now());
+        let turn = self.cpu.enter(rate).await;
+        if turn.is_err() {
+            self.delay_refusal(payer, arrived).await;
+        }
+        turn.map_err(|_| slow_down())
+    }
+
+    /// A flood waits for its refusals.
+    async fn delay_refusal(&self, payer: &Payer, arrived: Instant) {
+        if payer.member().is_none() {
+            return Box::pin(sleep_until(arrived + REFUSAL_DELAY)).await;
+        }
+        let gap = if self.cpu.is_overloaded() { self.cpu.pace().mul_f64(STARTS_PER_REFUSAL) } else { BETWEEN_REFUSALS };
+        let wait = self.refusals.reserve(payer, gap.as_micros() as u64, Instant::now()).unwrap_or(LONGEST_REFUSAL);
+        if !wait.is_zero() {
+            Box::pin(sleep(wait.min(LONGEST_REFUSAL))).await;
+        }
     }
 
     /// For a request that moves a body. Its length is `None` if it is not known.
@@ -193,40 +233,31 @@ impl Admission {
         self.share(payer).traffic.owe(payer, bytes, Instant::now());
     }
 
-    pub(crate) fn in_progress(&self) -> usize {
-        self.members.requests.in_progress() + self.strangers.requests.in_progress()
-    }
-
     /// Of the requests in progress that share their room with this payer's.
     pub(crate) fn weight_beside(&self, payer: &Payer) -> usize {
         self.share(payer).requests.weight()
-    }
-
-    /// While the node is short of CPU. Strangers are held back sooner than members.
-    pub(crate) fn set_overload_permits(&self, permits: usize) {
-        self.members.requests.set_overload_permits(permits);
-        self.strangers.requests.set_overload_permits(permits / 2);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{fairness::tests::MOST_PERMITS, *};
 
-    #[test]
-    fn no_number_of_strangers_takes_a_members_room() {
-        let admission = Admission::new(8 << 30);
+    fn admission(memory: u64) -> Admission {
+        Admission::new(memory, Cpu::start(Arc::new(cobble_host::RealRuntime)))
+    }
+
+    #[tokio::test]
+    async fn no_number_of_strangers_takes_a_members_room() {
+        let admission = admission(8 << 30);
         let flood = |payer: Payer| std::iter::from_fn(|| admission.admit(&payer, Some(0)).ok()).collect::<Vec<_>>();
         let strangers: Vec<_> = (0..9999u32).flat_map(|number| flood(Payer::at(number.to_be_bytes().into()))).collect();
-        assert_eq!(
-            (strangers.len(), flood(Payer::Member("ada".into())).len()),
-            (MAX_OVERLOAD_LIMIT, MAX_OVERLOAD_LIMIT)
-        );
+        assert_eq!((strangers.len(), flood(Payer::Member("ada".into())).len()), (MOST_PERMITS, MOST_PERMITS));
     }
 
     #[tokio::test(start_paused = true)]
     async fn a_member_is_refused_at_once_unless_it_floods_and_a_stranger_never_is() {
-        let admission = Admission::new(0);
+        let admission = admission(0);
         let (member, stranger) = (Payer::Member("ada".into()), Payer::at([192, 0, 2, 1].into()));
         let fill = |payer| std::iter::from_fn(|| admission.admit(payer, Some(0)).ok()).collect::<Vec<_>>();
         let _turns = [&member, &stranger].map(fill);
@@ -240,7 +271,7 @@ mod tests {
             refusals
         };
         assert_eq!(refusals_in_ten_seconds(&member, Duration::from_millis(2)).await, 5000);
-        assert!(refusals_in_ten_seconds(&member, Duration::ZERO).await < 13 * PROMPT_REFUSALS);
+        assert!(refusals_in_ten_seconds(&member, Duration::ZERO).await < 13_000);
         assert_eq!(refusals_in_ten_seconds(&stranger, Duration::ZERO).await, 5);
     }
 

@@ -90,8 +90,6 @@ impl Client {
 impl Server {
     /// Serves the S3 port and the public ones until `shutdown` resolves, then lets requests in progress finish.
     pub async fn serve(&self, listener: TcpListener, mut public: Arrivals, shutdown: impl Future<Output = ()>) {
-        let mut background = tokio::task::JoinSet::new();
-        background.spawn(crate::overload::watch(self.0.context.clone()));
         let (stop, stopping) = watch::channel(());
         let accept = async {
             loop {
@@ -206,7 +204,12 @@ impl Shared {
         mut stopping: watch::Receiver<()>,
     ) -> io::Result<()> {
         let mut stream = client.line.with_probes(stream);
-        let service = service_fn(|request| async move {
+        let service = service_fn(|mut request| async move {
+            if self.context.objects.cpu().is_overloaded()
+                && let Some(refusal) = self.refuse_early(&mut request, client).await
+            {
+                return Ok(refusal);
+            }
             Ok::<_, Infallible>(match extra_threads() {
                 Some(threads) => self.respond_on(&threads, request, client, secure).await,
                 None => self.respond(request, client, secure).await,

@@ -3,6 +3,7 @@
 
 mod api;
 mod connection;
+mod door;
 mod exchange;
 pub(crate) mod form;
 mod form_parts;
@@ -22,7 +23,7 @@ mod website;
 use std::{pin::pin, sync::Arc};
 
 use cobble_certificates::Certificates;
-use cobble_host::uplink::Uplink;
+use cobble_host::{priority::Urgency, uplink::Uplink};
 use cobble_names::Names;
 use cobble_objects::{Bucket, Objects, Signer};
 use hyper::{
@@ -98,13 +99,9 @@ impl Server {
         registry: &mut Registry,
     ) -> Self {
         let request_ids = RequestIds::new(objects.node().0, u64::from_le_bytes(objects.random()));
-        let context = Arc::new(Context {
-            objects,
-            names,
-            rules: Rules::new(),
-            admission: Admission::new(memory),
-            provider: Default::default(),
-        });
+        let admission = Admission::new(memory, objects.cpu().clone());
+        let context =
+            Arc::new(Context { objects, names, rules: Rules::new(), admission, provider: Default::default() });
         let api = api::service(context.clone());
         let (tls, metrics) = (tls::common_config(), Metrics::new(registry));
         let most_handed_over = (memory / MEMORY_PER_HANDOVER).min(MOST_HANDED_OVER) as usize;
@@ -147,7 +144,9 @@ impl Shared {
 
         let id = self.request_ids.next();
         let span = tracing::debug_span!("request", %id);
+        let urgency = request.extensions().get::<Urgency>().copied();
         let routed = pin!(self.route(request, client, &exchange).instrument(span));
+        let routed = pin!(Urgency::request(urgency, routed));
         let mut response = match exchange.presence.clone() {
             Some(presence) => Pending::serve(self.context.clone(), presence, routed).await,
             None => routed.await,

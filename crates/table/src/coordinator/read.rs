@@ -6,13 +6,14 @@
 
 use std::{sync::Arc, time::Duration};
 
+use cobble_host::priority::Urgency;
 use cobble_model::{
     Entry, Key, NodeId, Stamp, Watermark,
     edits_of_0_3::may_return,
     id::short_hash,
     mutation::{reached, rule},
 };
-use cobble_peers::{Error, Result};
+use cobble_peers::{DiskWork, Error, Result};
 use futures::{FutureExt, channel::mpsc};
 use tokio::time::sleep;
 
@@ -176,6 +177,8 @@ impl<'a> Reader<'a> {
                 // Both refusals may have come before its answer.
                 let unheard = || votes.asked.get(1).copied().filter(|_| rule("third_disk_is_tried_unheard"));
                 let spared = votes.votes.first().map(|vote| vote.node).or_else(unheard);
+                let spared =
+                    spared.filter(|&node| table.peers.health.may_retry(node, Some(DiskWork::Seek), Urgency::current()));
                 self.last_resort = Some(spared.filter(|_| rule("third_disk_is_tried")).ok_or(Error::Overloaded)?);
                 Ok(None)
             }

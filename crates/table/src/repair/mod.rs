@@ -127,7 +127,7 @@ impl Table {
     }
 
     async fn work_on_page<R: Send + 'static>(&self, work: impl FnOnce() -> R + Send + 'static) -> Option<R> {
-        self.peers.cpu_throttle.turn().await;
+        self.peers.cpu.turn_of_repair().await;
         let _turn = self.repair.page_turns.acquire().await;
         self.peers.compute(work).await
     }

@@ -10,6 +10,7 @@ mod fast_write;
 mod guard;
 pub(crate) mod index;
 mod invariants;
+mod jobs;
 mod layout;
 mod losses;
 mod merkle;
@@ -41,7 +42,7 @@ use cobble_model::{
 };
 use cobble_peers::{Calendar, Formats, Result, rpc::Router};
 use parking_lot::Mutex;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::watch;
 
 use self::{guard::Guarded, merkle::MerkleTrees, rows::Keyspace, tallies::Tallies, writer::Writer};
 use crate::Table;
@@ -66,7 +67,7 @@ pub struct Replica {
     tallies: Arc<Tallies>,
     position: Arc<Mutex<LogPosition>>,
     state: watch::Receiver<Arc<State>>,
-    jobs: mpsc::Sender<writer::Job>,
+    jobs: jobs::Sender<writer::Job>,
     fast_write_states: fast_write::FastWriteStates,
     relayed: relay::Bodies,
 }
@@ -87,7 +88,7 @@ impl Replica {
         calendar::load(&*store, &calendar).await;
         let position = Arc::new(Mutex::new(state.disk.history.position(batches)));
         let (publish, state) = watch::channel(Arc::new(state));
-        let (jobs, queue) = mpsc::channel(writer::MAX_WAITING);
+        let (jobs, queue) = jobs::channel();
         let (merkle_trees, start) = (Arc::<MerkleTrees>::default(), Some(runtime.random() as u32));
         let tallies = Arc::<Tallies>::default();
         let writer = Writer {

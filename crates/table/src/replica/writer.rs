@@ -18,20 +18,20 @@ use cobble_peers::{Calendar, Formats, rpc::Refusal};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
-    sync::{mpsc, oneshot, watch},
+    sync::{oneshot, watch},
     time::{Instant, timeout_at},
 };
 
 use super::{
-    Replica, calendar, index, invariants, losses,
+    Replica, calendar, index, invariants,
+    jobs::Receiver,
+    losses,
     merkle::{MerkleTrees, TreeChange},
     rows::{self, Head, Keyspace},
     state::{BATCHES, BATCHES_ROW, DISK, DISK_ROW, DiskState, PARTITION, PartitionState, State},
     tallies::{self, Tallies},
 };
 
-/// Ten seconds of a node's share of the peak, and 32 MiB of the largest entries. Beyond it, changes are refused.
-pub(super) const MAX_WAITING: usize = 2048;
 /// Changes that share one sync.
 const MAX_BATCH: Limit = Limit::new(512, 6);
 
@@ -299,7 +299,7 @@ impl Replica {
             let outcome = txn.map(|txn| (change(txn), std::mem::take(&mut txn.has_overreached)));
             Box::new(move |committed| drop(tell.send(committed.and(outcome))))
         });
-        self.jobs.try_send(Job { keys, change, priority }).map_err(|_| Refusal::Busy)?;
+        self.jobs.send(Job { keys, change, priority });
         match told.await.map_err(|_| Refusal::Busy)?? {
             (outcome, false) => Ok(outcome),
             (_, true) => Err(Refusal::Denied("a stamp lies centuries ahead, so some node must have forged it".into())),
@@ -322,7 +322,7 @@ pub(super) struct Writer {
 }
 
 impl Writer {
-    pub(super) async fn run(mut self, mut queue: mpsc::Receiver<Job>) {
+    pub(super) async fn run(mut self, mut queue: Receiver<Job>) {
         let mut jobs = Vec::new();
         while queue.recv_many(&mut jobs, MAX_BATCH.get()).await > 0 {
             wait_for_company(&mut queue, &mut jobs, self.store.until_next_sync()).await;
@@ -394,7 +394,7 @@ impl Writer {
 
 /// Adds to `jobs` for as long as the disk asks to rest, and then until one is urgent or the first has waited long
 /// enough.
-async fn wait_for_company(queue: &mut mpsc::Receiver<Job>, jobs: &mut Vec<Job>, rest: Duration) {
+async fn wait_for_company(queue: &mut Receiver<Job>, jobs: &mut Vec<Job>, rest: Duration) {
     let began = Instant::now();
     while jobs.len() < MAX_BATCH.get() {
         let leeway = jobs.iter().map(|job| job.priority.leeway()).min().unwrap_or_default().max(rest);

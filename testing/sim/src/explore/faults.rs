@@ -42,6 +42,7 @@ pub enum Fault {
     Crash,
     CrashSite,
     Pause,
+    SlowCpu,
     SlowDisk,
     HungDisk,
     StalledSyncs,
@@ -131,6 +132,7 @@ impl<'a> Weather<'a> {
         if mix.damages_rows {
             kinds.extend([Fault::BadValues, Fault::LostRows].repeat(kinds.len() / 2 + 1));
         }
+        kinds.extend((!mix.is_aimed && dice.of("cpu").chance(0.25)).then_some(Fault::SlowCpu));
         Self {
             world,
             mix,
@@ -315,6 +317,11 @@ impl<'a> Weather<'a> {
                 world.pause(node);
                 a_while().await;
                 world.resume(node);
+            }
+            Fault::SlowCpu => {
+                world.set_cpu_cost(node, dice.millis(1..=dice.pick(&[5, 50])));
+                a_while().await;
+                world.set_cpu_cost(node, Duration::ZERO);
             }
             Fault::SlowDisk | Fault::HungDisk | Fault::StalledSyncs | Fault::FullDisk => {
                 let disk = world.disk(node);

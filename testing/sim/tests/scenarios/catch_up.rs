@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::{Error, Tuning};
-use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
@@ -311,13 +311,11 @@ fn more_than_a_quorum_can_take_is_told_to_slow_down_and_the_rest_succeeds() {
     });
 }
 
-/// Each replica takes what reaches it first. If that is its own gateway's writes on all three, few are taken twice.
+/// If each replica kept what reached it first, that could be its own gateway's writes, and few would be taken twice.
 #[test]
 fn a_burst_through_all_three_replicas_at_once_does_not_waste_what_their_disks_take() {
-    known_issue(Shows::Rarely, "too few of the burst succeeded", || {
-        Setup::default().run(async |w| burst(w, async {}).await);
-    });
-    known_issue(Shows::OnSomeDraws, "too few of the burst succeeded", || {
+    Setup::default().run(async |w| burst(w, async {}).await);
+    needs_rule("queues_go_by_priority", || {
         Setup::default().run(async |w| {
             for (one, other) in [(0, 1), (0, 2), (1, 2)] {
                 set_round_trip(w, w.nodes()[one], w.nodes()[other], 200);

@@ -46,6 +46,7 @@ mod moving_blocks;
 mod nonsense;
 mod operators;
 mod overlapping_moves;
+mod overload;
 mod quotas;
 mod redirected_moves;
 mod registers;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::Error;
-use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -112,8 +112,8 @@ fn a_read_is_one_seek_and_overloaded_disks_keep_working_and_refuse_the_rest_at_o
     });
 }
 
-/// A read asks the busy disks one after another, in two attempts.
+/// A read must not ask the busy disks one after another.
 #[test]
 fn overloaded_disks_refuse_a_read_within_a_second_over_any_links() {
-    known_issue(Shows::Rarely, "a refusal took over a second", || Setup::default().run(overload_the_disks));
+    needs_rule("extra_calls_have_a_budget", || Setup::default().run(overload_the_disks));
 }

@@ -163,7 +163,9 @@ fn strangers_who_each_leave_just_before_their_answer_do_not_stall_a_lookup() {
             let node = w.nodes()[0];
             w.create_bucket(node, "photos").await.unwrap();
             let look = |patience| {
-                w.as_member(node, move |objects| async move {
+                // Not through the door, whose priorities would change their order.
+                let objects = w.objects(node);
+                w.on(node, move |_| async move {
                     timeout(patience, objects.current_bucket("photos")).await.ok().transpose()
                 })
             };

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use cobble_host::priority::Urgency;
 use cobble_model::NodeId;
 use cobble_peers::{
     DiskWork,
@@ -23,7 +24,7 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
             + detour
             + table.peers.lines.allowance(table.peers.id(), node);
 
-        let call = table.peers.call(node, &request);
+        let (call, priority) = (table.peers.call(node, &request), Urgency::current().priority);
         let reply = async move {
             let reply = call.await;
             if let Ok(Voted { position: Some(position), .. }) = reply {
@@ -43,13 +44,13 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
                     }
                 }
                 Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(table.reach_epoch(node, epoch)).await,
+                Err(Failure::Refused(Refusal::Busy)) => table.peers.health.refused(node, Some(priority)),
+                Err(Failure::Refused(Refusal::DiskBusy)) => {
+                    table.peers.health.answered(node, None);
+                    table.peers.health.refused(node, None);
+                }
                 Err(Failure::Refused(
-                    Refusal::BelowWatermark
-                    | Refusal::DiskFull
-                    | Refusal::DiskBusy
-                    | Refusal::Damaged
-                    | Refusal::NoBody
-                    | Refusal::Late,
+                    Refusal::BelowWatermark | Refusal::DiskFull | Refusal::Damaged | Refusal::NoBody | Refusal::Late,
                 )) => table.peers.health.answered(node, None),
                 Err(_) => table.peers.missed(node),
             }

@@ -6,15 +6,17 @@
 mod call;
 mod choice;
 mod giving_up;
+mod overload;
 mod relay;
 
 use std::{sync::Arc, time::Duration};
 
+use cobble_host::priority::note_round;
 use cobble_model::{NodeId, PartitionId, mutation::rule, quorum::is_quorum};
 use cobble_peers::{
     Error, Result,
     quorum::{CallState, Calls, Event, Plan, Round, gather},
-    rpc::{Call, Refusal},
+    rpc::{Call, Failure, Refusal},
 };
 use tokio::time::Instant;
 
@@ -81,8 +83,12 @@ impl Table {
     ) -> Result<()> {
         while !votes.suffice::<Q>() {
             let mut round = QuorumRound::new(self, fanout, votes, excluded, &request);
-            let outcome =
-                if self.peers.health.refuses_at_once() { Err(round.shortfall()) } else { gather(&mut round).await };
+            let outcome = if self.peers.health.refuses_at_once() || round.is_refused_in_advance() {
+                Err(round.shortfall())
+            } else {
+                self.peers.health.add_to_budget();
+                gather(&mut round).await
+            };
             let is_incomplete = |asked: &Q| round.votes.answers().any(|answer| asked.calls_for_every_answer(answer));
             if outcome.is_ok() && round.last_request.as_ref().is_some_and(is_incomplete) {
                 Box::pin(round.hear_the_rest()).await;
@@ -94,6 +100,7 @@ impl Table {
                 self.peers.straggle(round.calls.stragglers());
             }
             outcome?;
+            note_round();
         }
         Ok(())
     }
@@ -147,7 +154,8 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
 
     fn hear(&mut self, event: Event<Self::Vote>) {
         match event {
-            Event::Late(node) if Q::QUICK && !self.waits_for_relay(node) => {
+            Event::Late(node) if self.puts_off_hedge(node) => {}
+            Event::Late(node) if Q::QUICK && !self.waits_for_relay(node) && !self.is_late_for_overload(node) => {
                 self.table.peers.missed(node);
             }
             Event::Late(_) | Event::Doubt(_) => {}
@@ -159,6 +167,9 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
             Event::Done(_, Err(failure)) => {
                 self.has_failed = true;
                 self.votes.were_disks_busy |= failure == Refusal::DiskBusy.into();
+                if let Failure::Refused(refusal @ (Refusal::Busy | Refusal::DiskBusy)) = failure {
+                    self.limit_retries(refusal);
+                }
             }
         }
     }
