@@ -14,6 +14,7 @@ mod lines;
 mod loads;
 mod moves;
 mod operations;
+mod overload;
 
 use std::time::Instant;
 
@@ -80,6 +81,10 @@ pub enum Group {
     OldDesktops,
     /// Small requests and memory beside a stranger and a hostile member. Needs root. Runs only when it is named.
     Hostile,
+    /// Two and five times what one core carries, from clients that retry. Runs only when it is named.
+    Overload,
+    /// The same for spinning disks. Needs root. Runs only when it is named.
+    OverloadDisks,
     /// How long a move takes, beside what `cobble layout show` said. Runs only when it is named.
     Estimate,
     /// Every S3 operation by itself, in trips, bytes and CPU, on wide lines and home lines. Runs only when it is named.
@@ -91,7 +96,16 @@ pub enum Group {
 impl Group {
     fn runs_alone(self) -> bool {
         self <= Self::Thousand
-            || matches!(self, Self::FullNode | Self::OldDesktops | Self::Hostile | Self::Operations | Self::Ceiling)
+            || matches!(
+                self,
+                Self::FullNode
+                    | Self::OldDesktops
+                    | Self::Hostile
+                    | Self::Overload
+                    | Self::OverloadDisks
+                    | Self::Operations
+                    | Self::Ceiling
+            )
     }
 
     fn figures(self, bench: &Bench) -> Result<Vec<Figure>> {
@@ -114,6 +128,8 @@ impl Group {
             Self::FullNode => full_node::full_node(bench),
             Self::OldDesktops => desktops::old_desktops(bench),
             Self::Hostile => hostile::hostile(bench),
+            Self::Overload => overload::of_the_cpu(bench),
+            Self::OverloadDisks => overload::of_disks(bench),
             Self::Estimate => moves::estimate(bench),
             Self::Operations => operations::operations(bench),
             Self::Ceiling => loads::ceiling(bench),
