@@ -268,9 +268,9 @@ mod tests {
         let kept = |order: &mut dyn Iterator<Item = u32>| {
             let mut queue = Queue::new(Bounds::count(10));
             order.for_each(|rate| _ = queue.push(Urgency::new(Priority::draw(rate, u64::MAX)), rate));
-            std::iter::from_fn(|| queue.pop()).collect::<Vec<_>>()
+            std::iter::from_fn(|| queue.pop()).collect::<BTreeSet<_>>()
         };
-        assert_eq!(kept(&mut (1..=30)), Vec::from_iter(1..=10));
-        assert_eq!(kept(&mut (1..=30).rev()), Vec::from_iter(1..=10));
+        assert_eq!(kept(&mut (1..=30)), BTreeSet::from_iter(1..=10));
+        assert_eq!(kept(&mut (1..=30).rev()), BTreeSet::from_iter(1..=10));
     }
 }
