@@ -78,6 +78,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [block-files.md](block-files.md): one file for each block, or packs
 - [cpu.md](cpu.md): where the CPU goes
 - [memory.md](memory.md): a leak that was two allocators
+- [one-queue.md](one-queue.md): a priority and a time budget for each request, in place of a controller for each resource
 - [overload.md](overload.md): why an overloaded cluster collapsed, and a soak on one core failed, and what cured them
 - [stored-data.md](stored-data.md): two shapes of format 7, and archives of what old programs really wrote
 - [upgrades.md](upgrades.md): one format in force, which spreads on every call, and fixtures that pin its bytes
