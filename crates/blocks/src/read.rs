@@ -172,6 +172,9 @@ impl Blocks {
         match (source, node == self.peers.id()) {
             (BlockSource::Holder(_), true) => hedged.start(node, async move { Ok(blocks.serve_block(block).await?) }),
             (BlockSource::Holder(_), false) => {
+                if block.len > SMALL_BLOCK {
+                    self.peers.expect_reply(node, block.len);
+                }
                 hedged.start_transfer(node, size, self.receive_block(node, block.hash, ReadBlock(block)));
             }
             (BlockSource::Relay(_), true) => hedged.start_relay(node, blocks.relay_to_self(block)),

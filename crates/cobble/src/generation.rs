@@ -137,6 +137,10 @@ impl Transport for Guarded<dyn Transport> {
         self.inner.tell(peer, request);
     }
 
+    fn expect(&self, peer: NodeId, bytes: u32) {
+        self.inner.expect(peer, bytes);
+    }
+
     fn serve(&self, inner: Arc<dyn Service>) {
         self.inner.serve(Arc::new(Guarded { generation: self.generation.clone(), inner }));
     }

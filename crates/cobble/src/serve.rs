@@ -124,7 +124,7 @@ impl Serve {
         tokio::spawn(keep_label(cluster.clone(), folder.clone(), labelled_format));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
         tokio::spawn(remember_peers(cluster.clone(), machine.clone(), folder.clone(), trust_list.clone()));
-        tokio::spawn(machine.clone().hold_to(crate::cap::follow(folder.clone(), &settings), cluster.clone()));
+        tokio::spawn(machine.clone().follow_sites(crate::cap::follow(folder.clone(), &settings), cluster.clone()));
 
         let mut registry = Registry::with_prefix("cobble");
         let memory_limit = ConstGauge::new(memory::limit());

@@ -92,6 +92,9 @@ pub trait Transport: Send + Sync + 'static {
     /// lost.
     fn tell(&self, peer: NodeId, request: Bytes);
 
+    /// Says that the next call to `peer` is for a long reply, which a member waits for. That may then start faster.
+    fn expect(&self, _peer: NodeId, _bytes: u32) {}
+
     /// Starts handing requests to `service`. Called once.
     fn serve(&self, service: Arc<dyn Service>);
 

@@ -8,6 +8,7 @@
 //! | Module | Its idea |
 //! |---|---|
 //! | `wire`, `crypto` | packets, and the Noise handshake that keys them |
+//! | `rates` | what the sites' lines carry, so that a transfer can start at that |
 //! | `session` | calls between two nodes: fragments, probes, windows |
 //! | `engine` | all peers: dialling, home routers, relays, the site's cap |
 //! | `clients` | answers to S3 clients, which wait for room under that cap |
@@ -20,6 +21,7 @@ mod engine;
 mod key;
 mod network;
 mod outbox;
+mod rates;
 mod session;
 mod socket;
 mod waits;

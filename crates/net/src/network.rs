@@ -20,7 +20,7 @@ use cobble_host::{
     runtime::{expendable, extra_threads},
     uplink::{Lane, Uplink},
 };
-use cobble_model::NodeId;
+use cobble_model::{NodeId, Site};
 use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
@@ -103,6 +103,12 @@ impl Network {
     pub fn set_cap(&self, cap: Cap, neighbours: Vec<NodeId>) {
         self.clients.follow(cap);
         self.shared.state.lock().engine.set_cap(cap, neighbours);
+    }
+
+    /// Tells the site of this node and of every other, so that transfers can start at their lines' rates. It is to be
+    /// repeated as [`Self::set_cap`] is.
+    pub fn set_sites(&self, own: &Site, nodes: Vec<(NodeId, Site)>) {
+        self.shared.state.lock().engine.set_sites(own, nodes);
     }
 
     /// What has passed between this node and `peer` since the start, with the headers.
@@ -190,7 +196,12 @@ impl Transport for Network {
     }
 
     fn measure(&self, own: Congestion) -> Vec<(NodeId, Path)> {
+        self.shared.act(Engine::follow_rates);
         self.shared.state.lock().engine.measure(own)
+    }
+
+    fn expect(&self, peer: NodeId, bytes: u32) {
+        self.shared.act(|engine, now, out| engine.expect(now, peer, bytes, out));
     }
 
     fn addresses(&self) -> Vec<String> {

@@ -253,6 +253,27 @@ pub enum Frame {
     Knock,
     /// The payload is a whole request that wants no reply. Neither end remembers it, and it is never sent again.
     Tell,
+    /// What the line of the sender's site carries. Only nodes of that site are told of its uplink.
+    Rates {
+        up: Option<Rate>,
+        down: Option<Rate>,
+    },
+    /// Long replies to the sender may start at so many kilobytes a second.
+    Offer(u32),
+    /// To the nodes of the sender's site: the bytes that it has just sent to a node of another, or now expects from it.
+    Moving {
+        peer: NodeId,
+        sent: u32,
+        expected: u32,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Rate {
+    /// In a second.
+    pub kilobytes: u32,
+    /// Otherwise the line may carry more.
+    pub is_limit: bool,
 }
 
 /// Which of the latest packets have arrived.

@@ -121,6 +121,11 @@ impl Peers {
         self.runtime.random()
     }
 
+    /// See [`Transport::expect`].
+    pub fn expect_reply(&self, peer: NodeId, bytes: u32) {
+        self.net.expect(peer, bytes);
+    }
+
     /// Runs a task until it ends or the node stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(Box::pin(task));

@@ -311,7 +311,8 @@ impl Engine {
     }
 
     /// `unproven` is for a session that the peer opened.
-    fn open_session(&mut self, now: Instant, id: SessionId, peer: NodeId, link: Link, unproven: Option<Unproven>) {
+    fn open_session(&mut self, now: Instant, id: SessionId, peer: NodeId, mut link: Link, unproven: Option<Unproven>) {
+        link.wan = self.hurrying.wan_to(peer);
         let (session, dialled, unproven) =
             (Session::new(now, id, peer, link, self.service_time.clone()), unproven.is_none(), unproven.map(Box::new));
         self.sessions.insert(id, Box::new(Slot { session, opened: now, dialled, unproven, alarm: None }));

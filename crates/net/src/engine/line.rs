@@ -124,6 +124,7 @@ impl Engine {
     }
 
     pub fn set_cap(&mut self, cap: Cap, neighbours: Vec<NodeId>) {
+        self.hurrying.rates.lock().set_cap(cap);
         (self.line.sending.bytes_per_second, self.line.receiving.bytes_per_second) = (cap.send, cap.receive);
         let slots = neighbours.iter().filter_map(|id| self.peers.get(id)).flat_map(|peer| self.slots_of(peer));
         self.line.lan = slots.filter_map(|slot| slot.session.link.route.remote()).collect();

@@ -8,6 +8,7 @@ mod contain;
 mod dial;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
+mod hurrying;
 mod line;
 mod rate_limit;
 mod reach;
@@ -121,6 +122,7 @@ pub struct Engine {
     rate_limits: RateLimits,
     reach: Reach,
     line: Line,
+    hurrying: hurrying::Hurrying,
     alarms: Alarms,
     service_time: ServiceTime,
 }
@@ -140,6 +142,7 @@ impl Engine {
             welcomed: HashMap::default(),
             reach: Reach::default(),
             line: Line::default(),
+            hurrying: Default::default(),
             alarms: Alarms::default(),
             service_time: ServiceTime::new(),
         }
@@ -203,7 +206,10 @@ impl Engine {
 
     /// Makes the packets that have been collected ready for the socket.
     pub fn finish(&mut self, now: Instant, out: &mut Outbox) {
-        self.contain(now, None, out, |engine, out| engine.wrap_relayed(now, out));
+        self.contain(now, None, out, |engine, out| {
+            engine.report_to_neighbours(now, out);
+            engine.wrap_relayed(now, out);
+        });
         self.meter_sent(now, out);
     }
 
@@ -300,6 +306,9 @@ impl Engine {
         }
         match frame {
             Frame::Goodbye => return self.end_session(now, id, "it has stopped", out),
+            Frame::Rates { .. } | Frame::Offer(_) | Frame::Moving { .. } if node => {
+                self.on_rates_frame(now, id, frame, out)
+            }
             Frame::Used(traffic) => self.line.on_report(now, peer, traffic),
             frame => self.on_reach_frame(now, id, frame, payload, out),
         }

@@ -20,6 +20,7 @@ use crate::{
 };
 
 pub const ONE_WAY: Duration = Duration::from_millis(75);
+const WITHIN_A_SITE: Duration = Duration::from_micros(300);
 pub const SECOND: Duration = Duration::from_secs(1);
 
 pub type Pending = oneshot::Receiver<Result<Bytes, NetError>>;
@@ -34,6 +35,8 @@ pub struct World {
     /// While this is there jitter reorders nothing. It has when each node's last packet arrives.
     pub in_order: Option<BTreeMap<usize, Instant>>,
     pub one_way: Duration,
+    /// By node, if any share a site. Their packets for each other pass no line.
+    pub sites: Vec<usize>,
     /// The time that a byte takes on the one line that all of the first nodes' packets share, and which nodes those
     /// are.
     pub line: Option<(Duration, usize)>,
@@ -102,6 +105,7 @@ impl World {
             jitter: Duration::ZERO,
             in_order: None,
             one_way: ONE_WAY,
+            sites: Vec::new(),
             line: None,
             longest_queue: Duration::MAX,
             line_free: now,
@@ -146,6 +150,12 @@ impl World {
         for node in (0..self.nodes.len()).filter(|node| *node != stranger) {
             self.act(node, |engine, now, out| engine.introduce(now, id, &[], out));
         }
+    }
+
+    /// How long a packet would now wait for the line.
+    #[cfg(test)]
+    pub fn queue(&self) -> Duration {
+        self.line_free - self.now
     }
 
     pub fn cut(&mut self, a: usize, b: usize) {
@@ -251,6 +261,10 @@ impl World {
     }
 
     fn transmit(&mut self, from: usize, to: SocketAddr, packet: Bytes) {
+        if (0..self.sites.len()).any(|node| address(node) == to && self.sites[node] == self.sites[from]) {
+            self.on_the_way.insert((self.now + WITHIN_A_SITE, self.sent.len(), 0), (from, to, packet.clone()));
+            return self.sent.push((from, packet));
+        }
         let mut leaves = self.now;
         if let Some((byte_time, _)) = self.line.filter(|(_, behind)| from < *behind) {
             if self.line_free - self.now > self.longest_queue {

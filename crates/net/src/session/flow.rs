@@ -9,12 +9,15 @@ use cobble_host::Class;
 
 use super::{
     delay::Delay,
-    link::Sender,
+    link::{Link, Sender},
     message::{Message, MessageId},
     slack::Slack,
     window::Window,
 };
-use crate::wire::{Ack, CLASSES};
+use crate::{
+    rates::{Leave, Mark},
+    wire::{Ack, CLASSES},
+};
 
 /// The longest that a receiver holds back an acknowledgement.
 pub const ACK_DELAY: Duration = Duration::from_millis(10);
@@ -28,6 +31,9 @@ const MOST_OVERTAKING: u32 = 64;
 
 /// A block of up to this many fragments takes 50 ms of the thinnest line. Several photos at once would overflow it.
 const MOST_STARTING_FREELY: u32 = 96;
+
+/// Of the other site's downlink, for a request until its first ack.
+const OPENING_SHARE: f64 = 0.5;
 
 pub struct Flow {
     /// Each with the number of its fragments that are not yet acknowledged.
@@ -44,6 +50,8 @@ struct Lane {
     window: Window,
     /// The counter of the last packet that counted as lost.
     last_lost: Option<u32>,
+    /// When the next fragment may be hurried.
+    hurry_at: Option<Instant>,
     /// Runs of fragments to send. Lost ones go to the front.
     queue: VecDeque<(MessageId, std::ops::Range<u32>)>,
 }
@@ -53,11 +61,30 @@ struct Sent {
     class: Class,
     message: MessageId,
     index: u32,
+    /// What [`Window::hurry`] returned.
+    hurried: Option<u32>,
+    /// See [`Mark::on_line`].
+    on_line: u64,
+}
+
+impl Window {
+    /// On what terms a member's block may be hurried, and from when.
+    fn leave_for(&self, message: &Message, now: Instant, link: &Link) -> Option<(Leave, Instant)> {
+        let is_free = link.is_free && link.line.congestion.up == 0 && link.line.sending.is_zero();
+        let wan = link.wan.as_ref().filter(|_| is_free && message.class == Class::Bulk)?;
+        let leave = match message.id {
+            _ if !self.may_hurry(now, link.delay.round_trip()) => return None,
+            MessageId::Reply(_) => wan.offer(now)?,
+            MessageId::Request(_) => Leave::Share(if self.has_heard_since_waking() { 1.0 } else { OPENING_SHARE }),
+        };
+        Some((leave, wan.hurry_at(now, leave)?))
+    }
 }
 
 impl Flow {
     pub fn new(now: Instant) -> Self {
-        let lane = |class| Lane { window: Window::new(now, class), last_lost: None, queue: VecDeque::new() };
+        let lane =
+            |class| Lane { window: Window::new(now, class), last_lost: None, hurry_at: None, queue: VecDeque::new() };
         let lanes = CLASSES.map(lane);
         Self {
             messages: BTreeMap::new(),
@@ -96,7 +123,8 @@ impl Flow {
     }
 
     /// Returns the messages that have now arrived whole.
-    pub fn acknowledge(&mut self, now: Instant, ack: Ack, delay: &Delay, over_cap: Duration) -> Vec<MessageId> {
+    pub fn acknowledge(&mut self, now: Instant, ack: Ack, link: &mut Link, over_cap: Duration) -> Vec<MessageId> {
+        let Link { delay, wan, .. } = link;
         self.newest_acknowledged = self.newest_acknowledged.max(ack.newest);
         let (round_trip, queue, mut delivered) = (delay.round_trip(), delay.queue().max(over_cap), Vec::new());
         for lane in &mut self.lanes {
@@ -107,10 +135,11 @@ impl Flow {
         }
         let span = ack.newest.saturating_sub(Ack::SPAN)..=ack.newest;
         // An earlier fragment may have waited only because an ack was lost.
-        let mut last_sent = now;
+        let (mut newest, mut fragments, mut was_hurried) = (None, 0, false);
         for (_, sent) in self.in_flight.extract_if(span, |counter, _| ack.covers(*counter)) {
-            last_sent = sent.at;
-            self.lanes[sent.class as usize].window.arrived(now, sent.at, round_trip, queue);
+            self.lanes[sent.class as usize].window.arrived(now, (sent.at, sent.hurried), round_trip, queue);
+            let mark = Mark { sent: sent.at, arrived: now, queue, on_line: sent.on_line };
+            (newest, fragments, was_hurried) = (Some(mark), fragments + 1, was_hurried || sent.hurried.is_some());
             let Some((_, lacking)) = self.messages.get_mut(&sent.message) else { continue };
             *lacking -= 1;
             if *lacking == 0 {
@@ -118,6 +147,10 @@ impl Flow {
                 delivered.push(sent.message);
             }
         }
+        if let Some((wan, mark)) = wan.as_mut().zip(newest) {
+            wan.on_acknowledged(mark, fragments, was_hurried);
+        }
+        let last_sent = newest.map_or(now, |mark| mark.sent);
         self.slack.on_ack(now, ack, (now - last_sent).saturating_sub(round_trip + ACK_DELAY));
         delivered
     }
@@ -126,7 +159,7 @@ impl Flow {
     pub fn pump(&mut self, sender: &mut Sender) {
         let (now, round_trip) = (sender.now, sender.link.delay.round_trip());
         while self.next_loss(&sender.link.delay).is_some_and(|at| at <= now) {
-            let Some((counter, Sent { at, class, message, index })) = self.in_flight.pop_first() else { break };
+            let Some((counter, Sent { at, class, message, index, .. })) = self.in_flight.pop_first() else { break };
             let lane = &mut self.lanes[class as usize];
             lane.window.lost(now, at);
             lane.last_lost = Some(counter);
@@ -138,16 +171,28 @@ impl Flow {
             for _ in 0..MAX_BURST {
                 let Some((id, fragments)) = lane.queue.front_mut() else { break };
                 let (Some((message, _)), index) = (self.messages.get(id), fragments.start) else { break };
+                let leave;
+                (leave, lane.hurry_at) = lane.window.leave_for(message, now, sender.link).unzip();
+                if leave.is_some() {
+                    lane.window.forget_if_idle();
+                }
                 let is_thumbnail = message.class == Class::Bulk && message.fragments() <= MOST_STARTING_FREELY;
                 if index == 0 && is_thumbnail && sender.link.is_free {
                     lane.window.start_freely(now, round_trip);
                 }
-                if !lane.window.admit(now, round_trip) {
-                    break;
-                }
-                let sent = Sent { at: now, class: message.class, message: *id, index };
-                self.in_flight.insert(sender.link.cipher.next(), sent);
+                let hurried = match &sender.link.wan {
+                    _ if lane.window.admit(now, round_trip) => None,
+                    Some(wan) if lane.hurry_at.is_some_and(|at| at <= now) => {
+                        Some(lane.window.hurry(now, wan.is_at_limit(now)))
+                    }
+                    _ => break,
+                };
+                let (counter, before) = (sender.link.cipher.next(), sender.link.traffic.sent);
                 sender.send_fragment(message, index);
+                let bytes = sender.link.traffic.sent - before;
+                let on_line = sender.link.wan.as_mut().map_or(0, |wan| wan.on_sent(now, bytes, leave));
+                self.in_flight
+                    .insert(counter, Sent { at: now, class: message.class, message: *id, index, hurried, on_line });
                 sender.expect_answer();
                 fragments.start += 1;
                 lane.queue.pop_front_if(|(_, fragments)| fragments.start == fragments.end);
@@ -158,7 +203,7 @@ impl Flow {
     /// When [`Flow::pump`] next has something to do.
     pub fn deadline(&self, delay: &Delay) -> Option<Instant> {
         let waiting = self.lanes.iter().filter(|lane| !lane.queue.is_empty());
-        waiting.filter_map(|lane| lane.window.ready_at()).chain(self.next_loss(delay)).min()
+        waiting.flat_map(|lane| [lane.window.ready_at(), lane.hurry_at]).flatten().chain(self.next_loss(delay)).min()
     }
 
     /// When the oldest fragment in flight counts as lost: sooner if a later packet is known to have arrived.

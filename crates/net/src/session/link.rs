@@ -15,6 +15,7 @@ use crate::{
     Traffic,
     crypto::Cipher,
     outbox::{Outbox, Route},
+    rates::Wan,
     wire::{CLASSES, CallId, Frame, HEADERS, MAX_PACKET, Notice, SessionId, calls_of},
 };
 
@@ -54,6 +55,10 @@ pub struct Link {
     pub saturated_since: Option<Instant>,
     /// Whether neither line is under any congestion level on the way to the peer.
     pub is_free: bool,
+    /// If the peer is known to be in another site.
+    pub wan: Option<Box<Wan>>,
+    /// When the latest packet reached the machine, its size, and its time in queues.
+    latest: (Instant, u64, Duration),
     peer_is_lossy: bool,
     loss: f64,
     /// The peer's packets that went missing since the last one to it.
@@ -73,6 +78,8 @@ impl Link {
             line: LineState::default(),
             saturated_since: None,
             is_free: false,
+            wan: None,
+            latest: (now, 0, Duration::ZERO),
             peer_is_lossy: false,
             loss: 0.0,
             path: Path::default(),
@@ -89,6 +96,13 @@ impl Link {
         inward.lost = inward.lost.saturating_add(lost.into());
         inward.packets = inward.packets.saturating_add(1 + u32::from(lost));
         silence < CUT && !self.is_overloaded() && self.line.congestion.down <= Congestion::BUSY
+    }
+
+    /// The latest packet belongs to a long message.
+    pub fn note_long_fragment(&mut self) {
+        if let (Some(wan), (arrived, bytes, queue)) = (&mut self.wan, self.latest) {
+            wan.on_received(arrived, bytes, queue);
+        }
     }
 
     fn is_overloaded(&self) -> bool {
@@ -109,7 +123,9 @@ impl Link {
         self.path.inward.note_queue(inward);
         outward.inspect(|&queue| self.path.outward.note_queue(queue));
         self.path.round_trip = round_trip.or(self.path.round_trip);
-        self.traffic.received += HEADERS + (size_of::<SessionId>() + size_of_val(&counter) + sealed.len()) as u64;
+        let bytes = HEADERS + (size_of::<SessionId>() + size_of_val(&counter) + sealed.len()) as u64;
+        self.traffic.received += bytes;
+        self.latest = (now.checked_sub(waited).unwrap_or(now), bytes, inward);
         let ((notice, frame), payload) = postcard::take_from_bytes(rest).ok()?;
         let Notice { lossy, lost, congestion } = Notice::from_bytes(notice);
         (self.peer_is_lossy, self.path.congestion) = (lossy, congestion);

@@ -147,7 +147,7 @@ impl Session {
             Frame::Abandon(call) => self.callee.forget(call, flow),
             Frame::Ack(ack, over_cap) => {
                 let over_cap = sender.link.line.sending.max(Duration::from_millis(over_cap.into()));
-                for delivered in flow.acknowledge(now, ack, &sender.link.delay, over_cap) {
+                for delivered in flow.acknowledge(now, ack, sender.link, over_cap) {
                     match delivered {
                         MessageId::Request(call) => self.caller.on_delivered(call, sender),
                         MessageId::Reply(call) => self.callee.forget(call, flow),
@@ -158,6 +158,7 @@ impl Session {
             _ => {}
         }
         if acknowledge {
+            sender.link.note_long_fragment();
             // On a LAN, waiting for longer than a round trip would hold the sender's window shut.
             let wait = ACK_DELAY.min(sender.link.delay.round_trip() / 4);
             let (fragments, _) = self.owed_ack.get_or_insert((0, now + wait));

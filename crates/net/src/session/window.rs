@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 
 use cobble_host::Class;
 
+use crate::rates::{BURST, CALM};
+
 /// Twice what 200 Mbit/s holds at 300 ms, in fragments.
 const MAX_FRAGMENTS: f64 = 11_000.0;
 
@@ -51,8 +53,8 @@ const CUT_MEMORY: Duration = Duration::from_secs(10);
 /// The pace is a little above a window for each round trip, so that the window is what binds.
 const PACE: f64 = 1.1;
 
-/// Timers are no finer than this, so this much of the pace may leave at once.
-const BURST: Duration = Duration::from_millis(3);
+/// Hurrying stops when the acks are this much later than a round trip.
+const ACKS_LATE: Duration = Duration::from_millis(20);
 
 struct SendPolicy {
     /// The delay in queues at which the window is cut.
@@ -89,6 +91,11 @@ pub struct Window {
     /// What was sent before this cannot show the effect of the last cut.
     last_cut: Instant,
     round: Round,
+    /// When the last queue that a fragment met will have drained. That of a cap may take seconds.
+    last_queue: Instant,
+    /// When the first fragment left after a pause, and the latest that has arrived.
+    woke: Instant,
+    latest_arrived: Option<Instant>,
 }
 
 /// Lasts until a fragment that was sent in it is accounted for.
@@ -110,7 +117,19 @@ impl Window {
         let policy = SendPolicy::of(class);
         let (fragments, growth) = (policy.first, policy.eagerness);
         let round = Round::new(now);
-        Self { policy, fragments, in_flight: 0, growth, next_send: now, held_back: None, last_cut: now, round }
+        Self {
+            policy,
+            fragments,
+            in_flight: 0,
+            growth,
+            next_send: now,
+            held_back: None,
+            last_cut: now,
+            round,
+            last_queue: now,
+            woke: now,
+            latest_arrived: None,
+        }
     }
 
     /// When the next fragment may leave, or `None` if an earlier one must first be accounted for.
@@ -127,6 +146,39 @@ impl Window {
         }
     }
 
+    /// Whether fragments may be [hurried](crate::rates): all acks have been prompt, and none has shown a queue.
+    pub fn may_hurry(&self, now: Instant, round_trip: Duration) -> bool {
+        let is_prompt = self.in_flight == 0 || now - self.latest_arrived.unwrap_or(self.woke) < round_trip + ACKS_LATE;
+        is_prompt && now - self.last_queue.max(self.last_cut) > round_trip * 2
+    }
+
+    pub fn has_heard_since_waking(&self) -> bool {
+        self.in_flight > 0 && self.latest_arrived.is_some()
+    }
+
+    /// An idle window makes way for hurrying, which heeds the other transfers on the line.
+    pub fn forget_if_idle(&mut self) {
+        if self.in_flight == 0 {
+            self.fragments = self.fragments.min(self.policy.first);
+        }
+    }
+
+    /// Counts a fragment as sent beyond the window. Returns how many are on their way.
+    pub fn hurry(&mut self, now: Instant, is_at_limit: bool) -> u32 {
+        self.take_off(now);
+        if is_at_limit {
+            self.growth = CAUTIOUS_GROWTH;
+        }
+        self.in_flight
+    }
+
+    fn take_off(&mut self, now: Instant) {
+        if self.in_flight == 0 {
+            (self.woke, self.latest_arrived) = (now, None);
+        }
+        self.in_flight += 1;
+    }
+
     /// Counts a fragment as sent, if it may leave now.
     pub fn admit(&mut self, now: Instant, round_trip: Duration) -> bool {
         if self.ready_at().is_none_or(|at| at > now) {
@@ -136,13 +188,24 @@ impl Window {
         if self.in_flight == 0 {
             self.cool((now - self.next_send).saturating_sub(round_trip));
         }
-        self.in_flight += 1;
+        self.take_off(now);
         let owed_since = self.next_send.max(now.checked_sub(BURST).unwrap_or(now));
         self.next_send = owed_since + round_trip.div_f64(self.fragments * PACE);
         true
     }
 
-    pub fn arrived(&mut self, now: Instant, sent: Instant, round_trip: Duration, queue: Duration) {
+    /// `hurried` is what [`Self::hurry`] returned for it. The window takes over what has proved to fit.
+    pub fn arrived(
+        &mut self,
+        now: Instant,
+        (sent, hurried): (Instant, Option<u32>),
+        round_trip: Duration,
+        queue: Duration,
+    ) {
+        self.latest_arrived = Some(sent);
+        if queue > CALM {
+            self.last_queue = self.last_queue.max(now + queue);
+        }
         self.round.arrived += 1;
         self.account(now, sent);
         let headroom = 1.0 - queue.div_duration_f64(self.policy.target);
@@ -150,6 +213,8 @@ impl Window {
         if headroom < 0.0 {
             let unqueued = 1.0 - queue.div_duration_f64(round_trip.max(queue));
             self.cut(now, sent, (unqueued * DRAIN).max(0.5), self.policy.least);
+        } else if let Some(in_flight) = hurried {
+            self.fragments = (self.fragments + 1.0).min(MAX_FRAGMENTS.min(in_flight.into())).max(self.fragments);
         } else if self.held_back.is_some_and(|at| at >= sent) {
             let fair = if self.fragments < self.policy.least { TIMID_GROWTH } else { FAIR_GROWTH };
             self.fragments = (self.fragments + headroom * self.growth + fair / self.fragments).min(MAX_FRAGMENTS);

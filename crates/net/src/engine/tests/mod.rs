@@ -2,6 +2,7 @@
 
 mod absences;
 mod attacks;
+mod hurrying;
 mod panics;
 mod sharing;
 
