@@ -172,6 +172,8 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | A transfer that has ended leaves no site looking silent | `ended_transfer_leaves_no_silence` | `an_upload_that_has_ended_does_not_leave_its_sites_looking_silent` |
 | Transfers that wait do not multiply the questions to their peer | `transfers_share_a_check` | `two_hundred_transfers_that_wait_ask_their_peers_no_more_than_one_would` |
 | A site fetches a hot block once | `site_cache` | `a_hot_block_crosses_the_wan_once_for_each_site` |
+| A range fetches only its piece of a block | `range_fetches_a_piece` | `only_a_piece_crosses_the_line` |
+| A seek reads little ahead | `seek_reads_little_ahead` | `a_seek_reads_no_further_ahead_than_its_reader_has_come` |
 | A newer version at one replica frees nothing | `release_needs_quorum` | `an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing` |
 | A reference is released only once resolved watermarks have passed its deadline | `release_waits_for_resolved_watermarks` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` |
 | An entry is stamped by its references' deadline, or they are renewed | `commit_within_deadline` | `a_slow_upload_renews_its_references`, `a_gateway_that_was_frozen_until_its_blocks_were_freed_commits_nothing` |

@@ -1,6 +1,6 @@
 //! What nodes ask each other about blocks.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::Class;
@@ -137,6 +137,22 @@ pub(super) struct RelayBlock(pub BlockRef);
 impl Call for RelayBlock {
     const ID: u8 = 86;
     const CLASS: Class = Class::Bulk;
+    type Reply = Option<Bytes>;
+}
+
+/// Reads a piece of a block, as its [proof](crate::store::proof). Since `Format::RELEASE_0_4`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadPiece {
+    pub block: BlockRef,
+    pub piece: Range<u32>,
+    /// Whether the node is asked as the one that caches the block for the caller's site. Otherwise it reads its own disks.
+    pub is_relayed: bool,
+}
+
+impl Call for ReadPiece {
+    const ID: u8 = 90;
+    const CLASS: Class = Class::Bulk;
+    const ONLY_READS: bool = true;
     type Reply = Option<Bytes>;
 }
 

@@ -28,7 +28,7 @@ use cobble_peers::Peers;
 use cobble_table::Table;
 
 #[cfg(feature = "fuzz")]
-pub use self::store::format::decode as decode_block;
+pub use self::store::{format::decode as decode_block, proof::verify as verify_piece};
 pub use self::{
     resync::rebuilding::Walk,
     serve::routes,
@@ -58,6 +58,7 @@ pub struct Blocks {
     settings: Settings,
     backlog: Arc<Backlog>,
     cache: read::SiteCache,
+    credits: read::piece::Credits,
     checks: Checks,
     holdings: Holdings,
     steering: Steering,
@@ -76,6 +77,7 @@ impl Blocks {
             settings,
             backlog,
             cache: Default::default(),
+            credits: Default::default(),
             checks: Default::default(),
             holdings: Default::default(),
             steering: Default::default(),

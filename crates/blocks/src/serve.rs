@@ -35,6 +35,7 @@ pub fn routes(router: &mut Router<Blocks>) {
     router.on(hint);
     router.on(adopt);
     router.on(|blocks, _, ReadBlock(block)| async move { Ok(stored(blocks.serve_block(block).await?)) });
+    router.on(|blocks, _, call| blocks.serve_piece(call));
     router.on(fetch);
     router.on(|blocks, _, RelayBlock(block)| async move { Ok(stored(blocks.read_through_cache(block).await.ok())) });
     router.on(has);

@@ -322,6 +322,10 @@ impl Cluster {
         self.blocks.read_block(block).await
     }
 
+    pub async fn read_piece(&self, block: &BlockRef, piece: std::ops::Range<u32>) -> Result<Bytes> {
+        self.blocks.read_piece(block, piece).await
+    }
+
     pub fn has_block_in_site(&self, block: &BlockRef) -> bool {
         self.blocks.has_block_in_site(block)
     }

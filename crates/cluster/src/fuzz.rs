@@ -25,4 +25,6 @@ fn block(bytes: &[u8]) {
     let hash = BlockHash::of(&Default::default(), b"another block");
     let verified = cobble_blocks::decode_block(hash, Bytes::copy_from_slice(bytes));
     assert!(verified.is_none_or(|block| block.plain == "another block"));
+    let block = cobble_model::BlockRef { hash, partition: cobble_model::PartitionId(0), len: 2050 };
+    assert_eq!(cobble_blocks::verify_piece(block, 2049..2050, bytes), None);
 }

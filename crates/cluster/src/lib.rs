@@ -199,5 +199,5 @@ impl Node for Cluster {
 #[test]
 fn no_call_that_writes_is_dropped_when_its_caller_gives_up() {
     let dropped: Vec<_> = (0..=u8::MAX).filter(|&id| ROUTER.only_reads(&[id])).map(|id| message_name(&[id])).collect();
-    assert_eq!(dropped, ["Read", "ReadBlock"]);
+    assert_eq!(dropped, ["Read", "ReadBlock", "ReadPiece"]);
 }

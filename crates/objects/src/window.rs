@@ -42,6 +42,10 @@ impl<T: Send + 'static> Window<T> {
         Self { objects, flying: VecDeque::new() }
     }
 
+    pub(crate) fn in_flight(&self) -> usize {
+        self.flying.len()
+    }
+
     pub(crate) fn is_full(&self) -> bool {
         let widest = if self.objects.cluster.was_line_full() { WIDEST_ON_FULL_LINE } else { WIDEST };
         self.flying.len() >= (POOL / self.objects.transfers.0.load(Relaxed).max(1)).clamp(NARROWEST, widest)

@@ -171,7 +171,7 @@ impl Call<'_> {
         range: Range<u64>,
         key: Option<CustomerKey>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
-        // However short the range, whole blocks are fetched for it.
+        // However short the range, whole blocks may be fetched for it.
         let turn = Arc::new(self.hold(object.summary.size)?);
         let pieces = self.decrypt(object, range, key).await?;
         Ok(pieces.map_ok(move |piece| turn.attach(piece)).boxed())

@@ -46,8 +46,12 @@ pub(crate) fn value_of(etag: Etag) -> Value {
 }
 
 pub(crate) async fn is_whole(objects: &Arc<Objects>, object: &Object) -> Result<bool, Error> {
-    let pieces: Vec<Bytes> = objects.body(object, 0..object.summary.size).try_collect().await?;
-    Ok(pieces.concat() == body(value_of(object.summary.etag)))
+    let (size, value) = (object.summary.size, value_of(object.summary.etag));
+    // Some are read in two ranges. Under small limits, the first is fetched as a piece of its block.
+    let cut = if value % 3 == 0 { size / 10 } else { 0 };
+    let read = |range| objects.body(object, range).try_collect::<Vec<Bytes>>();
+    let (first, rest) = futures::try_join!(read(0..cut), read(cut..size))?;
+    Ok([first, rest].concat().concat() == body(value))
 }
 
 pub(crate) async fn upload(

@@ -28,6 +28,10 @@ pub struct Verified {
 }
 
 impl Verified {
+    pub(super) fn salt(&self) -> Option<&Salt> {
+        self.stored.get(1..)?.first_chunk()
+    }
+
     /// Unless the block is compressed, its plain bytes lie within the stored ones.
     pub(crate) fn memory(&self) -> usize {
         self.stored.len() + if self.stored.first() == Some(&PLAIN) { 0 } else { self.plain.len() }

@@ -8,4 +8,5 @@ pub(crate) mod backlog;
 pub(crate) mod duty;
 pub(crate) mod format;
 pub(crate) mod holdings;
+pub(crate) mod proof;
 pub(crate) mod references;

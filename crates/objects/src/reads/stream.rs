@@ -5,7 +5,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{Direction, Error::Overloaded};
-use cobble_model::BlockRef;
+use cobble_model::{BLOCK_SIZE, BlockRef, mutation::rule};
 use futures::{
     StreamExt,
     stream::{self, BoxStream},
@@ -25,6 +25,9 @@ use crate::{
 const BUSY_TIMEOUT: Duration = Duration::from_secs(20);
 const BUSY_PAUSE: Duration = Duration::from_millis(500);
 
+/// The blocks that are asked for before the reader has taken any: a part of 8 MiB, as the SDKs read, wherever it begins.
+const FIRST_BLOCKS: usize = 9;
+
 struct Reader {
     objects: Arc<Objects>,
     /// The pages of the block list that are still to be opened.
@@ -32,22 +35,24 @@ struct Reader {
     /// The blocks that are still to be asked for.
     blocks: VecDeque<(BlockRef, Range<u64>)>,
     window: Window<Bytes>,
+    /// No more blocks are in flight than the greater of these: that of the start, and how many the reader has taken.
+    first: usize,
+    taken: usize,
     owed: u64,
     has_begun: bool,
 }
 
 impl Reader {
     async fn next(&mut self) -> Result<Option<Bytes>> {
-        while !self.window.is_full() {
+        while !self.window.is_full() && self.window.in_flight() < self.first.max(self.taken) {
             if let Some((block, piece)) = self.blocks.pop_front() {
-                let cluster = self.objects.cluster.clone();
+                let (cluster, piece) = (self.objects.cluster.clone(), piece.start as u32..piece.end as u32);
                 let is_first = !std::mem::replace(&mut self.has_begun, true);
                 if is_first && !cluster.has_block_in_site(&block) {
-                    cluster.admit_transfer(Direction::In, block.len as usize).await?;
+                    cluster.admit_transfer(Direction::In, piece.len()).await?;
                 }
                 let limit = if is_first { Duration::ZERO } else { BUSY_TIMEOUT };
-                self.window
-                    .start(async move { slice(&while_busy(limit, || cluster.read_block(&block)).await?, piece) });
+                self.window.start(async move { while_busy(limit, || cluster.read_piece(&block, piece.clone())).await });
             } else if let Some((page, piece)) = self.pages.pop_front() {
                 self.blocks = overlapping(&self.objects.load_page(page).await?, piece).into();
             } else {
@@ -55,6 +60,7 @@ impl Reader {
             }
         }
         let bytes = self.window.next().await?;
+        self.taken += 1;
         match &bytes {
             Some(bytes) => self.owed = self.owed.saturating_sub(bytes.len() as u64),
             None if self.owed > 0 => return Err(Error::Unreadable),
@@ -87,6 +93,9 @@ impl Objects {
     /// The bytes in `range`, which must lie within the object.
     pub fn body(self: &Arc<Self>, object: &Object, range: Range<u64>) -> BoxStream<'static, Result<Bytes>> {
         let owed = range.end.saturating_sub(range.start);
+        // A player that seeks asks for all the rest, and may leave after the first frames.
+        let is_seek = range.start > 0 && range.end == object.summary.size && owed > (FIRST_BLOCKS * BLOCK_SIZE) as u64;
+        let first = if is_seek && rule("seek_reads_little_ahead") { 1 } else { FIRST_BLOCKS };
         let (pages, blocks) = match &object.data {
             Data::Inline(bytes) => return stream::iter([slice(bytes, range)]).boxed(),
             Data::Blocks(manifest) => match &manifest.blocks {
@@ -94,8 +103,16 @@ impl Objects {
                 Table::Pages(pages) => (overlapping(pages, range).into(), VecDeque::new()),
             },
         };
-        let reader =
-            Reader { objects: self.clone(), pages, blocks, window: Window::new(self.clone()), owed, has_begun: false };
+        let reader = Reader {
+            objects: self.clone(),
+            pages,
+            blocks,
+            window: Window::new(self.clone()),
+            first,
+            taken: 0,
+            owed,
+            has_begun: false,
+        };
         stream::try_unfold(reader, |mut reader| async { Ok(reader.next().await?.map(|bytes| (bytes, reader))) }).boxed()
     }
 

@@ -7,6 +7,7 @@ mod long_uploads;
 mod losses;
 mod moving;
 mod one_trip;
+mod pieces;
 mod placing;
 mod resyncing;
 mod safety;

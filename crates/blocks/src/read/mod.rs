@@ -4,6 +4,8 @@
 //! site does not hold comes through the one node of the site that its hash picks, which remembers it for the others.
 //! So a hot block crosses the WAN once for each site, and the site's cache is the sum of its nodes'.
 
+pub(crate) mod piece;
+
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -58,6 +60,13 @@ enum BlockSource {
     Relay(NodeId),
 }
 
+impl BlockSource {
+    fn node(self) -> NodeId {
+        let (Self::Holder(node) | Self::Relay(node)) = self;
+        node
+    }
+}
+
 impl Blocks {
     /// The block's bytes, checked against its hash.
     pub async fn read_block(self: &Arc<Self>, block: &BlockRef) -> Result<Bytes> {
@@ -85,7 +94,7 @@ impl Blocks {
         let relay = self.relay_for(block.hash).filter(|_| mutation::rule("site_cache"));
         let sources = near.into_iter().map(BlockSource::Holder).chain(relay.map(BlockSource::Relay));
         let sources = sources.chain(far.into_iter().chain(near_but_late).map(BlockSource::Holder));
-        let (epoch, found) = (self.table.epoch(), self.read_from(block, sources.collect()).await);
+        let (epoch, found) = (self.table.epoch(), self.block_from(block, sources.collect()).await);
         if found.is_err() && self.table.epoch() != epoch {
             // The block may have moved on while it was being looked for.
             return Box::pin(self.read_verified(block)).await;
@@ -97,8 +106,7 @@ impl Blocks {
     pub(super) async fn read_through_cache(self: &Arc<Self>, block: BlockRef) -> Result<Verified> {
         let fetch = async {
             let _turn = self.peers.lines.admit_block(Direction::In, block.len as usize).await?;
-            let far = self.holders(block)?.into_iter().filter(|&node| !self.is_in_site(node) && self.peers.is_up(node));
-            self.read_from(block, far.map(BlockSource::Holder).collect()).await
+            self.block_from(block, self.far_holders(block)?.into()).await
         };
         self.cache.0.get_or_insert_async(&block.hash, fetch).await
     }
@@ -109,18 +117,32 @@ impl Blocks {
         Ok(self.soonest_first(placement.holders(), Direction::In, block.len as usize))
     }
 
+    fn far_holders(self: &Arc<Self>, block: BlockRef) -> Result<Vec<BlockSource>> {
+        let far = self.holders(block)?.into_iter().filter(|&node| !self.is_in_site(node) && self.peers.is_up(node));
+        Ok(far.map(BlockSource::Holder).collect())
+    }
+
     fn relay_for(&self, hash: BlockHash) -> Option<NodeId> {
         let site = self.peers.site_mates().into_iter().filter(|&node| self.peers.is_up(node)).chain([self.peers.id()]);
         site.max_by_key(|node| short_hash(&[&node.0, &hash.0]))
     }
 
+    async fn block_from(self: &Arc<Self>, block: BlockRef, sources: VecDeque<BlockSource>) -> Result<Verified> {
+        self.read_from(block, sources, |hedged, source| self.ask_for_block(hedged, source, block)).await
+    }
+
     /// Asks one source at a time, and the next as soon as one fails or lags.
-    async fn read_from(self: &Arc<Self>, block: BlockRef, mut sources: VecDeque<BlockSource>) -> Result<Verified> {
+    async fn read_from<T: Send + 'static>(
+        self: &Arc<Self>,
+        block: BlockRef,
+        mut sources: VecDeque<BlockSource>,
+        ask: impl Fn(&mut HedgedRequest<Option<T>>, BlockSource),
+    ) -> Result<T> {
         let (mut hedged, mut failures, mut newest) = (HedgedRequest::new(self), Vec::new(), None);
         let mut cut_off = pin!(sleep(CUT_OFF_TIMEOUT).then(|()| self.until_cut_off(false)));
         loop {
             if newest.is_none() {
-                newest = sources.pop_front().map(|source| self.ask_for_block(&mut hedged, source, block));
+                newest = sources.pop_front().inspect(|&source| ask(&mut hedged, source)).map(BlockSource::node);
             }
             let event = tokio::select! {
                 biased;
@@ -154,10 +176,7 @@ impl Blocks {
     fn put_off_its_site(&self, lagging: NodeId, sources: &mut VecDeque<BlockSource>) {
         if !self.is_in_site(lagging) && mutation::rule("next_holder_in_another_site") {
             let site = self.peers.site_of(lagging);
-            let is_there = |&(BlockSource::Holder(node) | BlockSource::Relay(node)): &BlockSource| {
-                self.peers.site_of(node) == site
-            };
-            sources.make_contiguous().sort_by_key(is_there);
+            sources.make_contiguous().sort_by_key(|source| self.peers.site_of(source.node()) == site);
         }
     }
 
@@ -166,15 +185,12 @@ impl Blocks {
         hedged: &mut HedgedRequest<Option<Verified>>,
         source: BlockSource,
         block: BlockRef,
-    ) -> NodeId {
-        let (blocks, size) = (self.clone(), (Direction::In, block.len as usize));
-        let (BlockSource::Holder(node) | BlockSource::Relay(node)) = source;
+    ) {
+        let (blocks, node) = (self.clone(), source.node());
         match (source, node == self.peers.id()) {
             (BlockSource::Holder(_), true) => hedged.start(node, async move { Ok(blocks.serve_block(block).await?) }),
             (BlockSource::Holder(_), false) => {
-                if block.len > SMALL_BLOCK {
-                    self.peers.expect_reply(node, block.len);
-                }
+                let size = self.expect(node, block.len as usize);
                 hedged.start_transfer(node, size, self.receive_block(node, block.hash, ReadBlock(block)));
             }
             (BlockSource::Relay(_), true) => hedged.start_relay(node, blocks.relay_to_self(block)),
@@ -182,7 +198,14 @@ impl Blocks {
                 hedged.start_relay(node, self.receive_block(node, block.hash, RelayBlock(block)))
             }
         }
-        node
+    }
+
+    /// Lets a long reply start at this site's rate. Returns the size of its transfer.
+    fn expect(&self, holder: NodeId, len: usize) -> (Direction, usize) {
+        if len > SMALL_BLOCK as usize {
+            self.peers.expect_reply(holder, len as u32);
+        }
+        (Direction::In, len)
     }
 
     fn relay_to_self(self: Arc<Self>, block: BlockRef) -> futures::future::BoxFuture<'static, ReceivedBlock> {
