@@ -174,6 +174,7 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | A site fetches a hot block once | `site_cache` | `a_hot_block_crosses_the_wan_once_for_each_site` |
 | A range fetches only its piece of a block | `range_fetches_a_piece` | `only_a_piece_crosses_the_line` |
 | A seek reads little ahead | `seek_reads_little_ahead` | `a_seek_reads_no_further_ahead_than_its_reader_has_come` |
+| A block's second copy goes to the site that has it soonest | `second_copy_goes_to_the_soonest_site` | `the_second_copy_goes_to_the_site_that_has_it_soonest` |
 | A newer version at one replica frees nothing | `release_needs_quorum` | `an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing` |
 | A reference is released only once resolved watermarks have passed its deadline | `release_waits_for_resolved_watermarks` | `an_entry_that_is_long_on_its_way_still_finds_its_blocks` |
 | An entry is stamped by its references' deadline, or they are renewed | `commit_within_deadline` | `a_slow_upload_renews_its_references`, `a_gateway_that_was_frozen_until_its_blocks_were_freed_commits_nothing` |

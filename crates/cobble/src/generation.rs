@@ -141,6 +141,10 @@ impl Transport for Guarded<dyn Transport> {
         self.inner.expect(peer, bytes);
     }
 
+    fn rate_to(&self, peer: NodeId) -> Option<(f64, bool)> {
+        self.inner.rate_to(peer)
+    }
+
     fn serve(&self, inner: Arc<dyn Service>) {
         self.inner.serve(Arc::new(Guarded { generation: self.generation.clone(), inner }));
     }

@@ -95,6 +95,11 @@ pub trait Transport: Send + Sync + 'static {
     /// Says that the next call to `peer` is for a long reply, which a member waits for. That may then start faster.
     fn expect(&self, _peer: NodeId, _bytes: u32) {}
 
+    /// The bytes a second that have got through to the site of `peer`, and whether that is known to be all it takes.
+    fn rate_to(&self, _peer: NodeId) -> Option<(f64, bool)> {
+        None
+    }
+
     /// Starts handing requests to `service`. Called once.
     fn serve(&self, service: Arc<dyn Service>);
 

@@ -183,6 +183,10 @@ impl Transport for Network {
         self.shared.act(|engine, now, out| engine.tell(now, peer, &request, out));
     }
 
+    fn rate_to(&self, peer: NodeId) -> Option<(f64, bool)> {
+        self.shared.state.lock().engine.rate_to(Instant::now(), peer)
+    }
+
     fn serve(&self, service: Arc<dyn Service>) {
         self.shared.service.get_or_init(|| service);
     }

@@ -126,6 +126,11 @@ impl Peers {
         self.net.expect(peer, bytes);
     }
 
+    /// See [`Transport::rate_to`].
+    pub fn rate_to(&self, peer: NodeId) -> Option<(f64, bool)> {
+        self.net.rate_to(peer)
+    }
+
     /// Runs a task until it ends or the node stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.runtime.spawn(Box::pin(task));

@@ -47,6 +47,12 @@ const MAX_SLOW_HEDGES: usize = 4;
 /// Blocks still being sent to a third replica after two have answered. Beyond it, the third fetches its copy later.
 const MAX_STRAGGLERS: usize = 16;
 
+/// Sites that would have a block within this of each other are equally good, so that they share the work.
+const AS_SOON: Duration = Duration::from_millis(60);
+/// A site's round trip and pace count as changed only by these factors, so that a repeated block goes where it
+/// went before.
+const CHANGED: [f64; 2] = [1.4, 2.0];
+
 /// Where an object's blocks should lie, as far as lines and disks allow.
 #[derive(Clone, Default)]
 pub(crate) struct Near {
@@ -69,6 +75,8 @@ struct Appraisal {
     is_at_home: bool,
     is_companion: bool,
     is_far: bool,
+    /// When it could have the second copy, in steps of [`AS_SOON`].
+    soon: u32,
 }
 
 pub(crate) struct Steering {
@@ -76,6 +84,8 @@ pub(crate) struct Steering {
     under_way: Mutex<BTreeMap<(Direction, Site), usize>>,
     /// With the time at which each was last heard or asked for.
     conditions: Mutex<BTreeMap<NodeId, (Condition, Option<Instant>)>>,
+    /// The round trip to each other site in seconds, and its pace, as they are used to rank partitions.
+    distances: Mutex<BTreeMap<Site, [f64; 2]>>,
     pub slow_hedges: Arc<Semaphore>,
     pub stragglers: Arc<Semaphore>,
 }
@@ -85,6 +95,7 @@ impl Default for Steering {
         Self {
             under_way: Mutex::default(),
             conditions: Mutex::default(),
+            distances: Mutex::default(),
             slow_hedges: Arc::new(Semaphore::new(MAX_SLOW_HEDGES)),
             stragglers: Arc::new(Semaphore::new(MAX_STRAGGLERS)),
         }
@@ -180,9 +191,10 @@ impl Blocks {
     ) -> Vec<NodeId> {
         let mut ranked = self.peers.health.rank(nodes);
         ranked.sort_by_cached_key(|&(node, status)| {
-            let on_line = self.line_with(node, direction).map_or(0.0, |line| {
-                (self.steering.under_way.lock().get(&line).unwrap_or(&0) + len) as f64 * TYPICAL_PACE
-            });
+            let pace = if direction == Direction::Out { self.pace_to(node) } else { TYPICAL_PACE };
+            let on_line = self
+                .line_with(node, direction)
+                .map_or(0.0, |line| (self.steering.under_way.lock().get(&line).unwrap_or(&0) + len) as f64 * pace);
             let condition = self.condition_of(node);
             let refuses = direction == Direction::Out && condition.full;
             let mut time = self.peers.health.round_trip(node) + Duration::from_secs_f64(on_line) + condition.disk_time;
@@ -194,15 +206,37 @@ impl Blocks {
         ranked.into_iter().map(|(node, _)| node).collect()
     }
 
+    /// In seconds for each byte.
+    fn pace_to(&self, node: NodeId) -> f64 {
+        match self.peers.rate_to(node) {
+            Some((rate, true)) => rate.recip(),
+            Some((rate, false)) => rate.recip().min(TYPICAL_PACE),
+            None => TYPICAL_PACE,
+        }
+    }
+
+    /// About how long a block takes to the site of `node`, if nothing else is on its way there.
+    fn steady_time_to(&self, node: NodeId, site: Site, len: usize) -> f64 {
+        let latest = [self.peers.health.round_trip(node).as_secs_f64(), self.pace_to(node)];
+        let mut distances = self.steering.distances.lock();
+        let steady = distances.entry(site).or_insert(latest);
+        for ((steady, latest), changed) in steady.iter_mut().zip(latest).zip(CHANGED) {
+            if latest > *steady * changed || *steady > latest * changed {
+                *steady = latest;
+            }
+        }
+        steady[0] + steady[1] * len as f64
+    }
+
     /// The partitions that may hold the block, the best first: by their replicas' fitness, then by room on lines and
-    /// disks, and only then by how near they are.
-    pub(crate) fn rank_candidates(self: &Arc<Self>, hash: BlockHash, near: &Near) -> Vec<PartitionId> {
+    /// disks, then by how soon another site would have it, and by how near its bucket they are.
+    pub(crate) fn rank_candidates(self: &Arc<Self>, hash: BlockHash, len: usize, near: &Near) -> Vec<PartitionId> {
         let mut candidates = hash.candidates(self.table.partitions());
         let Some(layout) = self.table.layout().filter(|_| mutation::rule("steer_blocks")) else { return candidates };
         let (mut known, fullest) = (BTreeMap::new(), self.steering.mean_fill() + FILL_MARGIN);
         candidates.sort_by_cached_key(|&partition| {
             let voters = layout.placement(partition).into_iter().flat_map(|placement| placement.voters());
-            let look = |node| *known.entry(node).or_insert_with(|| self.appraise(node, near, fullest));
+            let look = |node| *known.entry(node).or_insert_with(|| self.appraise(node, len, near, fullest));
             let voters: Vec<Appraisal> = voters.map(look).collect();
             let count = |test: fn(&&Appraisal) -> bool| voters.iter().filter(test).count();
             let excess_fill = || voters.iter().map(|it| u32::from(it.excess_fill)).sum::<u32>();
@@ -215,18 +249,25 @@ impl Blocks {
                     mutation::rule("blocks_spare_the_fullest_disk_most").then(excess_fill),
                 ),
                 [count(|it| it.is_at_home), count(|it| it.is_companion)].map(|found| found == 0),
+                voters
+                    .iter()
+                    .map(|it| it.soon)
+                    .min()
+                    .filter(|_| mutation::rule("second_copy_goes_to_the_soonest_site")),
                 count(|it| it.is_far),
             )
         });
         candidates
     }
 
-    fn appraise(self: &Arc<Self>, node: NodeId, near: &Near, fullest: u8) -> Appraisal {
+    fn appraise(self: &Arc<Self>, node: NodeId, len: usize, near: &Near, fullest: u8) -> Appraisal {
         let (peers, is_in_site, site) = (&self.peers, self.is_in_site(node), self.peers.site_of(node));
         let is_degraded = node != peers.id() && peers.health.status(node) > Status::Up;
         let reluctance = peers.lines.reluctance(peers.id(), node);
         let excess_fill = self.condition_of(node).fill.saturating_sub(fullest).div_ceil(FILL_MARGIN);
+        let time = site.clone().filter(|_| !is_in_site).map(|site| self.steady_time_to(node, site, len));
         Appraisal {
+            soon: time.map_or(u32::MAX, |time| (time / AS_SOON.as_secs_f64()) as u32),
             fitness: self.fitness(node).max(if is_degraded { Fitness::Overloaded } else { Fitness::Fit }),
             is_in_site,
             reluctance: if reluctance > 0 && mutation::rule("blocks_spare_a_thin_line") { reluctance } else { 0 },

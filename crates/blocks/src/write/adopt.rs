@@ -86,7 +86,7 @@ impl Blocks {
             BlockHome::AnyCandidate => {
                 let votes = self.table.no_votes::<()>(block.partition)?;
                 let may_stay = is_quorum(votes.placement(), |node| self.fitness(node) != Fitness::Unfit);
-                let others = self.rank_candidates(block.hash, &Default::default());
+                let others = self.rank_candidates(block.hash, block.len as usize, &Default::default());
                 may_stay.then_some(block.partition).into_iter().chain(others).collect()
             }
         };

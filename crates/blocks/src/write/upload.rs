@@ -255,8 +255,9 @@ impl Upload {
             blocks.peers.lines.admit_block(Direction::Out, block.plain.len()).await?
         };
         let (claim, seen) = (self.claim().await?, Instant::now());
-        let placed =
-            blocks.place_with(block, &claim, &blocks.rank_candidates(block.hash, &self.near), piggyback).await?;
+        let placed = blocks
+            .place_with(block, &claim, &blocks.rank_candidates(block.hash, block.stored.len(), &self.near), piggyback)
+            .await?;
         self.claims.note(&Adopted { blocks: vec![placed], seen }, &claim);
         Ok(placed)
     }

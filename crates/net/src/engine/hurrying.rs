@@ -40,6 +40,10 @@ impl Engine {
         }
     }
 
+    pub fn rate_to(&self, now: Instant, peer: NodeId) -> Option<(f64, bool)> {
+        self.hurrying.rates.lock().rate_to(now, self.hurrying.sites.get(&peer)?)
+    }
+
     /// Offers `peer` a share of this site's downlink, for a reply of so many bytes.
     pub fn expect(&mut self, now: Instant, peer: NodeId, bytes: u32, out: &mut Outbox) {
         if self.hurrying.sites.contains_key(&peer) && self.share_downlink(now, (self.id, peer), bytes, out) {

@@ -181,6 +181,12 @@ impl Rates {
         })
     }
 
+    /// With whether that is a limit.
+    pub fn rate_to(&self, now: Instant, site: &Site) -> Option<(f64, bool)> {
+        let estimate = self.others.get(site).map(|other| other.path.unwrap_or(other.down))?;
+        Some((estimate.offer(now).clamp(SLOWEST, FASTEST), estimate.is_limit(now)))
+    }
+
     fn other(&mut self, site: &Site) -> &mut Other {
         self.others.entry(site.clone()).or_default()
     }

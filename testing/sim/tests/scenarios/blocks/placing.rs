@@ -362,3 +362,26 @@ fn a_busy_site_that_is_cut_off_gives_up_a_block_that_it_lacks_within_five_second
         })
     });
 }
+
+#[test]
+fn the_second_copy_goes_to_the_site_that_has_it_soonest() {
+    needs_rule("second_copy_goes_to_the_soonest_site", || {
+        Setup { sites: 6, partitions: 256, ..Setup::default() }.run(async |w| {
+            let (gateway, near) = (w.nodes()[0], w.nodes()[3]);
+            for other in w.nodes_except(&[gateway]) {
+                crate::staging::set_round_trip(w, gateway, other, if other == near { 10 } else { 300 });
+            }
+            // It would take round trips that have grown for queues.
+            w.crash(gateway);
+            crate::staging::recover(w, gateway).await;
+            crate::staging::write_in_bulk(w, gateway, 0..30, true).await;
+            w.wait(120).await;
+            let _no_third_copies = w.net().lose(cobble_sim::Calls::named("FetchBlock"));
+            let (body, start) = (noise(w, 20, SMALL), w.elapsed());
+            let blocks = Draft::begin(w, gateway, "photo").put(&body).await.unwrap();
+            println!("The blocks were in two sites after {:?}.", w.elapsed() - start);
+            let in_near_site = blocks.iter().filter(|block| copies(w, block).contains(&near)).count();
+            assert!(in_near_site >= 17, "{in_near_site} of 20");
+        })
+    });
+}
