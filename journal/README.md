@@ -69,6 +69,8 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [capping-downloads.md](capping-downloads.md): how answers to clients share a site's cap with the traffic between sites
 - [thin-lines.md](thin-lines.md): what gives way on a line that is offered too much, and in which order
 - [near-blocks.md](near-blocks.md): writing a thumbnail in one trip
+- [hurried-starts.md](hurried-starts.md): starting a transfer at its line's rate
+- [pieces.md](pieces.md): a range fetches only its piece of a block
 - [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
 - [whole-peak.md](whole-peak.md): what each line must carry at the whole peak, and how members come first
 - [late-copies.md](late-copies.md): how much has only two copies, for how long, and what bounds it
