@@ -71,6 +71,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [near-blocks.md](near-blocks.md): writing a thumbnail in one trip
 - [hurried-starts.md](hurried-starts.md): starting a transfer at its line's rate
 - [pieces.md](pieces.md): a range fetches only its piece of a block
+- [soonest-site.md](soonest-site.md): a block's second copy goes to the site that has it soonest
 - [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
 - [whole-peak.md](whole-peak.md): what each line must carry at the whole peak, and how members come first
 - [late-copies.md](late-copies.md): how much has only two copies, for how long, and what bounds it
