@@ -199,6 +199,9 @@ None of these guards an answer, only a wait or a line's bytes.
 | Among disks that are all fuller than the mean, the fullest is spared | `blocks_spare_the_fullest_disk_most` | `nor_does_it_while_an_empty_site_is_away` |
 | A thin downlink is spared blocks | `blocks_spare_a_thin_line` | `new_blocks_go_where_downlinks_have_room` |
 | And bodies that its site has | `site_shares_small_bodies` | `a_thin_site_fetches_a_small_body_once_for_all_its_nodes_and_never_serves_it_stale` |
+| A holder remembers a late copy for minutes | `late_copy_is_remembered` | `that_holds_for_longer_than_fast_writes_are_remembered` |
+| A holder stands in for a replica that was away | `absent_replica_is_left_out` | `that_holds_for_a_site_that_has_just_returned` |
+| A hedged read spares the line a second body | `hedge_brings_no_second_body` | `a_hedged_read_of_a_body_that_the_site_has_brings_only_a_stamp` |
 | A full one is spared third copies | `third_copy_yields` | `a_full_line_is_sent_no_third_copies_and_repair_brings_them` |
 | And is made the third | `write_goes_around_a_full_line` | `a_write_takes_a_slightly_longer_trip_to_spare_a_full_line` |
 | That costs a reader no trip | `holder_stands_in_for_the_left_out` | `a_reader_whose_own_replica_was_left_out_gets_the_body_in_its_first_trip` |

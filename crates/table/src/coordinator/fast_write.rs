@@ -164,14 +164,14 @@ impl Table {
             } else if from == self.peers.id() {
                 calls.push(self.peers.call(to, &store).map(drop).boxed());
             } else {
-                calls.push(
-                    self.peers
-                        .call(from, &PassOn { partition_epoch, name: key.name.clone(), fast_write, to })
-                        .map(drop)
-                        .boxed(),
-                );
+                self.peers.tell(from, &PassOn { partition_epoch, name: key.name.clone(), fast_write, to });
             }
         }
+        let may_miss_it = |node: &NodeId| {
+            holders.votes.iter().all(|vote| vote.node != *node) && self.peers.health.status(*node).is_suspect()
+        };
+        let absent = holders.placement().voters().find(may_miss_it).filter(|_| rule("absent_replica_is_left_out"));
+        let left_out = left_out.or(absent.map(Into::into));
         let seal = if rule("confirmation_reports_seal") { holders.seal() } else { 0 };
         for node in holders.placement().voters().filter(|node| tentative.asked.contains(node)) {
             self.peers.tell(node, &Confirm { fast_write, seal, left_out });

@@ -34,6 +34,10 @@ use crate::Table;
 /// How many fast writes are remembered: over a minute of a node's share of the peak, in under 2 MiB. A writer needs its
 /// own kept for a second or two.
 const MAX_STATES: Limit = Limit::new(16_384, 32);
+/// And how many more whose third copy may still be missing: a quarter of an hour of that peak, in 4 MiB. Without the writer's
+/// word, a reader that meets the gap needs two more trips.
+const MAX_SHORT_OF_A_COPY: Limit = Limit::new(131_072, 32);
+const SHORT_OF_A_COPY_MICROS: u64 = 1800 * 1_000_000;
 /// How many readers are told when a fast write is acknowledged. Any more take their second trip.
 const MAX_READERS: Limit = Limit::new(32, 1);
 
@@ -46,6 +50,8 @@ struct Recent {
     fast_write_states: BTreeMap<Stamp, Accepted>,
     oldest_first: VecDeque<Stamp>,
     aborts_forgotten: u64,
+    /// Older ones that were acknowledged under no seal, with the replica whose copy was left to repair.
+    short_of_a_copy: BTreeMap<Stamp, Hint>,
 }
 
 struct Accepted {
@@ -57,6 +63,23 @@ struct Accepted {
     left_out: Option<Hint>,
     /// The gateways that have read the fast write before then.
     readers: Vec<NodeId>,
+}
+
+impl Recent {
+    fn forget(&mut self, fast_write: Stamp, newest: Stamp) {
+        let Some(Accepted { status, acknowledged, left_out, .. }) = self.fast_write_states.remove(&fast_write) else {
+            return;
+        };
+        self.aborts_forgotten += u64::from(status == FastWriteState::Aborted);
+        let left_out = left_out.filter(|_| acknowledged == Some(0) && rule("late_copy_is_remembered"));
+        self.short_of_a_copy.extend(left_out.map(|left_out| (fast_write, left_out)));
+        while let Some(oldest) = self.short_of_a_copy.keys().next()
+            && (self.short_of_a_copy.len() > MAX_SHORT_OF_A_COPY.get()
+                || newest.time.saturating_sub(oldest.time) > SHORT_OF_A_COPY_MICROS)
+        {
+            self.short_of_a_copy.pop_first();
+        }
+    }
 }
 
 impl FastWriteStates {
@@ -75,12 +98,8 @@ impl FastWriteStates {
         recent.oldest_first.push_back(fast_write);
         if recent.oldest_first.len() > MAX_STATES.get()
             && let Some(oldest) = recent.oldest_first.pop_front()
-            && recent
-                .fast_write_states
-                .remove(&oldest)
-                .is_some_and(|accepted| accepted.status == FastWriteState::Aborted)
         {
-            recent.aborts_forgotten += 1;
+            recent.forget(oldest, fast_write);
         }
     }
 
@@ -107,14 +126,18 @@ impl FastWriteStates {
 
     /// The replica that the writer sent no copy of its fast write.
     pub(super) fn left_out(&self, fast_write: Stamp) -> Option<Hint> {
-        self.0.lock().fast_write_states.get(&fast_write)?.left_out
+        let recent = self.0.lock();
+        let older = || recent.short_of_a_copy.get(&fast_write).copied();
+        recent.fast_write_states.get(&fast_write).map_or_else(older, |accepted| accepted.left_out)
     }
 
     /// The seal with which the writer has acknowledged a fast write. If it has yet to, `reader` will be
     /// told.
     pub(super) fn acknowledged(&self, fast_write: Stamp, reader: NodeId) -> Option<u64> {
         let mut recent = self.0.lock();
-        let Accepted { status, acknowledged, readers, .. } = recent.fast_write_states.get_mut(&fast_write)?;
+        let Some(Accepted { status, acknowledged, readers, .. }) = recent.fast_write_states.get_mut(&fast_write) else {
+            return recent.short_of_a_copy.contains_key(&fast_write).then_some(0);
+        };
         if speaks_alone(*status, acknowledged.is_some()) {
             return acknowledged.or(Some(0));
         }

@@ -247,18 +247,68 @@ fn new_blocks_go_where_downlinks_have_room() {
     });
 }
 
+/// Reads through a replica that was left out, after so many writes of other keys.
+async fn read_where_copies_are_late(w: &World, later_writes: usize) {
+    let _no_repair = w.net().lose(Calls::named("Compare"));
+    let stored = write_past_first_site(w).await;
+    let elsewhere = |key: &String| !w.replicas(key).contains(&w.site(0)[0]);
+    let later = (0..).map(|number| format!("later{number}")).filter(elsewhere).take(later_writes);
+    w.wait(1).await;
+    join_all(later.map(async |key| write(w, w.site(1)[0], &key).await)).await;
+    for (key, body) in stored {
+        let began = w.elapsed();
+        assert_eq!(read(w, w.site(0)[0], &key).await, body);
+        assert!(w.elapsed() - began < (ROUND_TRIP + LONG_QUEUE * 2) * 3 / 2);
+    }
+}
+
 #[test]
 fn a_reader_whose_own_replica_was_left_out_gets_the_body_in_its_first_trip() {
-    needs_rule("holder_stands_in_for_the_left_out", || {
+    needs_rule("holder_stands_in_for_the_left_out", || sites(4).run(async |w| read_where_copies_are_late(w, 0).await));
+}
+
+#[test]
+fn that_holds_for_longer_than_fast_writes_are_remembered() {
+    needs_rule("late_copy_is_remembered", || {
+        Setup { small_limits: true, ..sites(4) }.run(async |w| read_where_copies_are_late(w, 100).await)
+    });
+}
+
+#[test]
+fn that_holds_for_a_site_that_has_just_returned() {
+    needs_rule("absent_replica_is_left_out", || {
         sites(4).run(async |w| {
+            press_first_site(w, Duration::ZERO).await;
             let _no_repair = w.net().lose(Calls::named("Compare"));
-            let stored = write_past_first_site(w).await;
-            w.wait(1).await;
-            for (key, body) in stored {
-                let began = w.elapsed();
+            let no_second_chance = w.net().lose(Calls::named("FastWrite").to(w.site(0)[0]));
+            w.isolate(&w.site(0));
+            w.wait(60).await;
+            let stored = join_all(keys(w, true).map(async |key| (write(w, w.site(1)[0], &key).await, key))).await;
+            w.net().heal();
+            w.wait(30).await;
+            no_second_chance.release();
+            let messages = || w.net().traffic(|from, to, name| from != to && name == "Read").messages;
+            let before = messages();
+            for (body, key) in stored {
                 assert_eq!(read(w, w.site(0)[0], &key).await, body);
-                assert!(w.elapsed() - began < (ROUND_TRIP + LONG_QUEUE * 2) * 3 / 2);
             }
+            assert!(messages() - before < 30, "{} messages", messages() - before);
+        })
+    });
+}
+
+#[test]
+fn a_hedged_read_of_a_body_that_the_site_has_brings_only_a_stamp() {
+    needs_rule("hedge_brings_no_second_body", || {
+        sites(3).run(async |w| {
+            let received = count_bodies(w, false, &["Read"]);
+            for (silent, key) in [(1, "a"), (2, "b")] {
+                let body = write(w, w.site(1)[0], key).await;
+                w.wait(30).await;
+                let _silence = w.net().hold(Calls::named("Read").to(w.site(silent)[0]));
+                assert_eq!(read(w, w.site(0)[0], key).await, body);
+            }
+            assert_eq!(received(), 0);
         })
     });
 }

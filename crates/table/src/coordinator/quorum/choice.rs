@@ -111,15 +111,18 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
         (0..self.voters.len()).filter(|&index| wanted(&self.voters[index])).collect()
     }
 
-    /// Asks a hedge for the stamp alone, so that it costs a slow disk no seek, unless it is the content that is late.
+    /// Asks a hedge for the stamp alone, so that it costs a slow disk no seek and no line a body, unless it is the content that is late.
     pub(super) fn leave_content_to_the_first(&mut self, hedge: NodeId) -> bool {
         let (health, votes) = (&self.table.peers.health, &*self.votes);
         let is_sure = |&first: &NodeId| {
             votes.votes.iter().any(|vote| vote.node == first)
                 || self.is_due(first) && health.status(first) == Status::Up
         };
-        let is_slow = health.disk_time(hedge, DiskWork::Seek) > CHEAP_SEEK;
-        self.sole_sender = votes.asked.first().copied().filter(is_sure).filter(|_| is_slow);
+        let is_dear = |&first: &NodeId| {
+            health.disk_time(hedge, DiskWork::Seek) > CHEAP_SEEK
+                || self.table.peers.lines.is_in_site(first) && rule("hedge_brings_no_second_body")
+        };
+        self.sole_sender = votes.asked.first().copied().filter(is_sure).filter(is_dear);
         self.sole_sender.is_some()
     }
 }
