@@ -53,3 +53,44 @@ one bucket makes a site with 2.5% of the disks look three times too full. So its
 | After | 66%, 69% | 581, all in the warm-up | 1.44, 1.68 |
 
 The price: where all of a young cluster's buckets are made through one thin site and used from everywhere, more of them now lie behind that line.
+
+**It makes `lines` worse,** where the bucket made through Porto is used from everywhere. With Gdansk cut, small writes take 26 to 31% of Porto's downlink and not 17%, and it overflows.
+Runs of `lines --nodes 36 --scale 0.4 --shrink 0.2 --seconds 12 --until cut --slow-motion 3`, of which none failed a request:
+
+| | Small GET and PUT p99 with a site cut, in trips |
+|---|---|
+| Before | 1.31, 1.80; 1.37, 1.79; 1.37, 1.79 |
+| **After** | 1.62, 3.29 |
+| After, and other homes' shards keep off small sites in a young cluster | 1.50, 2.64; 1.91, 3.45 |
+
+We first blamed repair's tenth, but the first row has that too. The last row was not kept. We chose for `homes`, the main job. No choice at a bucket's making can suit both:
+one that turns out to be used from everywhere has to move.
+
+## Reads that meet a late copy
+
+Each of these is shown by a scenario. We have no figure for any of them alone on real lines.
+
+- A holder lets a reader pass over a missing copy in one trip only while it remembers the write: 16,384 writes, or two minutes of the peak. It now remembers 131,072 more whose copy was left out, in about 4 MiB.
+- It did not do so for a replica that was away, so a returned site's reads took a second trip until it had caught up.
+- A hedged read brought a second body although the first lay in the reader's own site.
+
+## What failed: pacing by a queue of 10 ms
+
+Third copies give way only behind 30 ms of queue, and a round trip crosses four queues. So we tried holding each line's mean queue at 10 ms: a gauge that goes by the freest third of the other sites, levels and
+repair's rate that move in proportion to the excess, pages paced at their source too, repair from the holder with the freer uplink, and detours of 15, 40, 100 and 300 ms. It passed its scenarios, and **it is not in the product**.
+Single runs; those at full size had 48 nodes on 32 idle cores, with time slowed by 1.5. Small GET and PUT p99, in trips.
+
+| | Healthy | Cut | Healed | Choked | Failed |
+|---|---|---|---|---|---|
+| Shrunk to 0.35, without it | 1.52, 1.64 | 1.44, 1.68 | 3.41, 3.50 | 1.52, 2.08 | 581 |
+| With it, on a busier machine | 1.84, 3.05 | 1.37, 1.95 | 5.90, 7.23 | 1.68, 2.36 | 133 |
+| Full size, world | failed, 8.98 | 1.63, 2.33 | failed | 1.48, 2.10 | 20,727 |
+| The same with a target of 5 ms | 2.64, 3.58 | 3.15, 4.60 | 6.15, 8.55 | 1.38, 1.87 | 6,807 |
+| Full size, continent | 1.91, 2.28 | 1.09, 1.40 | 5.03, 5.88 | 0.96, 1.07 | 2,513 |
+
+No run gave a wrong answer. We have no run at full size without it. With it, `evening` shrunk to a half ended a peak of 30 s with 10,723 late entries, and had none 30 s later.
+
+**The wrong guess** was that third copies make the queues. The nodes' traces show repair at its least share and levels at 11 to 15 for most of the time, and queues that still leap from 2 ms to 60 or 100 within
+half a second, on wide lines too. Something arrives in bursts, and we have not found what. Members' blocks, each with a first window of 86 kB, and nodes that stall and then send all at once are the suspects. Each burst
+then starts detours, which are useless when every line is full. The two worst spells are the start with empty caches, and the seconds after a site returns, when `Store` calls carry three to four times their usual bytes.
+**So the whole peak is not carried yet**, although the lines allow it.
