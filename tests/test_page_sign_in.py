@@ -104,7 +104,9 @@ def test_a_sign_in_link_shuts_out_the_lost_device_and_a_rotation_spares_the_new_
     assert "no account has it" in call(node, lost_answer)[1]
     assert acts_on(cluster, person.name)[2:] == [("make sign-in link", "done"), ("restore sign-in", "done")]
 
+    unused = node.json("account", "sign-in-link", person.name)["link"].split("=")[1]
     assert node.json("key", "rotate", "--account", person.name) == []
+    assert call(node, {"Action": "GetInvitation", "Invitation": unused})[0] == 403
     assert works_through(cluster, person.session_key()) == [False] * 3
     person.driver.refresh()
     person.wait_for("[role=alert]", "Your sign-in has ended")

@@ -241,7 +241,7 @@ impl Objects {
     }
 
     /// Rotates every key that has not ended. In the same change, and with no overlap, it ends the account's sign-ins, its
-    /// shared links, and the passkeys that were added with a key.
+    /// invitation, its shared links, and the passkeys that were added with a key.
     pub async fn rotate_account(&self, account: &str, overlap: Duration) -> Result<InForce<Vec<(String, AccessKey)>>> {
         let now = self.times().await?.earlier();
         self.rotate(account, |key| !key.has_ended(now), overlap, Some(self.random())).await

@@ -3,7 +3,7 @@
 //! Invariant: a sign-in changes nothing that is gossiped. An identity at the provider leads to the one account that its
 //! **claim**, a register, names, and only while that account lists it.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{Date, Format, mutation::rule};
@@ -14,7 +14,7 @@ use super::{
     keys::check_name,
     web::{FRESH_FOR, SESSION_LASTS, is_from_the_future, parts_of},
 };
-use crate::{Error, Objects, QuotaChange, Result};
+use crate::{Error, InForce, Objects, QuotaChange, Result};
 
 const MAX_METHODS: usize = 8;
 const MAX_SIGNED_OUT: usize = 16;
@@ -180,7 +180,8 @@ impl Objects {
             web.methods.retain(|method| method.handle != handle);
             Ok(())
         });
-        removed.await?.everywhere().map(drop)
+        let is_done = |account: &Account| account.web.methods.iter().all(|method| method.handle != handle);
+        self.confirm_ending(signer, removed.await, is_done).await
     }
 
     /// Ends the session whose key this is.
@@ -198,6 +199,21 @@ impl Objects {
             }
             Ok(())
         });
-        ended.await?.everywhere().map(drop)
+        let is_done = |account: &Account| account.any_key(session, began).is_none_or(|key| key.has_ended(began));
+        self.confirm_ending(session, ended.await, is_done).await
+    }
+
+    /// A change that ends its own signer is refused if it meets its result beneath a rival's. It has then been made.
+    async fn confirm_ending(
+        &self,
+        signer: &str,
+        edited: Result<InForce<Arc<Account>>>,
+        is_done: impl Fn(&Account) -> bool + Send,
+    ) -> Result<()> {
+        let Err(Error::MayNotManageKeys) = edited else { return edited?.everywhere().map(drop) };
+        let id = Account::id_of(signer).ok_or(Error::NoSuchAccessKey)?;
+        // This waits until every node goes by the record.
+        let account = self.edit_account(id, |_| Ok(())).await?;
+        if is_done(&account) { Ok(()) } else { Err(Error::MayNotManageKeys) }
     }
 }

@@ -126,7 +126,7 @@ impl WebAccess {
     pub(super) fn rotate(&mut self, seed: [u8; 32]) {
         self.seed = self.seed.and(Some(seed));
         self.methods.retain(|method| !method.was_added_by_a_key);
-        (self.links, self.signed_out, self.signed_out_before) = Default::default();
+        (self.invitation, self.links, self.signed_out, self.signed_out_before) = Default::default();
     }
 }
 
