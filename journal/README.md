@@ -112,6 +112,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 
 - [bug-01-folders.md](bug-01-folders.md): a listing left out a folder whose own key had been deleted
 - [bug-02-given-up-requests.md](bug-02-given-up-requests.md): a request that its client had given up undid later writes
+- [deleting-the-edit.md](deleting-the-edit.md): permits, a completion in four trips, and what goes with format 7
 - [sightings.md](sightings.md): how an interrupted completion always gets its answer
 - [bug-03-uploads-once.md](bug-03-uploads-once.md): a multipart upload could take effect twice, or after its abort
 - [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between

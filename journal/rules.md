@@ -45,7 +45,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | But only those on which the replicas agree are skipped | `dead_run_is_agreed` | `a_key_that_one_replica_holds_as_deleted_is_not_skipped` |
 | A run of them ends at a damaged range | `dead_run_ends_at_damage` | `a_run_is_listed_though_two_replicas_are_damaged_at_different_names` |
 | And the next goes on inside a folder | `marker_resumes_within_a_prefix` | `pages_that_end_among_deleted_keys_leave_out_no_key_and_no_folder` |
-| An object expires under whatever stamp it has | `expiry_outlasts_a_new_stamp` | `an_object_expires_although_conditional_writes_were_refused_for_it` |
+| An object expires under whatever stamp it has | — | `an_object_expires_although_conditional_writes_were_refused_for_it` |
 | A block is sent again however late its call fails | `retries_count_from_the_failure` | `a_gateway_that_was_frozen_for_five_seconds_sends_a_block_again` |
 | Nor one that its node has not yet compared | - | `a_replica_that_has_heard_no_other_clock_yet_dates_nothing_back` |
 | A few wrong clocks found no steady time | `steady_time_begins_with_most_sites` | `a_few_wrong_clocks_that_are_first_back_from_a_blackout_leave_no_time_behind` |
@@ -100,30 +100,23 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | No PUT is acknowledged into a deleted bucket | `seal_before_listing` | `a_put_through_a_gateway_that_missed_the_deletion_is_refused` |
 | A gateway that meets a seal finishes the deletion | - | `a_put_that_meets_the_seal_of_a_deletion_that_stalled_keeps_the_bucket` |
 
-## Edits
+## Edits of format 7
 
 | Must hold | Rule | Scenario |
 |---|---|---|
-| An edit that may have been chosen is finished first | `edit_finishes_a_pending_one` | `an_object_that_expires_just_as_its_tags_change_does_not_come_back` |
+| An edit that may have been chosen is finished first | `edit_finishes_a_pending_one` | `an_object_that_expires_just_as_it_is_edited_does_not_come_back` |
 | A purged proposal is made up for by a read | `edit_looks_again_after_its_bid` | `an_edit_that_comes_late_finds_the_one_whose_proposal_is_purged` |
 | Nothing is installed under a ballot below the closed watermark | `install_heeds_its_ballot` | `an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other` |
-| A change takes effect once | `edit_looks_for_itself` | `an_edit_that_a_rival_finished_is_not_made_a_second_time` |
-| An expiry buries no unknown write | `expiry_above_a_resolved_watermark` | `an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_closed_watermarks_let_through` |
 | An expiry marker is buried only once its proposal is gone | `burial_waits_for_its_proposal` | `a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost` |
 | An expiry marker stays until it is buried | `expiry_marker_is_not_purged` | `an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten` |
-| Its burial covers no write, and no resolved watermark has passed it | `conversion_above_a_resolved_watermark`, `conversion_above_the_closed_watermark` | only the model |
-| A change finishes an expiry in one ballot | `rivals_expiry_is_an_expiry_marker` | `a_change_of_tags_that_finishes_an_expiry_is_not_sent_back_by_a_rising_closed_watermark` |
+| Its burial covers no write, and no resolved watermark has passed it | `conversion_above_a_resolved_watermark`, `conversion_above_the_closed_watermark` | `a_marker_is_converted_only_where_the_resolved_watermark_has_reached_the_closed_one` |
 | A replica that can take nothing does not end a write-back | `closed_watermark_lets_the_third_answer` | `an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk` |
-| A change that an expiry overtook says so | `edit_sees_that_it_lost` | `a_change_of_tags_that_an_expiry_overtakes_learns_that_the_object_is_gone` |
 | A joiner keeps an edit that one source lacks | `join_keeps_edits_of_held_writes` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
 | A lost edit is not read under its successor's stamp | `edit_is_read_from_a_holder` | `a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp` |
 | Nor kept on an old disk | `tree_tells_edits_apart` | `an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp` |
 | An edit revives no purged object | `edit_revives_nothing` | `an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing` |
-| A late gateway overwrites no later version's proposal | `edit_yields_to_later_proposals` | only the model, `proofs/src/edits/` |
+| A late gateway overwrites no later version's proposal | `edit_yields_to_later_proposals` | `an_edit_that_comes_late_does_not_displace_the_proposal_for_a_later_version` |
 | A part is missing only if its upload is not | `missing_parts_need_their_upload` | `a_request_that_an_uploads_end_overtakes_does_not_take_its_parts_for_missing` |
-| The edits of one key through one gateway take turns | `edits_take_turns` | `a_crowd_over_long_links_gets_some_edits_made_whatever_the_seed` |
-| A change in a crowd is answered in time | `edit_gives_up_in_time` | `in_a_crowd_over_long_links_every_edit_is_answered_in_time` |
-| An expiry trusts only the resolved watermark of a replica that holds nothing later | `resolved_watermark_of_a_holder` | only the model |
 
 ## Conditional writes
 
@@ -140,14 +133,14 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | A write is not ordered unseen before a swap | `swap_supersedes_nothing` | `a_write_that_a_swap_overtakes_is_made_after_it`, and the model |
 | A fast write that lost is no base | `swap_looks_again_at_a_fast_write` | the model |
 | A fast write that was a base is not restamped | `abort_heeds_swaps` | `a_fast_write_that_a_swap_has_seen_is_not_made_again` |
-| An edit and a swap of one version do not both win | `edit_heeds_swaps` | `an_expiry_and_a_swap_of_one_version_never_both_win` |
+| An edit and a swap of one version do not both win | `edit_heeds_swaps` | `an_expiry_by_0_3_and_a_swap_of_one_version_never_both_win` |
 | A swap takes effect once | `swap_looks_for_itself` | `a_swap_that_a_rival_has_finished_is_acknowledged_and_not_made_again`, and the model |
 | A refusal is final | `refusal_needs_a_chosen_base`, `refused_swap_buries_its_attempts`, `lineage_must_reach_back` | the model |
 | Also after a plain write | `plain_write_leaves_a_gap` | `a_swap_that_was_read_and_then_overwritten_is_not_said_to_be_refused` |
 | A swap that was overwritten gets a verdict | `lineage_bridges_a_plain_write` | `a_swap_that_reached_one_replica_and_was_overwritten_gets_a_verdict` |
 | That verdict is true | `remember_replaced_swaps`, `bridged_lineage_is_accepted` | `a_swap_whose_only_witness_is_cut_off_is_not_said_to_be_refused`, and the model |
 | A late fast write takes effect, and once | `late_fast_write_is_traced`, `fast_write_that_was_read_is_made` | `a_fast_write_that_a_plain_write_and_a_promise_overtake_takes_effect_once`, and the model |
-| A failed write undoes no later change | `change_of_tags_is_a_swap`, `idle_change_buries_failed_writes`, `creation_settles_a_deletion` | those in `failed_writes.rs` |
+| A failed write undoes no later change | `idle_change_buries_failed_writes`, `creation_settles_a_deletion` | those in `failed_writes.rs` |
 | A deletion in doubt looks again | `removal_in_doubt_looks_again` | `a_deletion_of_the_last_version_succeeds_beside_a_rival_while_a_site_goes_away` |
 | The oldest request goes first | `older_swap_keeps_its_turn` | `deletions_of_the_null_version_succeed_among_writers_who_keep_replacing_it`, in half of its draws |
 | No plain write is stamped ahead of right clocks | `write_waits_out_a_lead` | `a_write_that_was_given_up_just_after_a_contest_undoes_no_later_one` |
@@ -362,8 +355,8 @@ That repair yields on the line is the transport's work, and is tested in `crates
 
 A draining replica erases its watermarks and its entries in one batch, so there is no order to get wrong.
 
-Smaller rules, which grew out of the code, are not listed, and have scenarios of their own. Three fail only in a model when
-taken out: `edit_yields_to_later_proposals`, `resolved_watermark_of_a_holder` and `only_the_writers_word_is_final`. `disk_syncs` needs
+Smaller rules, which grew out of the code, are not listed, and have scenarios of their own. Two fail only in a model when
+taken out: `absence_spends_no_permit` and `only_the_writers_word_is_final`. `disk_syncs` needs
 [a real power cut](planted-bugs.md).
 
 ## Moving a bucket
@@ -379,7 +372,7 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | A write is never sent to both sets | `doubtful_fast_write_is_not_spread` | `a_fast_write_that_a_silent_replica_may_have_taken_is_acknowledged_only_if_no_newer_write_hides_it` |
 | A slow request does not come to that | `write_takes_the_latest_record` | `a_request_that_held_its_record_through_a_whole_move_is_served_while_a_replica_is_silent` |
 | A frozen shard never changes | `frozen_shard_refuses_writes` | `a_write_that_stalled_until_its_key_was_copied_is_not_acknowledged` |
-| | `frozen_shard_takes_no_edit` | `an_edit_of_a_version_that_was_read_before_the_move_is_made_in_the_new_shards` |
+| | `frozen_shard_takes_no_edit` | `a_frozen_shard_takes_no_edit` |
 | | `copy_waits_for_all_three` | `a_move_waits_for_a_replica_that_is_away_and_everything_works_meanwhile` |
 | | `learner_takes_seals` | `a_new_replica_takes_no_write_for_a_shard_that_its_bucket_has_left` |
 | A tombstone in the new set hides the old entry for good | `move_holds_the_closed_watermark` | `a_deletion_in_the_new_shards_outlasts_any_number_of_collections` |
@@ -428,7 +421,6 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | One key holds up no other's expiry | `expiry_passes_over_a_key` | `rules_free_full_disks_although_those_take_no_marker` |
 | Lifecycle rules spare what was restored | `expiry_spares_a_restored_version` | `a_version_that_is_restored_after_the_rules_were_applied_to_it_stays` |
 | A rule deletes nothing once its removal is acknowledged | `deletion_looks_at_its_notice`, `change_of_rules_recalls_notices` | `a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged`, `nor_at_a_node_that_was_frozen_at_any_point_of_its_pass` |
-| Nor through a change of tags that meets its half-made expiry | `edit_buries_an_expiry_without_a_rule` | `nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_made` |
 | A lone marker expires wherever a page ends | `marker_at_the_end_of_a_page_expires` | `a_marker_with_which_a_page_ends_goes_only_if_it_is_alone` |
 | Nor does a deletion that it had sent already | `recall_buries_deletions` | `nor_does_a_deletion_that_was_sent_in_time_and_is_held_up_on_its_way`, `nor_one_that_has_reached_only_a_replica_that_is_away_while_the_rule_is_removed` |
 
@@ -436,20 +428,22 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 
 | Invariant or trap | Rule | Scenario |
 |---|---|---|
-| An attempt replaces one stamp | `attempt_replaces_only_its_base` | `a_slow_attempt_does_not_take_a_deleted_object_for_the_absence_that_it_read` |
-| It stays listed while it may have been made | `attempt_leaves_only_on_proof` | `an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended` |
-| Only its own request takes an attempt for overwritten | `only_own_attempt_is_overwritten` | `a_repetition_undoes_no_write_that_replaced_the_object` |
+| A permit makes one object | `completion_keeps_to_its_permit` | `a_slow_attempt_does_not_take_a_deleted_object_for_the_absence_that_it_read` |
+| Also across a move | `permit_holds_in_one_set` | `nor_does_it_take_a_tombstone_that_a_move_has_left_behind_for_that_absence` |
+| An answer and an abort exclude each other | `upload_changes_as_it_was_read` | `a_completion_whose_object_was_deleted_unseen_and_an_abort_do_not_both_succeed` |
+| A busy key keeps no completion out | `permit_runs_ahead_of_a_busy_key`, `attempt_counts_as_overwritten` | `a_completion_succeeds_although_its_key_is_overwritten_all_the_time` |
+| An attempt of format 7 stays listed while it may have been made | `attempt_leaves_only_on_proof` | `an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended` |
 | So does a step that replaces its object | `step_ends_the_upload_first` | `a_repetition_undoes_no_write_that_replaced_the_object` |
 | Also just as versioning begins | `fence_ends_the_upload_too` | `a_gateway_that_knows_of_the_fence_and_not_yet_of_versioning_ends_the_upload_whose_object_it_replaces` |
 | No repetition is left in doubt | `completed_object_is_provisional` | `a_repetition_is_answered_however_late_it_comes` |
 | An object that was seen is not made again | `read_records_a_sighting`, `listing_records_a_sighting`, `folder_records_a_sighting`, `swap_records_a_sighting` | `a_repetition_does_not_bring_back_an_object_that_a_member_has_seen_in_any_way` |
-| A purged base may still be swapped | `absence_buries_no_attempt` | the model's `an_attempt_on_a_purged_tombstone_may_yet_be_made` |
+| A purged base may still be swapped | `absence_spends_no_permit` | the model's `each_step_of_a_completion_is_needed` |
 | Sightings do not pile up | `notes_are_cleared` | `housekeeping_confirms_the_objects_of_dead_gateways_and_clears_the_sightings` |
 | A conditional write leaves no doubt | `lineage_tells_of_an_attempt` | `a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload` |
 | Nor does the purging of tombstones | `housekeeping_settles_attempts` | `housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go` |
 | Nor does a move | `move_settles_attempts` | `a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind` |
 | A refused completion lists no attempt | — | `a_completion_that_was_forbidden_does_not_come_to_count_as_made` |
-| An abort rules out every attempt first | `abort_waits_for_attempts` | `of_a_completion_and_an_abort_exactly_one_succeeds` |
+| An abort stops every completion first | `abort_spends_the_permit` | `of_a_completion_and_an_abort_exactly_one_succeeds` |
 | A repetition gets the first answer | `completion_leaves_a_receipt` | `a_repeated_completion_gets_the_first_answer_whatever_has_become_of_the_key` |
 | Receipts do not pile up | `receipts_run_out` | `a_receipt_takes_no_room_keeps_no_bucket_and_runs_out` |
 | A copy onto itself undoes nothing | `copy_onto_itself_replaces_what_it_read` | `a_copy_onto_itself_undoes_neither_a_write_of_the_same_bytes_nor_new_tags_nor_a_deletion` |
