@@ -42,16 +42,16 @@ With real tools, on the twelve lines of `photos`, writing in Lyon and reading in
 
 - **A line that has just become thinner overflows once for each site that it exchanges blocks with,** until its congestion level rises. That is the 1.44 above, and it hits the clients of the choked site itself. No memory of a rate can avoid the first time.
 - Under `photos` (36 nodes, one run each) the connected sites' small p99 was no worse: GET 1.12, 1.10, 1.22 and 1.47 trips before, healthy, cut, healed and choked, and 1.15, 1.10, 1.20 and 1.33 after. The choked site's own clients had 113 failures, and 41 before.
-- Under `lines` at 0.4 of the peak, with a site cut, GETs took 1.70 and 2.68 trips without it, and 1.84 and 2.94 with it. Healthy, 1.36 and 1.65, and 1.42 and 1.32. Runs differ by more than the builds do.
+- Under `lines` at 0.4 of the peak, with a site cut, GETs took 1.70 and 2.68 trips without it, and 1.84 and 2.94 with it. Healthy, 1.36 and 1.65, and 1.42 and 1.32. Runs differ by more than the builds do. In a third pair, on crowded cores, both builds failed thousands of requests.
 - A node that sends blocks on a free line tells each neighbour so up to 200 times a second, on the LAN. The CPU for that was not measured apart.
 
-**Wrong guesses.** The first comparison under `lines` looked like a large loss, 1.4 trips against up to 3.7. But the older build also lacked a change to repair, and the commit just before this one has the same waits.
+**Wrong guesses.** The first comparison under `lines` looked like a large loss, 1.4 trips against up to 3.7. But the older build also lacked `0fc5ef2`, which places buckets otherwise, and `59d3e0a`, without any hurrying, has the same waits.
 And the first version took a cap on receiving for an ordinary queue, and hurried again two round trips later, while the cap's queue had seconds to go. That was found by reading, not in a run.
 
 ## The bars that are missed
 
 - **PUT of 450 kB in 2 trips.** The block must be in two sites before any replica has the entry. Unless the gateway's site holds a replica of the entry, that is two whole trips, and then the bytes and four syncs.
 - **CopyObject in 2.3.** Reading the source, claiming its blocks and writing the entry each need the answer before. The entry's first phase already runs beside the claims. If the blocks' replicas passed the entry on, it would be 2.5. Two takes claims that need not be made again.
-- **UploadPart in 3.5.** It looks the upload up, stores the blocks and writes the entry: three trips, and 0.44 for the bytes. The first could run beside the second if the gateway remembered the upload's checksum and encryption.
+- **UploadPart in 3.5.** It looks the upload up, stores the blocks and writes the entry: three trips, and 0.44 for the bytes. It fell from 9.8 to 4.9, and the rest was not traced; the nodes spend 455 ms of CPU on it. The first could run beside the second if the gateway remembered the upload's checksum and encryption.
   That was not built. A part of an aborted upload would then be refused only after its body had begun, and its blocks would count against the quota.
 - **Cold GET of 450 kB on home lines.** Probably a line that has had a queue in the last quarter of a minute still has a congestion level, and so is not hurried. That was not traced.
