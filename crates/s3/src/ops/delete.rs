@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, slice, sync::Arc};
 
+use cobble_host::priority::{Priority, Urgency};
 use cobble_objects::{Bucket, Condition, Removal, VersionId};
 use futures::{StreamExt, stream};
 use s3s::dto::*;
@@ -122,12 +123,14 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
         }
     }
     let admission = &call.context.admission;
-    let is_busy = admission.weight_beside(&call.payer) >= MAX_BATCH;
+    let is_busy = admission.weight_beside(&call.payer) >= MAX_BATCH || !call.objects().cpu().pace().is_zero();
     let at_once = targets.len().min(if is_busy { DELETES_WHEN_BUSY } else { MAX_BATCH });
     let _turn = admission.admit_many(&call.payer, at_once)?;
     let groups: Vec<_> = groups.into_values().collect();
     let deletions: Vec<_> = groups.iter().map(|group| delete(call, bucket, group)).collect();
-    let outcomes: Vec<_> = stream::iter(deletions).buffered(at_once).collect().await;
+    // One refused call would waste all the others, so a batch is shed at the door or not at all.
+    let outcomes: Vec<_> =
+        Urgency::new(Priority::VITAL).scope(stream::iter(deletions).buffered(at_once).collect()).await;
     for (group, outcomes) in groups.iter().zip(outcomes) {
         match outcomes {
             Ok(outcomes) => results.extend(group.iter().copied().zip(outcomes)),
