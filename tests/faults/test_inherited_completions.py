@@ -5,7 +5,7 @@ import os
 import time
 
 import pytest
-from harness import each, eventually, need, slow
+from harness import each, eventually, known_issue, need, slow, with_control
 from steps import EVENLY_APART, answered, done, kill, texts
 
 OLD = os.environ.get("COBBLE_6F2FD36")
@@ -15,7 +15,11 @@ PARTS = f"<CompleteMultipartUpload>{PART}</CompleteMultipartUpload>".encode()
 
 @slow
 @pytest.mark.skipif(not OLD, reason="COBBLE_6F2FD36 names no program of that commit")
-def test_a_completion_that_an_early_build_left_half_done_is_not_made_again(new_cluster, monkeypatch):
+@known_issue(110, "deleted objects came back", by_chance=True)
+@with_control
+def test_a_completion_that_an_early_build_left_half_done_is_not_made_again(new_cluster, monkeypatch, control):
+    """In the control, members return only once the nodes have looked for such uploads."""
+
     def begin(path):
         [upload] = texts(answered(lambda: lyon.s3("POST", f"{path}?uploads")), "UploadId")
         done(answered(lambda: lyon.s3("PUT", f"{path}?partNumber=1&uploadId={upload}", b"part")))
@@ -38,7 +42,7 @@ def test_a_completion_that_an_early_build_left_half_done_is_not_made_again(new_c
     for node in cluster.nodes:
         node.start()
     need(eventually(cluster.is_whole, 60), "the nodes to return")
-    time.sleep(10)  # The changelog asks for a minute.
+    time.sleep(10 if control else 0)
     seen = need(existing(uploads), "completed uploads")
     each(lambda path: done(answered(lambda: lyon.s3("DELETE", path))), seen)
     each(lambda path: answered(lambda: lyon.s3("POST", uploads[path], PARTS)), seen)
