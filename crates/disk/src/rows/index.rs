@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 /// The checkpoint is kept at both ends of the index, so that one bad sector cannot take both.
 pub const CHECKPOINT_ROWS: [&[u8]; 2] = [b"\0log", b"\xfflog"];
-/// The ranges that go into [`LOST_TABLE`] once the log has been replayed, which may erase that table.
+/// The ranges that go into `LOST_TABLE` once the log has been replayed, which may erase that table.
 pub const LOSSES_ROW: &[u8] = b"\0lost";
 /// There until the list of losses is erased, and far from it, so that damage to the list does not go unnoticed.
 pub const HAS_LOSSES_ROW: &[u8] = b"\xfflost";
