@@ -1,6 +1,6 @@
 //! Reading a piece of a block that this site does not hold.
 //!
-//! Only the piece crosses the line, with its [proof](crate::store::proof). It passes the node that would cache the block,
+//! Only the piece crosses the line, with its [proof]. It passes the node that would cache the block,
 //! which counts what is asked for. Once the pieces have paid for it, that node fetches the whole block, so a hot one still
 //! comes to rest in the site.
 //!
