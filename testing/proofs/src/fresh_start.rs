@@ -57,7 +57,8 @@ impl Model for FreshStart {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         for (who, answers) in state.answers.iter().enumerate() {
-            actions.extend((0..3).filter(|&at| answers[at].is_none()).map(|at| Action::Call(who, at)));
+            let is_due = |&at: &usize| answers[at].is_none_or(|it| who == READER && !it.has_entry);
+            actions.extend((0..3).filter(is_due).map(|at| Action::Call(who, at)));
             actions.extend((answers.iter().flatten().count() >= 2).then_some(Action::End(who)));
         }
     }
@@ -68,13 +69,16 @@ impl Model for FreshStart {
         let decide = |to| if before.record == Record::Undecided { to } else { before.record };
         match action {
             Action::Call(who, at) => {
-                state.replicas[at].has_entry |= who == WRITER;
+                let writes_back = who == READER && heard(who, |it| it.has_entry);
+                state.replicas[at].has_entry |= who == WRITER || writes_back;
                 state.replicas[at].is_sealed |= who == SEALER;
                 state.answers[who][at] = Some(state.replicas[at]);
             }
             Action::End(SEALER) if heard(SEALER, |it| it.has_entry) => state.record = decide(Record::Kept),
             Action::End(SEALER) => state.record = decide(Record::Dropped),
-            Action::End(who) if !heard(who, |it| it.has_entry) => return None,
+            Action::End(who) if before.answers[who].iter().flatten().filter(|it| it.has_entry).count() < 2 => {
+                return None;
+            }
             Action::End(who) if !heard(who, |it| it.is_sealed) => state.was_shown = true,
             Action::End(who) => {
                 if self.lets_the_attempt_go_on != Some(who) {
