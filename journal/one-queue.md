@@ -68,7 +68,8 @@ By the count that found 24, which left out the writer's channel, that makes 23. 
 - Tasks that a request spawns, and a download's body, do not inherit its priority. So transfers of blocks are not shed by it.
 - Known issue 66 stays in part. If merely taking calls in fills a replica's processor, it falls silent before it has refused any, since the queue cannot yet tell that from a stall. A bound on a gateway's calls in flight
   to one node should mend that. A change of layout under overload was not measured again.
-- **Batches got worse** (known issue 122). One counts as a single request at the door, sends thousands of calls, and fails if any is refused. With 870 clients writing and 27 deleting 1,000 keys at a time on one core, 5 to 14
-  batches succeeded in 20 s where 47 to 63 had, 517 to 2,907 PUTs where 2,952 to 5,420 had, and a quiet member was refused 11 times in 71. Our benchmarks had no batches. That is mended: a batch is shed at the door or not at all, and goes narrow while the processor has a queue. The quiet member was then refused 0 times in 37.
+- **Batches of deletions at first got worse.** One counts as a single request at the door, sends thousands of calls, and fails if any is refused. With 870 clients writing and 27 deleting 1,000 keys at a time on one core, 5 to 14
+  batches succeeded in 20 s where 47 to 63 had, 517 to 2,907 PUTs where 2,952 to 5,420 had, and a quiet member was refused 11 times in 71. Our benchmarks had no batches.
+  A batch is now shed only at the door, and its calls go first. The quiet member was then refused 0 times in 37. It still counts as one request, so it takes more than its share.
 - Until the switch to format 8, calls carry no priority, and only doors shed for the processor.
 - In the first seconds of an overload, requests are served after up to 5 s, and a few are refused as late. That is the price of letting bursts through.
