@@ -94,3 +94,19 @@ No run gave a wrong answer. We have no run at full size without it. With it, `ev
 half a second, on wide lines too. Something arrives in bursts, and we have not found what. Members' blocks, each with a first window of 86 kB, and nodes that stall and then send all at once are the suspects. Each burst
 then starts detours, which are useless when every line is full. The two worst spells are the start with empty caches, and the seconds after a site returns, when `Store` calls carry three to four times their usual bytes.
 **So the whole peak is not carried yet**, although the lines allow it.
+
+## Old against new
+
+`545cc48` against `87a8167`, untuned, alternately on 32 idle cores: `cobble-lab run homes --nodes 36 --shrink 0.2 --seconds 12 --load-only`. That checks neither convergence nor a last read of every key.
+No run was void or gave a wrong answer, and **every one failed requests.** The figures are small GET/PUT p99 in trips, and "inf" means that over 1% failed.
+
+| Run | Healthy | Cut | Healed | Choked | Failed | CPU a request, µs |
+|---|---|---|---|---|---|---|
+| Old 1 | inf/8.03 | 6.17/6.31 | inf/inf | 6.18/6.26 | 5,682 | 1,075 |
+| Old 2 | inf/inf | 3.82/3.82 | inf/inf | 4.49/4.88 | 4,568 | 1,002 |
+| Old 3 | 6.73/7.02 | 4.41/4.54 | inf/inf | 6.56/6.68 | 4,382 | 1,086 |
+| New 1 | 2.23/2.40 | 2.52/2.59 | inf/inf | 5.40/5.52 | 1,996 | 1,032 |
+| New 2 | 2.60/2.91 | 2.58/2.71 | 6.68/6.91 | 6.73/6.58 | 921 | 1,148 |
+| New 3 | 3.30/3.54 | 3.31/3.52 | 6.86/6.99 | 7.12/7.21 | 1,537 | 1,146 |
+
+At half the peak (`--scale 0.5 --until cut`) neither failed a request. With a site cut, the old took 0.93 to 1.00 trips and the new 0.93 to 0.96.
