@@ -42,3 +42,30 @@ In format 7, `status` said that data was safe while those disks were away, since
 
 **Wrong guesses.** Twice the last large object was unreadable, and we blamed the fix of issue 100. Its list of blocks is small, so it was still staged under `meta/` when we destroyed both copies of that.
 And a first test of dates blamed 2,400 answers that were about two objects completed in one second, which no date can tell apart.
+
+## A second look, at the first fix of 110 and at 120
+
+The build was `af9fc2a` with that fix: a node that starts before the switch ends an inherited upload before it replaces its object. The load average was 30 to 110.
+
+| Check | Result |
+|---|---|
+| The checker, 12 scenarios, seeds 94003 to 94014 | No breach |
+| Upgrades from 0.3, node by node under load: the checker with seed 94001, and `upgrades.py rolling_upgrade` | No breach, and no request failed that had a quorum |
+| `6f2fd36` killed under load and upgraded, seed 94002 | Six breaches, all before the upgrade |
+| `cobble-lab run homes --scale 0.25 --slow-motion 3`, 120 nodes | Passed, with 1,012,770 requests. An earlier run with a factor of 2 was cut off by a time limit before its verdict |
+
+**That fix had a hole.** `6f2fd36` was killed amid 420 completions. Each object that showed was replaced or deleted at once, in one of 12 ways, and its completion was repeated. Each row ran once.
+
+| The new nodes start | The gateway of the writes | Writes undone |
+|---|---|---|
+| 25 s apart, without the fix | an old member | 40 of 305 |
+| at once; at once amid moves; 25 s apart; 25 s apart with a forced switch | an old member | none of 1,159 |
+| 25 s apart | came back with an empty `meta/` | **34 of 295** |
+| 25 s apart | has just joined | **32 of 296** |
+| 25 s apart | was restarted after a plain `upgrade finish` | **25 of 294** |
+
+Those three gateways start in no confirmed format, or in format 8, and so rely on the replicas' pass. The first node makes its two early passes without a quorum, and its next after 20 minutes.
+
+**Issue 120.** Before `accept-loss` all 60 keys got 503. After it 22 were listed, and each got 503. `doctor` named five "and 17 more", and `status` named none.
+`status` said that data was at risk, but also that there were "only two copies" of blocks that had none.
+Listing such an object and refusing it is right where a disk may still come. In this staging, though, every original data disk is mounted and lacks the block, so a program that knew its disks could tell.
