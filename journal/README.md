@@ -28,6 +28,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [gossip.md](gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones
 - [versions.md](versions.md): versions of objects, behind a head that dictates every write to the archive
 - [fresh-start.md](fresh-start.md): versioning for a new bucket while a site is away
+- [object-lock.md](object-lock.md): object lock, and why S3's default retention does not protect a backup
 - [accounts.md](accounts.md): accounts whose keys rotate, with nothing to migrate, and keys that cannot erase
 - [quotas.md](quotas.md): quotas that hold, and cost a PUT nothing
 - [seals.md](seals.md): deleting a bucket while somebody writes to it

@@ -423,6 +423,11 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A rule deletes nothing once its removal is acknowledged | `deletion_looks_at_its_notice`, `change_of_rules_recalls_notices` | `a_rule_deletes_nothing_once_its_removal_or_change_is_acknowledged`, `nor_at_a_node_that_was_frozen_at_any_point_of_its_pass` |
 | A lone marker expires wherever a page ends | `marker_at_the_end_of_a_page_expires` | `a_marker_with_which_a_page_ends_goes_only_if_it_is_alone` |
 | Nor does a deletion that it had sent already | `recall_buries_deletions` | `nor_does_a_deletion_that_was_sent_in_time_and_is_held_up_on_its_way`, `nor_one_that_has_reached_only_a_replica_that_is_away_while_the_rule_is_removed` |
+| No member removes a locked version | `removal_heeds_the_lock` | `a_locked_version_outlasts_tags_promotion_rules_a_move_and_collection` |
+| Nor by a null version | `lock_keeps_versioning_enabled`, `null_version_heeds_the_lock` | `versioning_stays_enabled`, `a_gateway_that_takes_versioning_for_suspended_replaces_no_locked_null_version` |
+| Nor by wrong clocks | `locks_wait_for_the_proven_time` | `no_clock_ends_a_retention` |
+| A new default holds at once | `change_of_lock_seals_the_shards` | `a_new_default_holds_through_a_gateway_that_has_not_heard_of_it` |
+| A rolling default protects old files | `rolling_default_keeps_the_current_version`, `rolling_default_keeps_what_is_replaced`, `rolling_default_outlasts_its_end` | the two in `versions/locks.rs` that name it |
 
 ## Multipart uploads and copies
 

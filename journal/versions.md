@@ -52,7 +52,7 @@ land in the new set, while the tombstone that beats it stayed behind in the old.
 **A crash** leaves at worst an archived entry that readers ignore. The key's next step removes it, or else daily housekeeping. That leaves a
 copy of the current version alone, since a PUT may be making it.
 
-**Object lock**, later, is one more attribute that `amended` can change, and one more check where a removal already reads each version.
+**[Object lock](object-lock.md)** is one more attribute that `amended` can change, and one more check where a removal already reads each version.
 Changing a retention and deleting a version are ordered by the head.
 
 ## Turning it on

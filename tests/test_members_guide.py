@@ -52,7 +52,7 @@ def test_every_recipe(cluster, s3, tmp_path):
     cat, film = files["photos/cat.jpg"], files["photos/film.mp4"]
     for copy in ("s3cmd", "python", "javascript", "encrypted"):
         assert (tmp_path / f"from-{copy}.mp4").read_bytes() == film, copy
-    for copy in ("from-restic/photos", "recovered/photos", "from-rclone"):
+    for copy in ("from-restic/photos", "recovered/photos", "rescued/photos", "from-rclone"):
         run("diff", "-r", tmp_path / "photos", tmp_path / copy)
     assert (tmp_path / "from-aws.jpg").read_bytes() == read(s3, "ada-javascript", "cat.jpg") == cat
     assert [send("GET", link).body for link in re.findall(r"^http://\S+Signature=\S+$", printed, re.MULTILINE)] == [

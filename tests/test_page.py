@@ -294,6 +294,47 @@ def test_an_older_version_and_a_deleted_file_come_back_until_they_are_erased(ada
     assert [it["Key"] for it in left["Versions"] + left.get("DeleteMarkers", [])] == ["plan.txt.old"]
 
 
+def test_one_switch_protects_what_is_there_already_and_turning_it_off_takes_the_whole_period(ada):
+    def erasing_is_refused():
+        ada.press("Delete")
+        ada.click("dialog [name=versions]")
+        ada.press("Delete")
+        ada.wait_for("dialog [role=alert]", "Object lock protects this version")
+        ada.keep_picture("page-protected-erasing")
+        ada.press("Cancel")
+        assert ada.stored() == {"backup": b"from last year"}
+
+    bucket = {"Bucket": ada.bucket}
+    own = {"ID": "<mine>", "Status": "Enabled", "Filter": {"Prefix": "a&b/"}, "Expiration": {"Days": 3}}
+    ada.s3.put_bucket_lifecycle_configuration(**bucket, LifecycleConfiguration={"Rules": [own]})
+    ada.put({"backup": b"from last year"})
+    ada.enter_bucket()
+    ada.press("Protect my backups")
+    ada.keep_picture("page-protect")
+    ada.confirm("Protect", days="90 days")
+    ada.wait_for(".protection:has([aria-checked=true])", "90 days")
+    ada.wait_for("footer", "keeps older versions")
+    ada.keep_picture("page-protected")
+    configuration = ada.s3.get_object_lock_configuration(**bucket)["ObjectLockConfiguration"]
+    assert configuration["Rule"] == {"DefaultRetention": {"Mode": "COMPLIANCE", "Days": 90}}
+    kept, added = ada.s3.get_bucket_lifecycle_configuration(**bucket)["Rules"]
+    assert (kept, added["NoncurrentVersionExpiration"]) == (own, {"NoncurrentDays": 90})
+    ada.select("backup")
+    erasing_is_refused()
+
+    ada.press("Protect my backups")
+    ada.confirm("Turn off")
+    ada.wait_for(".protection:has([aria-checked=false])", "stays protected until")
+    ada.keep_picture("page-protection-ending")
+    erasing_is_refused()
+
+    # A bucket that has versions gets no rule against them unasked.
+    ada.press("Protect my backups")
+    ada.confirm("Protect")
+    ada.wait_for(".protection:has([aria-checked=true])", "30 days")
+    assert ada.s3.get_bucket_lifecycle_configuration(**bucket)["Rules"] == [own]
+
+
 def test_the_quota_is_shown_with_what_uses_it_and_a_refused_upload_can_be_retried(ada, tmp_path):
     ada.cluster.nodes[0].cli("account", "quota", ada.name, "--size", "5MB")
     ada.s3.put_bucket_versioning(Bucket=ada.bucket, VersioningConfiguration={"Status": "Enabled"})

@@ -235,13 +235,13 @@ def test_oversized_forms_and_heads_cost_little_memory(cluster, url):
     [
         ("PUT", "", {"x-amz-server-side-encryption": "AES256"}),
         ("PUT", "", {"x-amz-server-side-encryption-aws-kms-key-id": "key"}),
-        ("PUT", "", {"x-amz-object-lock-legal-hold": "ON"}),
+        ("PUT", "", {"x-amz-object-lock-for-ever": "ON"}),
         ("PUT", "", {"x-amz-storage-class": "GLACIER"}),
         ("PUT", "", {"x-amz-write-offset-bytes": "9"}),
         ("PUT", "", {"x-amz-grant-read": "id=somebody"}),
         ("PUT", "?x-amz-server-side-encryption=AES256", {}),
         ("POST", "?uploads", {"x-amz-server-side-encryption": "aws:kms"}),
-        ("PUT", "?retention", {}),
+        ("PUT", "?torrent", {}),
     ],
 )
 def test_what_is_not_supported_for_objects(cluster, url, method, query, headers):
@@ -252,8 +252,6 @@ def test_what_is_not_supported_for_buckets(s3, bucket, url):
     moving = {"Status": "Enabled", "Prefix": "", "Transitions": [{"Days": 1, "StorageClass": "GLACIER"}]}
     by_time = '{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "*", "Resource": "*", "Condition": {"DateLessThan": {"aws:CurrentTime": "2030-01-01T00:00:00Z"}}}}'
     for operation, options in [
-        (s3.put_object_lock_configuration, {"ObjectLockConfiguration": {"ObjectLockEnabled": "Enabled"}}),
-        (s3.create_bucket, {"ObjectLockEnabledForBucket": True}),
         (s3.put_bucket_logging, {"BucketLoggingStatus": {}}),
         (s3.put_bucket_lifecycle_configuration, {"LifecycleConfiguration": {"Rules": [moving]}}),
         (s3.put_bucket_policy, {"Policy": by_time}),

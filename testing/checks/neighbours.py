@@ -74,8 +74,10 @@ def odd_requests():
     """Each would change or delete the canary if it were read loosely. Yields what to send, and the status."""
     for query in ("acl", "retention", "legal-hold", "nonsense", "torrent", "attributes"):
         yield ("DELETE", CANARY, {query: ""}), 501
-    for query in ("append", "nonsense", "retention", "legal-hold"):
+    for query in ("append", "nonsense"):
         yield ("PUT", CANARY, {query: ""}, b"odd"), 501
+    for query in ("retention", "legal-hold"):
+        yield ("PUT", CANARY, {query: ""}, b"odd"), 400
     yield ("DELETE", CANARY, {"versionId": "3HL4kqtJlcpXroDTDmJ"}), 400
     yield ("DELETE", CANARY, None, b"", {"if-match": '"other"'}), 412
     yield ("PUT", CANARY, None, b"odd", {"if-none-match": "*"}), 412

@@ -16,6 +16,7 @@ FUZZ_SECONDS = int(os.environ.get("COBBLE_FUZZ_SECONDS", 600))
 MIXES = (
     *("", "--moves", "--expiries", "--damage", "--shards", "--versions"),
     *("--swaps", "--shards --swaps", "--shards --versions", "--swaps --small-limits"),
+    *("--locks", "--shards --locks"),
     *("--interruptions", "--shards --interruptions"),
 )
 

@@ -12,6 +12,7 @@ pub mod format;
 mod horizon;
 pub mod id;
 pub mod layout;
+pub mod lock;
 pub mod mutation;
 pub mod position;
 pub mod quorum;

@@ -32,6 +32,12 @@ pub enum Error {
     SignInAgain,
     #[error("versioning is suspended, so this would replace an old version, which this access key may not")]
     WouldLoseVersion,
+    #[error("object lock protects this version")]
+    Locked(cobble_model::lock::Locked),
+    #[error("the bucket is missing its Object Lock Configuration; enable versioning and object lock first")]
+    NoObjectLock,
+    #[error("object lock needs versioning to be enabled, and to stay so")]
+    LockNeedsVersioning,
     #[error("there is no such upload; it may have been completed or aborted")]
     NoSuchUpload,
     #[error(

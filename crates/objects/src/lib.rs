@@ -34,7 +34,7 @@ pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
 pub use buckets::{catalog::NewBucket, holdings::MAX_BUCKETS};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::Times;
-pub use cobble_model::{Date, Format, shards::MAX_SHARDS};
+pub use cobble_model::{Date, Format, lock, shards::MAX_SHARDS};
 pub use error::{Doubt, Error, ProposedKey, Result};
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry};

@@ -45,6 +45,8 @@ enum Need {
     Write,
     /// Whoever can publish an object can read it, so writing alone is not enough.
     ReadAndWrite,
+    /// A lock takes up the owner's quota for as long as it lasts, so no grant short of an owner's gives this.
+    Lock,
     Own,
 }
 
@@ -76,6 +78,13 @@ impl Action {
 
     /// As in S3, whoever may write cannot thereby destroy what versioning has kept.
     pub(crate) const DELETE_VERSION: Self = Self { name: "s3:DeleteObjectVersion", need: Need::Own };
+
+    pub(crate) const GET_RETENTION: Self = Self { name: "s3:GetObjectRetention", need: Need::Read };
+    pub(crate) const GET_HOLD: Self = Self { name: "s3:GetObjectLegalHold", need: Need::Read };
+    pub(crate) const PUT_RETENTION: Self = Self { name: "s3:PutObjectRetention", need: Need::Lock };
+    pub(crate) const PUT_HOLD: Self = Self { name: "s3:PutObjectLegalHold", need: Need::Lock };
+    pub(crate) const BYPASS_GOVERNANCE: Self = Self { name: "s3:BypassGovernanceRetention", need: Need::Own };
+    pub(crate) const CONFIGURE_LOCK: Self = Self::administer("s3:PutBucketObjectLockConfiguration");
 
     /// What each action on an object becomes where the request names a version.
     const ON_VERSIONS: [(Self, Self); 7] = [
@@ -143,7 +152,7 @@ impl Call<'_> {
             Need::List => scope.covers(bucket, self.query.get("prefix").unwrap_or_default()),
             Need::Read => scope.covers(bucket, key),
             Need::Add => scope.may_add(bucket, key),
-            Need::Write | Need::ReadAndWrite => scope.may_change(bucket, key),
+            Need::Write | Need::ReadAndWrite | Need::Lock => scope.may_change(bucket, key),
             Need::Own if action.name == "s3:GetBucketLocation" => scope.touches(bucket),
             Need::Own if action.name.starts_with("s3:Get") => scope.covers(bucket, ""),
             Need::Own if action == Action::DELETE_VERSION => scope.may_configure(bucket),
@@ -236,7 +245,7 @@ impl Call<'_> {
             Need::Read => rights.read || (action == Action::GET && opens(object_acl)),
             Need::Add | Need::Write => rights.write || (heeds_acls && bucket.settings.acl == Acl::PublicReadWrite),
             Need::ReadAndWrite => rights.read && rights.write,
-            Need::Own => false,
+            Need::Lock | Need::Own => false,
         };
         Ok(caller == Some(&bucket.owner) || rights.owner || has_need)
     }

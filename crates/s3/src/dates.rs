@@ -23,6 +23,25 @@ pub(crate) fn from_timestamp(timestamp: Timestamp) -> Date {
     from_seconds(OffsetDateTime::from(timestamp).unix_timestamp())
 }
 
+/// For the end of a retention, which S3 shows in milliseconds. It is rounded up, so that it comes no sooner than was asked.
+pub(crate) fn from_exact_timestamp(timestamp: Timestamp) -> Date {
+    let millis =
+        u128::try_from(OffsetDateTime::from(timestamp).unix_timestamp_nanos()).unwrap_or(0).div_ceil(1_000_000);
+    Date::from_micros((millis as u64).min(LAST_SECOND * 1000) * 1000)
+}
+
+fn millis_of(time: Date) -> u64 {
+    time.micros() / 1000 % 1000
+}
+
+pub(crate) fn exact_timestamp(time: Date) -> Timestamp {
+    (system_time(time) + Duration::from_millis(millis_of(time))).into()
+}
+
+pub(crate) fn exact_iso_date(time: Date) -> String {
+    iso_date(time).replace('Z', &format!(".{:03}Z", millis_of(time)))
+}
+
 pub(crate) fn from_seconds(seconds: i64) -> Date {
     Date::from_seconds(u64::try_from(seconds).unwrap_or(0).min(LAST_SECOND))
 }

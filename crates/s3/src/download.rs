@@ -78,6 +78,7 @@ impl Call<'_> {
         headers.insert(header::LAST_MODIFIED, header_value(http_date(summary.last_modified()))?);
         versions::add_to_headers(versions::shown(bucket, summary.version), &mut headers)?;
         attributes::add_to_headers(attributes, &mut headers)?;
+        self.add_lock(bucket, key, &attributes.lock, &mut headers)?;
         if bucket.settings.documents.contains_key(&Document::Cors) {
             cors::note_variation(&mut headers);
         }

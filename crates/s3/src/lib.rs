@@ -37,6 +37,7 @@ mod http;
 mod iam;
 mod intake;
 mod json;
+mod locks;
 mod ops;
 mod pending;
 mod presence;

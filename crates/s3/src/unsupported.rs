@@ -1,4 +1,4 @@
-//! Requests that ask for what Cobble does not do. A client that believes its object is locked or encrypted
+//! Requests that ask for what Cobble does not do. A client that believes its object is encrypted
 //! is worse off than one that is refused, so each of these gets 501.
 
 use hyper::{HeaderMap, Method};
@@ -14,13 +14,11 @@ fn missing_feature(method: &Method, name: &str, value: &[u8]) -> Option<&'static
     let starts = |prefix| name.starts_with(prefix);
     Some(match name {
         "storage-class" if matches!(value, b"GLACIER" | b"DEEP_ARCHIVE") => "Storage classes that need a restore",
-        "bucket-object-lock-enabled" if !value.eq_ignore_ascii_case(b"false") => "Object locks",
         "object-ownership" if value != b"BucketOwnerPreferred" => "Settings for object ownership",
         "bucket-namespace" if value != b"global" => "Bucket namespaces",
         "write-offset-bytes" => "Appends",
         "mfa" => "Second factors",
         "security-token" if !value.is_empty() => "Temporary credentials",
-        _ if starts("object-lock-") => "Object locks",
         _ if starts("server-side-encryption") && !starts("server-side-encryption-customer-") => {
             "Encryption keys that the server manages"
         }

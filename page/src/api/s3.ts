@@ -60,6 +60,26 @@ export async function listBuckets(client: Client) {
 export const createBucket = (client: Client, bucket: string) => client.send({ method: "PUT", path: bucket });
 export const deleteBucket = (client: Client, bucket: string) => client.send({ method: "DELETE", path: bucket });
 
+/** One of a bucket's settings, if it has that. */
+export async function setting(client: Client, bucket: string, name: string) {
+  try {
+    return await client.send({ method: "GET", path: bucket, query: { [name]: "" } });
+  } catch (error) {
+    if (isRefusal(error, 404)) return undefined;
+    throw error;
+  }
+}
+
+/** Without a body, it removes the setting. */
+export function set(client: Client, bucket: string, name: string, body?: string) {
+  return client.send({
+    method: body ? "PUT" : "DELETE",
+    path: bucket,
+    query: { [name]: "" },
+    ...(body && checked(body)),
+  });
+}
+
 /** "unknown" for a key or a guest that may not read the setting. */
 export async function versioning(client: Client, bucket: string) {
   try {

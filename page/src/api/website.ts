@@ -1,33 +1,14 @@
 // Publishing. A website is a whole bucket, so a folder is copied to one of its own, and the rest of its bucket stays private.
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
-import { children, type Client, isRefusal, text } from "./http";
+import { children, type Client, text } from "./http";
 import { call } from "./iam";
-import { checked, copy, createBucket, deleteObjects, element, listBuckets, onePage, pages } from "./s3";
+import { copy, createBucket, deleteObjects, element, listBuckets, onePage, pages, set, setting } from "./s3";
 
 const STATEMENT = "PublishedWebsite";
 /** On a bucket that the page fills from a folder. Only such a one is ever emptied of other files. */
 const SOURCE_TAG = "published-from";
 const COPIES_AT_ONCE = 6;
-
-async function setting(client: Client, bucket: string, name: string) {
-  try {
-    return await client.send({ method: "GET", path: bucket, query: { [name]: "" } });
-  } catch (error) {
-    if (isRefusal(error, 404)) return undefined;
-    throw error;
-  }
-}
-
-/** Without a body, it removes the setting. */
-function set(client: Client, bucket: string, name: string, body?: string) {
-  return client.send({
-    method: body ? "PUT" : "DELETE",
-    path: bucket,
-    query: { [name]: "" },
-    ...(body && checked(body)),
-  });
-}
 
 /** It keeps the policy's other statements. */
 async function setPublic(client: Client, bucket: string, isPublic: boolean) {

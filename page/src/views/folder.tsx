@@ -13,6 +13,7 @@ import { DeleteDialog } from "./delete";
 import { Entries, isMostlyPictures, PAGE_SIZE } from "./entries";
 import { FileDialog } from "./file";
 import { ShareDialog } from "./links";
+import { ProtectionSwitch } from "./protection";
 import { WebsiteDialog } from "./website";
 
 function Trail({ bucket, folder }: { bucket: string; folder: string }) {
@@ -168,6 +169,7 @@ export function Folder({ member, queue, bucket, folder }: Props) {
           </>
         )}
       </div>
+      {!folder && setting.value && <ProtectionSwitch {...{ client, bucket, hasVersions }} onChange={setting.reload} />}
       <DropTarget queue={queue} bucket={bucket} folder={folder} />
       <div class="bar tools">
         <input

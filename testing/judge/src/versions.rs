@@ -34,6 +34,8 @@ pub enum VersionAction {
     FailedToMake(Option<Value>),
     Deleted(String),
     FailedToDelete(String),
+    /// A deletion that was refused, and so never takes effect.
+    Kept(String),
     /// A read of this id, and what it found.
     Read(String, Option<Version>),
     Current(Option<Version>),
@@ -169,6 +171,7 @@ fn as_null(op: &VersionOp, all: &[VersionOp]) -> Option<Action> {
         VersionAction::Deleted(id) => (id == NULL).then_some(Action::Delete),
         VersionAction::FailedToDelete(id) => (id == NULL).then_some(Action::FailedDelete),
         VersionAction::Read(id, _) => (id == NULL).then_some(Action::Read(shown.flatten())),
+        VersionAction::Kept(_) => None,
         VersionAction::Current(None) => Some(Action::Read(None)),
         VersionAction::Current(Some(_)) => shown.map(Action::Read),
         // One that is replaced between two pages changes its place, and may be shown in neither.

@@ -4,11 +4,15 @@
 //! other models show that quorums behave so. Clients put, delete and tag versions, and one reads a version. Each may
 //! stall at any point for any time, which includes dying, and every clock says 0. Meanwhile the watermarks pass all
 //! that is stored and tombstones are purged, or the bucket moves and leaves its tombstones behind.
+//!
+//! Other clients set and lift legal holds, or lock the version that they replace. No version goes while it is locked, even
+//! if a client believes that versioning is suspended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_model::{
-    BucketId, Stamp, Watermark,
+    BucketId, Date, Stamp, Watermark,
+    lock::{Authority, Lock},
     mutation::{self, rule},
     shard_move,
     versions::{self, Number, Token, Write},
@@ -18,6 +22,13 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 /// All that a version holds.
 type Tag = u8;
 type History = versions::History<Tag>;
+
+/// The bit of a [`Tag`] that locks its version.
+const HELD: Tag = 0x80;
+
+fn may_remove(tag: Tag) -> bool {
+    Lock { hold: Some(tag & HELD != 0), ..Lock::default() }.check_removal(Date::MAX, Authority::Bypass).is_ok()
+}
 
 const SETS: [BucketId; 2] = [BucketId([1; 8]), BucketId([2; 8])];
 /// The versions that are there at the start, of which the first is the null version.
@@ -36,15 +47,36 @@ enum Request {
     PutNull,
     Delete(Number),
     Tag(Number),
+    Hold(Number, bool),
+    /// Under a rolling default.
+    PutAndKeep,
+}
+
+impl Request {
+    fn is_put(self) -> bool {
+        matches!(self, Self::Put | Self::PutNull | Self::PutAndKeep)
+    }
+
+    /// What it makes of the version that it changes or replaces.
+    fn amend(self, tag: Tag, who: usize) -> Tag {
+        match self {
+            Self::Hold(_, true) | Self::PutAndKeep => tag | HELD,
+            Self::Hold(_, false) => tag & !HELD,
+            _ => tag & HELD | (who as Tag + 1),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 enum Client {
     Idle,
+    /// It has read the head, and is about to read the version that it would change or remove.
+    Judging(Option<Head>),
     /// It has read the head, and made so many of the writes that it dictates.
     Settling {
         seen: Option<Head>,
         done: usize,
+        judged: Option<Tag>,
     },
     /// It is about to compare-and-set. With `ends`, that is where its request takes effect.
     Stepping {
@@ -79,6 +111,7 @@ struct State {
     /// What clients are entitled to, and which of it is the null version.
     versions: BTreeMap<Number, Tag>,
     null: Option<Number>,
+    has_lost_a_locked_version: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -113,6 +146,16 @@ impl State {
         Some(history.amendment(number).copied().unwrap_or(tag))
     }
 
+    /// The version that the request would change or remove.
+    fn subject(&self, request: Request, Head { history, tag }: &Head) -> Option<Tag> {
+        let number = match request {
+            Request::Delete(number) | Request::Tag(number) | Request::Hold(number, _) => number,
+            Request::PutNull => history.null?,
+            Request::Put | Request::PutAndKeep => return None,
+        };
+        if number == history.current { Some(*tag) } else { self.archived(history, number) }
+    }
+
     /// Newest first, as a listing shows them.
     fn shown(&self) -> Vec<(Number, Tag)> {
         let Some(Head { history, tag }) = &self.head else { return Vec::new() };
@@ -136,20 +179,32 @@ impl State {
     }
 
     /// The step that a request takes from a head whose writes are done, and whether that ends it.
-    fn plan(&self, request: Request, who: usize, seen: &Option<Head>) -> Option<(Option<Head>, bool)> {
+    fn plan(
+        &self,
+        request: Request,
+        who: usize,
+        seen: &Option<Head>,
+        judged: Option<Tag>,
+    ) -> Option<(Option<Head>, bool)> {
         let (token, is_null, own_tag) = (self.token(seen), request == Request::PutNull, who as Tag + 1);
         let head = |history, tag| Some(Head { history, tag });
         let Some(Head { history, tag }) = seen else {
             let first = History::beginning(Number { time: token.time, random: own_tag.into() }, is_null, token);
-            return matches!(request, Request::Put | Request::PutNull).then(|| (head(first, own_tag), true));
+            return request.is_put().then(|| (head(first, own_tag), true));
         };
         Some(match request {
             Request::Put | Request::PutNull => (head(history.pushed(token, own_tag.into(), is_null), own_tag), true),
-            Request::Tag(number) if number == history.current => (head(history.settled(token), own_tag), true),
-            Request::Tag(number) => {
-                self.archived(history, number)?;
-                (head(history.amending(token, number, own_tag), *tag), true)
+            Request::PutAndKeep => {
+                let amended = Some((history.current, request.amend(*tag, who)));
+                (head(History { amended, ..history.pushed(token, own_tag.into(), false) }, own_tag), true)
             }
+            Request::Tag(number) | Request::Hold(number, _) if number == history.current => {
+                (head(history.settled(token), request.amend(*tag, who)), true)
+            }
+            Request::Tag(number) | Request::Hold(number, _) => {
+                (head(history.amending(token, number, request.amend(judged?, who)), *tag), true)
+            }
+            Request::Delete(_) if !may_remove(judged?) => return None,
             Request::Delete(number) if number == history.current => {
                 match self.archive.keys().rev().find_map(|&next| Some((next, self.archived(history, next)?))) {
                     Some((next, tag)) => (head(history.promoted(token, &[number], next), tag), true),
@@ -157,48 +212,57 @@ impl State {
                     None => (head(history.without(token, &[number]), *tag), false),
                 }
             }
-            Request::Delete(number) => {
-                self.archived(history, number)?;
-                (head(history.without(token, &[number]), *tag), true)
-            }
+            Request::Delete(number) => (head(history.without(token, &[number]), *tag), true),
         })
     }
 
     fn take_effect(&mut self, request: Request, who: usize) {
+        let mut lost = None;
         match request {
-            Request::Put | Request::PutNull => {
-                let number = self.head.as_ref().map(|head| head.history.current).unwrap_or_default();
-                if request == Request::PutNull {
-                    self.null.replace(number).and_then(|replaced| self.versions.remove(&replaced));
+            Request::Put | Request::PutNull | Request::PutAndKeep => {
+                let (number, null) =
+                    self.head.as_ref().map(|it| (it.history.current, it.history.null)).unwrap_or_default();
+                if null == Some(number) {
+                    lost = self.null.replace(number).and_then(|replaced| self.versions.remove(&replaced));
+                } else if request == Request::PutAndKeep {
+                    self.versions.values_mut().next_back().into_iter().for_each(|tag| *tag = request.amend(*tag, who));
                 }
                 self.versions.insert(number, who as Tag + 1);
             }
-            Request::Delete(number) => _ = self.versions.remove(&number),
-            Request::Tag(number) => _ = self.versions.insert(number, who as Tag + 1),
+            Request::Delete(number) => lost = self.versions.remove(&number),
+            Request::Tag(number) | Request::Hold(number, _) => {
+                let tag = self.versions.entry(number).or_default();
+                *tag = request.amend(*tag, who);
+            }
         }
+        self.has_lost_a_locked_version |= lost.is_some_and(|tag| tag & HELD != 0);
     }
 
     fn act(&mut self, request: Request, who: usize) -> Option<Client> {
         Some(match self.clients[who].clone() {
-            Client::Idle => Client::Settling { seen: self.head.clone(), done: 0 },
-            Client::Settling { seen, done } => {
+            Client::Idle => Client::Judging(self.head.clone()),
+            Client::Judging(seen) => {
+                Client::Settling { judged: seen.as_ref().and_then(|head| self.subject(request, head)), seen, done: 0 }
+            }
+            Client::Settling { seen, done, judged } => {
+                let is_stale = judged.is_some_and(|tag| tag & HELD != 0) && rule("null_version_heeds_the_lock");
+                let request = if request == Request::PutNull && is_stale { Request::Put } else { request };
                 if let Some(head @ Head { history, tag }) = &seen {
-                    let is_put = matches!(request, Request::Put | Request::PutNull);
-                    let with_copy = is_put && history.keeps_current(request == Request::PutNull);
+                    let with_copy = request.is_put() && history.keeps_current(request == Request::PutNull);
                     let mut writes = history.writes(with_copy);
                     if !rule("step_completes_pending_writes") {
                         writes.iter_mut().for_each(|writes| writes.retain(|write| *write == Write::CopyCurrent));
                     }
                     match writes.map(|writes| writes.get(done).map(|write| self.write(head, *write))) {
                         Some(None) => {}
-                        Some(Some(Some(()))) => return Some(Client::Settling { seen, done: done + 1 }),
+                        Some(Some(Some(()))) => return Some(Client::Settling { seen, done: done + 1, judged }),
                         None | Some(Some(None)) => {
                             let next = Some(Head { history: history.renewed(self.token(&seen), with_copy), tag: *tag });
                             return Some(Client::Stepping { seen, next, ends: false });
                         }
                     }
                 }
-                let plan = self.plan(request, who, &seen);
+                let plan = self.plan(request, who, &seen, judged);
                 plan.map_or(Client::Ended, |(next, ends)| Client::Stepping { seen, next, ends })
             }
             Client::Stepping { seen, .. } if seen != self.head => Client::Idle,
@@ -256,6 +320,7 @@ impl Model for Versions {
             reader: Reader::Idle,
             right_answers: BTreeSet::new(),
             null: Some(OLD),
+            has_lost_a_locked_version: false,
         }]
     }
 
@@ -306,6 +371,7 @@ impl Model for Versions {
             let mut live = state.archive.iter().filter(|(_, (_, content))| content.is_some());
             state.shown().into_iter().rev().eq(state.versions.clone())
                 && live.all(|(number, _)| state.versions.contains_key(number) || is_known(*number))
+                && !state.has_lost_a_locked_version
                 && state.reader != Reader::Answered { is_right: false }
         };
         vec![
@@ -319,26 +385,54 @@ impl Model for Versions {
 
 const INVARIANT: &str = "the key shows its versions, and keeps nothing else";
 
-/// Every two requests beside the reader, and every three, on both kinds of key.
-fn every_case(without: Option<&'static str>) -> impl Iterator<Item = Versions> {
+const PLAIN: &[Request] = {
     use Request::{Delete, Put, PutNull, Tag};
-    let all = [Put, PutNull, Delete(NEW), Delete(OLD), Tag(OLD), Tag(NEW)];
-    let pairs = (0..6).flat_map(|a| (a..6).map(move |b| vec![a, b]));
-    let triples = pairs.clone().flat_map(|pair| (pair[1]..6).map(move |c| vec![pair[0], pair[1], c]));
+    &[Put, PutNull, Delete(NEW), Delete(OLD), Tag(OLD), Tag(NEW)]
+};
+
+const LOCKING: &[Request] = {
+    use Request::{Delete, Hold, PutAndKeep, PutNull, Tag};
+    &[Hold(OLD, true), Hold(NEW, true), PutAndKeep, Hold(OLD, false), PutNull, Delete(NEW), Delete(OLD), Tag(OLD)]
+};
+
+/// Every two of these requests beside the reader, and every three, on both kinds of key.
+fn every_case(all: &'static [Request], without: Option<&'static str>) -> impl Iterator<Item = Versions> {
+    let pairs = (0..all.len()).flat_map(|a| (a..all.len()).map(move |b| vec![a, b]));
+    let triples = pairs.clone().flat_map(|pair| (pair[1]..all.len()).map(move |c| vec![pair[0], pair[1], c]));
     pairs.chain(triples).flat_map(move |indexes| {
         let requests: Vec<_> = indexes.into_iter().map(|index| all[index]).collect();
         [false, true].map(|is_unversioned| Versions { requests: requests.clone(), is_unversioned, without })
     })
 }
 
-#[test]
-fn a_key_keeps_exactly_its_versions() {
+fn check(requests: &'static [Request]) {
     let check = |model: Versions| {
         let checker = model.checker().spawn_dfs().join();
         checker.assert_properties();
         checker.unique_state_count()
     };
-    println!("{} states", every_case(None).map(check).sum::<usize>());
+    println!("{} states", every_case(requests, None).map(check).sum::<usize>());
+}
+
+fn check_is_needed(requests: &'static [Request], rule: &'static str) {
+    let found = every_case(requests, Some(rule)).find_map(|model| {
+        let requests = model.requests.clone();
+        let checker = model.checker().finish_when(HasDiscoveries::AnyOf([INVARIANT].into())).spawn_bfs().join();
+        Some((requests, checker.discovery(INVARIANT)?.into_actions()))
+    });
+    println!("{rule}: {:?}", found.unwrap_or_else(|| panic!("nothing breaks without {rule}")));
+}
+
+#[test]
+fn a_key_keeps_exactly_its_versions() {
+    check(PLAIN);
+}
+
+#[test]
+fn no_version_goes_while_it_is_locked() {
+    check(LOCKING);
+    check_is_needed(LOCKING, "removal_heeds_the_lock");
+    check_is_needed(LOCKING, "null_version_heeds_the_lock");
 }
 
 #[test]
@@ -359,11 +453,6 @@ fn every_rule_of_versions_is_needed() {
         "head_shows_its_amendment",
         "reader_follows_a_promotion",
     ] {
-        let found = every_case(Some(rule)).find_map(|model| {
-            let requests = model.requests.clone();
-            let checker = model.checker().finish_when(HasDiscoveries::AnyOf([INVARIANT].into())).spawn_bfs().join();
-            Some((requests, checker.discovery(INVARIANT)?.into_actions()))
-        });
-        println!("{rule}: {:?}", found.unwrap_or_else(|| panic!("nothing breaks without {rule}")));
+        check_is_needed(PLAIN, rule);
     }
 }

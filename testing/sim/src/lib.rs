@@ -13,6 +13,7 @@ mod convergence;
 mod edits;
 pub mod explore;
 mod known_issue;
+mod locks;
 mod log;
 mod member;
 mod operator;

@@ -45,6 +45,9 @@ struct Options {
     /// Dwells on the versions of objects. With --shards, their bucket moves too
     #[arg(long, global = true, conflicts_with_all = ["moves", "expiries", "damage"])]
     versions: bool,
+    /// Dwells on object lock
+    #[arg(long, global = true)]
+    locks: bool,
     /// Makes pages, batches and caps so small that every run crosses them
     #[arg(long, global = true)]
     small_limits: bool,
@@ -78,8 +81,19 @@ enum Command {
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Options { command, without, moves, expiries, damage, shards, swaps, interruptions, versions, small_limits } =
-        Options::parse();
+    let Options {
+        command,
+        without,
+        moves,
+        expiries,
+        damage,
+        shards,
+        swaps,
+        interruptions,
+        versions,
+        locks,
+        small_limits,
+    } = Options::parse();
     let mix = match (moves, expiries) {
         (true, _) => &Mix::MOVES,
         (_, true) => &Mix::EXPIRIES,
@@ -91,6 +105,7 @@ fn main() -> anyhow::Result<ExitCode> {
     };
     let mix = &if swaps { mix.with_swaps() } else { mix.clone() };
     let mix = &if interruptions { mix.with_interruptions() } else { mix.clone() };
+    let mix = &if locks { mix.with_locks() } else { mix.clone() };
     let mix = &if small_limits { mix.with_small_limits() } else { mix.clone() };
     match command {
         Command::Run { seeds, first, threads, only_edits, strict } => {

@@ -3,7 +3,11 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cobble_judge::{Action, Value, Version, VersionAction};
-use cobble_model::{Entry, Key, Kind, NodeId, PartitionId, reference::Reference};
+use cobble_model::{
+    Entry, Key, Kind, NodeId, PartitionId,
+    lock::{Locked, Mode},
+    reference::Reference,
+};
 use cobble_objects::{
     Attributes, Bucket, Error, ListRequest, Objects, Removal, Summary, Tag, VersionId, VersionPage, Versioning,
 };
@@ -110,12 +114,19 @@ impl World {
             let versions: Vec<_> = ids.iter().map(|&id| (id, &always)).collect();
             let removals = objects.delete_versions(&bucket, &key, &versions).await?;
             for ((index, id), removal) in indexes.into_iter().zip(ids).zip(&removals) {
-                let id = id.to_string();
-                let is_absent = *removal == Removal::Absent;
-                request.end_version(
-                    index,
-                    if is_absent { VersionAction::Read(id, None) } else { VersionAction::Deleted(id) },
-                );
+                match *removal {
+                    Removal::Locked(Locked::Retained(retention)) if retention.mode == Mode::Governance => {
+                        request.read_lock(&key, id, Some(retention))
+                    }
+                    Removal::Locked(_) | Removal::Kept => {}
+                    Removal::Removed { .. } | Removal::Absent => request.read_lock(&key, id, None),
+                }
+                let action = match removal {
+                    Removal::Removed { .. } => VersionAction::Deleted(id.to_string()),
+                    Removal::Absent => VersionAction::Read(id.to_string(), None),
+                    Removal::Locked(_) | Removal::Kept => VersionAction::Kept(id.to_string()),
+                };
+                request.end_version(index, action);
             }
             Ok(removals)
         })
@@ -140,6 +151,9 @@ impl World {
                     None => VersionAction::Current(found),
                 },
             );
+            if let Some(id) = id {
+                request.read_lock(&key, id, object.as_ref().and_then(|it| it.attributes.lock.retention));
+            }
             let Some(object) = object else { return Ok(None) };
             if object.summary.version != VersionId::Null {
                 let tag = object.attributes.tags.first().and_then(|tag| tag.value.parse().ok());

@@ -61,6 +61,17 @@ fn the_first_seeds_with_versions_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_object_lock_keep_every_promise() {
+    let mixes = [explore::Mix::BROAD.with_locks(), explore::Mix::SHARDS.with_locks()];
+    (0..12).into_par_iter().for_each(|seed| _ = explore::run_in(&mixes[usize::from(seed >= 8)], seed));
+    find_planted_bugs(
+        &mixes[0],
+        ANY_FAILURE,
+        &[("removal_heeds_the_lock", 0), ("rolling_default_keeps_what_is_replaced", 0)],
+    );
+}
+
+#[test]
 fn the_first_seeds_with_conditional_writes_keep_every_promise() {
     let mixes = [explore::Mix::BROAD.with_swaps(), explore::Mix::SHARDS.with_swaps()];
     let reports = (0..32).into_par_iter().map(|seed| explore::run_in(&mixes[usize::from(seed >= 24)], seed));

@@ -21,6 +21,9 @@ pub struct Bucket {
     /// If so, every request for the bucket gets 403, whatever its own state.
     #[serde(default)]
     pub account_suspended: bool,
+    /// If so, deleting it takes `even_if_locked`.
+    #[serde(default)]
+    pub object_lock: bool,
 }
 
 /// Some of the buckets, in order of name.

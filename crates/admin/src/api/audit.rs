@@ -21,6 +21,9 @@ pub struct DeletionOrder {
     /// What the operator has agreed to destroy. If there is more, nothing is deleted. If absent, all that there is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub shown: Option<Contents>,
+    /// Without it, nothing is deleted if a bucket has object lock.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub even_if_locked: bool,
 }
 
 /// What a deletion destroys, as the details of the account or bucket give it.

@@ -201,5 +201,6 @@ fn describe(admin: &Admin, bucket: &cobble_objects::Bucket) -> Bucket {
         created: date(bucket.created),
         home,
         state: state.into(),
+        object_lock: bucket.settings.lock.is_some(),
     }
 }

@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
-    api::{Contents, Deletion, DeletionOrder, Reason},
+    api::{Deletion, DeletionOrder, Reason},
     words::{counted, size},
 };
 
@@ -48,7 +48,7 @@ async fn delete_bucket(
     Json(order): Json<DeletionOrder>,
 ) -> Answer<Deletion> {
     let bucket = admin.objects.current_bucket(&name).await?;
-    delete(&admin, Doomed::Bucket { id: bucket.id, name }, order.shown).await
+    delete(&admin, Doomed::Bucket { id: bucket.id, name }, order).await
 }
 
 /// Stops an account's keys from working, and has every request for its buckets refused with 403
@@ -75,15 +75,15 @@ async fn delete_account(
     Json(order): Json<DeletionOrder>,
 ) -> Answer<Deletion> {
     let account = admin.objects.account_named(&name).await?;
-    delete(&admin, Doomed::Account { name: account.name, id: account.id }, order.shown).await
+    delete(&admin, Doomed::Account { name: account.name, id: account.id }, order).await
 }
 
-async fn delete(admin: &Admin, doomed: Doomed, shown: Option<Contents>) -> Answer<Deletion> {
-    if let Some(shown) = shown {
-        check_no_more(admin, &doomed, &shown).await?;
-        // The count that decides is taken while members can add nothing.
+async fn delete(admin: &Admin, doomed: Doomed, order: DeletionOrder) -> Answer<Deletion> {
+    if order.shown.is_some() || !order.even_if_locked {
+        check(admin, &doomed, &order).await?;
+        // The check that decides is made while members can add nothing, and lock nothing.
         if set_suspended(admin, &doomed, true).await?
-            && let Err(refusal) = check_no_more(admin, &doomed, &shown).await
+            && let Err(refusal) = check(admin, &doomed, &order).await
         {
             return Err(match set_suspended(admin, &doomed, false).await {
                 Ok(_) => refusal,
@@ -122,11 +122,21 @@ async fn set_suspended(admin: &Admin, doomed: &Doomed, is_suspended: bool) -> Re
     Ok(true)
 }
 
-async fn check_no_more(admin: &Admin, doomed: &Doomed, shown: &Contents) -> Result<(), Refusal> {
+/// That the deletion destroys no more than the operator has agreed to.
+async fn check(admin: &Admin, doomed: &Doomed, order: &DeletionOrder) -> Result<(), Refusal> {
     let buckets = match doomed {
         Doomed::Bucket { name, .. } => vec![admin.objects.current_bucket(name).await?],
         Doomed::Account { id, .. } => admin.objects.buckets_of(id).await?,
     };
+    if let Some(locked) = buckets.iter().find(|bucket| bucket.settings.lock.is_some() && !order.even_if_locked) {
+        let why = format!(
+            "nothing was deleted, since the bucket {} has object lock. Make sure who is asking, and then add \
+             `--even-if-locked` to `cobble bucket delete` or `cobble account delete`",
+            locked.name
+        );
+        return Err(Refusal::new(StatusCode::CONFLICT, why));
+    }
+    let Some(shown) = &order.shown else { return Ok(()) };
     let buckets: Vec<_> = buckets.into_iter().map(Arc::unwrap_or_clone).collect();
     let usage = admin.objects.usage_of(&buckets).await?;
     let are_shown = buckets.iter().all(|bucket| shown.buckets.contains(&bucket.name));

@@ -174,6 +174,9 @@ fn describe(
     if bucket.account_suspended {
         lines.insert(1, "Its owner's account is suspended, so every request for it gets 403.".into());
     }
+    if bucket.object_lock {
+        lines.push("It has object lock, so deleting it takes `--even-if-locked`.".into());
+    }
     lines.push(match policy {
         // The owner wrote it, and JSON leaves some control characters as they are.
         Some(policy) => format!("Its ACL is {acl}, and its policy is:\n{policy:#}")

@@ -35,6 +35,9 @@ pub enum Restriction {
         /// Return once it is closed to members, without waiting until it is empty
         #[arg(long)]
         no_wait: bool,
+        /// Delete buckets with object lock too, whatever their retention and legal holds. The audit log shows that
+        #[arg(long)]
+        even_if_locked: bool,
         #[command(flatten)]
         consent: Consent,
     },
@@ -53,14 +56,15 @@ impl Restriction {
                 client.post::<()>(&path(&name, "restore"), &Reason { reason })?;
                 say(format!("The {kind} {name} is restored."))
             }
-            Self::Delete { subject: Subject { name, reason }, no_wait, consent } => {
+            Self::Delete { subject: Subject { name, reason }, no_wait, even_if_locked, consent } => {
                 let shown = (!consent.yes).then(|| contents(kind, &name, client)).transpose()?;
                 if let Some(Contents { buckets, bytes, objects }) = &shown {
                     let (objects, buckets) = (counted(*objects, "object"), counted(buckets.len(), "bucket"));
                     let what = format!("{objects} of {} in {buckets}", size(*bytes));
                     consent.ask(&format!("Delete the {kind} {name}? That destroys {what}, and cannot be undone."))?;
                 }
-                let deletion: Deletion = client.post(&path(&name, "delete"), &DeletionOrder { reason, shown })?;
+                let deletion: Deletion =
+                    client.post(&path(&name, "delete"), &DeletionOrder { reason, shown, even_if_locked })?;
                 if no_wait {
                     return say(format!("The {kind} {name} is closed, and is being deleted."));
                 }

@@ -4,6 +4,7 @@ pub(crate) mod catalog;
 pub(crate) mod domain;
 pub(crate) mod fresh_start;
 pub(crate) mod holdings;
+pub(crate) mod lock;
 pub(crate) mod suspension;
 pub(crate) mod usage;
 pub(crate) mod versioning;

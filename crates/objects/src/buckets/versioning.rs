@@ -29,6 +29,9 @@ impl Objects {
             None => Some(self.shut_out_plain_writes(bucket, versioning).await?),
             Some(_) => None,
         };
+        let is_locked = |it: &Bucket| {
+            it.settings.lock.is_some() && versioning == Versioning::Suspended && rule("lock_keeps_versioning_enabled")
+        };
         let change = |held: &mut Bucket| {
             if held.versioning().is_none() {
                 match fenced.as_ref().filter(|fenced| fenced.shards == held.shards && held.moving.is_none()) {
@@ -36,7 +39,7 @@ impl Objects {
                     None => return,
                 }
             }
-            if held.versioning() != Some(versioning) {
+            if held.versioning() != Some(versioning) && !is_locked(held) {
                 held.state.force_step();
                 held.settings.versioning = Some(versioning);
             }
@@ -46,6 +49,8 @@ impl Objects {
             return Err(Error::NoSuchBucket);
         } else if changed.versioning().is_none() {
             return Err(Error::StillMoving);
+        } else if is_locked(&changed) {
+            return Err(Error::LockNeedsVersioning);
         }
         // Also if nothing has changed, since whoever made the change may have failed here.
         if rule("change_of_versioning_seals_the_shards") {

@@ -3,6 +3,7 @@
 
 use std::fmt;
 
+use cobble_model::lock::Lock;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 
@@ -14,6 +15,9 @@ pub struct Attributes {
     pub acl: Acl,
     pub checksum: Option<Checksum>,
     pub encryption: Option<Encryption>,
+    /// It is [stored apart](crate::schema::lock), and counts toward no quota.
+    #[serde(skip)]
+    pub lock: Lock,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Date};
+use cobble_model::{BucketId, Date, lock::BucketLock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -55,6 +55,8 @@ pub struct BucketSettings {
     pub documents: BTreeMap<Document, Bytes>,
     #[serde(skip)]
     pub versioning: Option<Versioning>,
+    #[serde(skip)]
+    pub lock: Option<BucketLock>,
     /// What the enabled lifecycle rules say of versions.
     #[serde(skip)]
     pub version_rules: Vec<VersionRule>,
@@ -67,6 +69,11 @@ impl BucketSettings {
     /// For a bucket that is yet to be made.
     pub fn with_versioning(self) -> Self {
         Self { versioning: Some(Versioning::Enabled), ..self }
+    }
+
+    /// The same, with object lock too.
+    pub fn with_lock(self) -> Self {
+        Self { lock: Some(BucketLock::default()), ..self.with_versioning() }
     }
 
     /// The accounts that answer for the bucket beside its owner: those that an operator has given an owner's rights, or

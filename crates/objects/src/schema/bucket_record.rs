@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use cobble_model::lock::BucketLock;
 use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Result, Standing, VersionRule, Versioning, record::Registered, schema::versioning::Fence};
@@ -11,6 +12,8 @@ use crate::{Bucket, Result, Standing, VersionRule, Versioning, record::Registere
 enum Stored {
     V1(Bucket),
     V2(Bucket, Additions),
+    /// Since [`Format::RELEASE_0_4`](cobble_model::Format::RELEASE_0_4).
+    V3(Bucket, Additions, BucketLock),
 }
 
 /// The fields that [`Bucket`] leaves out of its own bytes.
@@ -42,21 +45,22 @@ impl Registered for Bucket {
     fn encode(&self) -> Bytes {
         let (mut bucket, mut additions) = (self.clone(), Additions::default());
         additions.exchange_with(&mut bucket);
-        BUCKET.encode(&if additions == Additions::default() {
-            Stored::V1(bucket)
-        } else {
-            Stored::V2(bucket, additions)
+        BUCKET.encode(&match self.settings.lock {
+            Some(lock) => Stored::V3(bucket, additions, lock),
+            None if additions == Additions::default() => Stored::V1(bucket),
+            None => Stored::V2(bucket, additions),
         })
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        Ok(match BUCKET.decode_or_pad(bytes)? {
-            Stored::V1(bucket) => bucket,
-            Stored::V2(mut bucket, mut additions) => {
-                additions.exchange_with(&mut bucket);
-                bucket
-            }
-        })
+        let (mut bucket, mut additions, lock) = match BUCKET.decode_or_pad(bytes)? {
+            Stored::V1(bucket) => return Ok(bucket),
+            Stored::V2(bucket, additions) => (bucket, additions, None),
+            Stored::V3(bucket, additions, lock) => (bucket, additions, Some(lock)),
+        };
+        additions.exchange_with(&mut bucket);
+        bucket.settings.lock = lock;
+        Ok(bucket)
     }
 
     fn is_tombstone(&self) -> bool {

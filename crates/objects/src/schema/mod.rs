@@ -7,6 +7,7 @@ pub(crate) mod bucket_record;
 pub(crate) mod bucket_state;
 pub(crate) mod compression;
 pub(crate) mod lifecycle;
+mod lock;
 pub(crate) mod names;
 pub(crate) mod note;
 pub(crate) mod object;

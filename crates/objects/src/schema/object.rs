@@ -4,12 +4,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{BlockRef, Content, Date, Entry, Format, Key, Kind, Stamp, UploadId, format::encoded_len};
+use cobble_model::{
+    BlockRef, Content, Date, Entry, Format, Key, Kind, Stamp, UploadId, format::encoded_len, lock::Lock,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Attributes, Checksum, Etag, MultipartId, Nonce, Objects, Receipt, Result, StorageClass, VersionId,
-    schema::{body, compression, table::Table, versioning::History},
+    schema::{body, compression, lock::Locks, table::Table, versioning::History},
 };
 
 /// A body of up to this many bytes lives in its entry.
@@ -62,6 +64,8 @@ pub(crate) struct Head {
     /// Only an object without a history is ever provisional.
     #[serde(skip)]
     pub provisional: Option<Arc<Provisional>>,
+    #[serde(skip)]
+    pub lock: Lock,
 }
 
 /// The completion that a [provisional](crate::entries::notes) object came from.
@@ -116,15 +120,17 @@ impl Head {
             began: None,
             class: attributes.class(),
             provisional: None,
+            lock: attributes.lock,
         }
     }
 
     pub(crate) fn encode(mut self) -> Bytes {
-        let class = self.class;
+        let amended = self.history.as_ref().and_then(|history| Some(history.amended.as_ref()?.1.lock));
+        let (class, tail) = (self.class, Locks { own: self.lock, amended: amended.unwrap_or_default() }.to_tail());
         if let Some((began, provisional)) = self.began.zip(self.provisional.take()).filter(|_| self.history.is_none()) {
-            return HEAD.encode(&StoredHead::Provisional(self, began, class, provisional));
+            return HEAD.encode_with_tail(&StoredHead::Provisional(self, began, class, provisional), &tail);
         }
-        HEAD.encode(&match (self.history.take(), self.is_marker, self.began) {
+        let stored = match (self.history.take(), self.is_marker, self.began) {
             (history, false, began) if class != StorageClass::Standard => {
                 StoredHead::Classed(self, history, began, class)
             }
@@ -132,11 +138,13 @@ impl Head {
             (Some(history), false, None) => StoredHead::Versioned(self, history),
             (history, false, Some(began)) => StoredHead::Assembled(self, history, began),
             (history, true, _) => StoredHead::Marker(self, history),
-        })
+        };
+        HEAD.encode_with_tail(&stored, &tail)
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
-        Ok(match HEAD.decode(bytes)? {
+        let (stored, tail) = HEAD.decode_with_tail(bytes)?;
+        let mut head = match stored {
             StoredHead::V1(head) => head,
             StoredHead::Versioned(head, history) => Self { history: Some(history), ..head },
             StoredHead::Marker(head, history) => Self { history, is_marker: true, ..head },
@@ -145,7 +153,12 @@ impl Head {
             StoredHead::Provisional(head, began, class, it) => {
                 Self { began: Some(began), class, provisional: Some(it), ..head }
             }
-        })
+        };
+        let Locks { own, amended } = Locks::from_tail(tail)?;
+        if let Some((_, amendment)) = head.history.as_mut().and_then(|history| history.amended.as_mut()) {
+            amendment.lock = amended;
+        }
+        Ok(Self { lock: own, ..head })
     }
 
     /// With a date that no longer depends on this stamp.
@@ -242,7 +255,7 @@ impl Object {
         };
         Ok(Some(Self {
             summary,
-            attributes,
+            attributes: Attributes { lock: head.lock, ..attributes },
             stamp: entry.stamp,
             place,
             revision: head.revision,

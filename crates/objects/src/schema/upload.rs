@@ -8,10 +8,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Algorithm, Attributes, Bucket, Etag, Receipt, Result, StorageClass,
-    schema::part::{Counted, MultipartId},
+    schema::{
+        lock::Locks,
+        part::{Counted, MultipartId},
+    },
 };
 
 cobble_model::record!(pub(crate) const ATTRIBUTES: Attributes = "body of a multipart upload");
+
+pub(crate) fn encode_body(attributes: &Attributes) -> Bytes {
+    ATTRIBUTES.encode_with_tail(attributes, &Locks { own: attributes.lock, ..Locks::default() }.to_tail())
+}
+
+pub(crate) fn decode_body(body: &[u8]) -> Result<Attributes> {
+    let (attributes, tail) = ATTRIBUTES.decode_with_tail(body)?;
+    Ok(Attributes { lock: Locks::from_tail(tail)?.own, ..attributes })
+}
 
 /// The checksum that the finished object is to have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,7 @@ use std::{fmt, str::FromStr};
 
 use cobble_model::{
     BucketId, Key, Kind, Watermark,
+    lock::Lock,
     mutation::rule,
     versions::{self, Number},
 };
@@ -34,6 +35,8 @@ pub(crate) struct Fence {
 pub(crate) struct Amendment {
     pub tags: Vec<Tag>,
     pub acl: Acl,
+    #[serde(skip)]
+    pub lock: Lock,
 }
 
 pub(crate) type History = versions::History<Amendment>;

@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Key, Kind, mutation::rule};
+use cobble_model::{Key, Kind, lock::Authority, mutation::rule};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
@@ -93,7 +93,8 @@ impl Objects {
             key,
             "an accepted loss left a version whose bytes were freed; deleting it"
         );
-        let removals = self.delete_versions(&bucket, &key, &[(id, &is_the_same)]).await?;
+        // Whatever lock it shows had ended, or its blocks would not have been freed.
+        let removals = self.delete_versions_with(&bucket, &key, &[(id, &is_the_same, Authority::Operator)]).await?;
         Ok(matches!(removals[..], [Removal::Removed { .. }]))
     }
 }

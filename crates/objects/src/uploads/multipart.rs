@@ -19,7 +19,7 @@ use crate::{
     schema::{
         names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
         part::{BLOCKS, Counted, MultipartId, Part, head_of_part},
-        upload::{ATTRIBUTES, ChecksumPlan, Progress, UploadSummary, decode_head, encode_head},
+        upload::{ChecksumPlan, Progress, UploadSummary, decode_body, decode_head, encode_body, encode_head},
     },
     uploads::parts::PARTS_AT_ONCE,
 };
@@ -92,7 +92,7 @@ impl Objects {
             progress,
             0,
         );
-        let content = Content { head, body: ATTRIBUTES.encode(attributes) };
+        let content = Content { head, body: encode_body(attributes) };
         room.spend(self.write_entry(bucket, &key, Some(content))).await?;
         Ok(id)
     }
@@ -216,7 +216,7 @@ impl Objects {
         let (place, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
         let Some(Entry { stamp, content: Some(Content { head, body }) }) = entry else { return Ok(None) };
         let (Counted { metadata, head: summary, .. }, progress) = decode_head(&head)?;
-        let (bucket, key, attributes) = (bucket.clone(), key.to_owned(), ATTRIBUTES.decode(&body)?);
+        let (bucket, key, attributes) = (bucket.clone(), key.to_owned(), decode_body(&body)?);
         Ok(Some(Multipart { bucket, key, summary, attributes, progress, place, stamp, body, metadata }))
     }
 }

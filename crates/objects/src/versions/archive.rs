@@ -72,11 +72,11 @@ impl Version {
     }
 
     /// The result does not depend on the format in force, since everybody must make the same bytes.
-    pub(crate) fn amended(&self, Amendment { tags, acl }: &Amendment) -> Result<Self> {
+    pub(crate) fn amended(&self, Amendment { tags, acl, lock }: &Amendment) -> Result<Self> {
         let (mut attributes, manifest, tail) = body::decode(&self.body)?;
         (attributes.tags, attributes.acl) = (tags.clone(), *acl);
         let body = body::encode(&attributes, manifest, &tail, cobble_model::Format::RELEASE_0_3);
-        Ok(Self { head: Head { metadata: encoded_len(&attributes), ..self.head.clone() }, body })
+        Ok(Self { head: Head { metadata: encoded_len(&attributes), lock: *lock, ..self.head.clone() }, body })
     }
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use cobble_cluster::requester::note_progress;
 use cobble_model::{
     Stamp, Watermark,
+    lock::{Authority, Locked},
     mutation::{Limit, reached, rule},
     versions::{Number, Token},
 };
@@ -37,6 +38,7 @@ pub enum Removal {
     },
     /// The request's condition does not hold for it.
     Kept,
+    Locked(Locked),
     Absent,
 }
 
@@ -124,20 +126,27 @@ impl Objects {
     ) -> Result<Attempt<(Option<Summary>, bool)>> {
         // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
         let now = if rule("version_is_dated_by_the_later_time") { self.times().await?.latest() } else { self.now() };
-        let new = Version { head: Head { modified: Some(now), ..new.head.clone() }, body: new.body.clone() };
-        if seen.bucket.versioning().is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {
+        let mut new = Version { head: Head { modified: Some(now), ..new.head.clone() }, body: new.body.clone() };
+        let settings = self.settings_to_add(seen, &new).await?;
+        if settings.versioning.is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {
             // If the fence is up, the attempt to enable versioning has not ended, or has failed.
             let plain = Some(&new).filter(|new| !new.head.is_marker);
             let outcome = (plain.map(|new| new.head.summary(Stamp::default())), false);
             return Ok(Attempt::done_if(self.replace_head(seen, plain.map(Version::content), claims).await?, outcome));
         }
-        let is_null = seen.bucket.versioning() != Some(Versioning::Enabled);
+        let is_null = settings.versioning != Some(Versioning::Enabled);
         if !self.settle(seen, seen.history().is_some_and(|history| history.keeps_current(is_null))).await? {
             return Ok(Attempt::Again);
         }
         let (token, random) = (self.token_after(seen), self.cluster.random());
+        let locked_at = self.known_times().of_new_locks();
+        if let Some(lock) = settings.lock.filter(|_| !new.head.is_marker) {
+            new.head.lock = lock.for_new_version(new.head.lock, locked_at);
+        }
         let history = match seen.history() {
-            Some(history) => history.pushed(token, random, is_null),
+            Some(history) => {
+                History { amended: seen.keep_current(&settings, locked_at)?, ..history.pushed(token, random, is_null) }
+            }
             None => History::beginning(Number { time: token.time, random }, is_null, token),
         };
         // A null version that was never archived leaves nothing behind that would take room.
@@ -185,6 +194,20 @@ impl Objects {
         count: usize,
         condition: impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync,
     ) -> Result<Vec<Removal>> {
+        let ids: Vec<_> = ids.iter().map(|&id| (id, Authority::None)).collect();
+        self.remove_versions_with(bucket, key, &ids, count, condition).await
+    }
+
+    /// The same, with the authority to override some locks.
+    pub(crate) async fn remove_versions_with(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        ids: &[(VersionId, Authority)],
+        count: usize,
+        condition: impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync,
+    ) -> Result<Vec<Removal>> {
+        let (ids, authorities): (Vec<_>, Vec<_>) = ids.iter().copied().unzip();
         // Oldest first, so that no version is promoted only to be deleted.
         let mut order: Vec<_> = ids.iter().copied().enumerate().collect();
         order.sort_by_key(|(_, id)| *id);
@@ -193,7 +216,7 @@ impl Objects {
             let mut left = some.to_vec();
             while !left.is_empty() {
                 let doubted = Mutex::default();
-                let attempt = |seen| self.try_removal(seen, (&left, &doubted), count, &condition);
+                let attempt = |seen| self.try_removal(seen, (&left, &doubted), &authorities, count, &condition);
                 let removals = self.change_versions(bucket, key, attempt).await?;
                 let mut removals = removals.into_iter();
                 left.retain(|(index, _)| removals.next().flatten().map(|it| outcomes[*index] = it).is_none());
@@ -210,6 +233,7 @@ impl Objects {
         &self,
         seen: Seen<'_>,
         (ids, doubted): (&[(usize, VersionId)], &Mutex<Vec<Summary>>),
+        authorities: &[Authority],
         count: usize,
         condition: &(impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync),
     ) -> Result<Attempt<Vec<Option<Removal>>>> {
@@ -236,11 +260,12 @@ impl Objects {
             if doubt(id).is_some_and(|it| it != object.summary) {
                 return Err(Error::Contended);
             }
-            let holds = condition(index, &object, history, newest);
-            Ok(if holds {
-                (Removal::Removed { was_marker: object.summary.is_marker }, Some((number, object.summary)))
-            } else {
-                (Removal::Kept, None)
+            if !condition(index, &object, history, newest) {
+                return Ok((Removal::Kept, None));
+            }
+            Ok(match self.lock_against(seen, (number, &version), authorities[index]).await? {
+                Some(locked) => (Removal::Locked(locked), None),
+                None => (Removal::Removed { was_marker: object.summary.is_marker }, Some((number, object.summary))),
             })
         };
         let judged = try_join_all(ids.iter().copied().map(judge)).await?;

@@ -4,3 +4,4 @@ pub(crate) mod archive;
 pub(crate) mod changes;
 pub(crate) mod finishing;
 pub(crate) mod listing;
+pub(crate) mod locks;

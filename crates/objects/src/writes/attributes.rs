@@ -57,6 +57,10 @@ impl Objects {
                 return Ok(VersionId::Null);
             }
         }
+        let change = |attributes: &mut Attributes| {
+            change(attributes);
+            Ok(())
+        };
         Box::pin(self.amend_version(bucket, (key, id), change)).await
     }
 
@@ -120,12 +124,12 @@ impl Objects {
         }
     }
 
-    /// Changes the tags or the ACL of the version with this id, or else of the current one, and returns its id.
-    async fn amend_version<'k>(
+    /// Changes the tags, the ACL or the lock of the version with this id, or else of the current one, and returns its id.
+    pub(super) async fn amend_version<'k>(
         self: &Arc<Self>,
         bucket: &Bucket,
         (key, id): (&'k str, Option<VersionId>),
-        change: impl Fn(&mut Attributes),
+        change: impl Fn(&mut Attributes) -> Result<()>,
     ) -> Result<VersionId> {
         let change = &change;
         let attempt = |seen: Seen<'k>| async move {
@@ -136,9 +140,9 @@ impl Objects {
             let Some(version) = self.version_under(&seen, number).await?.filter(|it| !it.head.is_marker) else {
                 return self.unless_moved(&seen, None).await;
             };
-            let mut attributes = body::decode(&version.body)?.0;
-            change(&mut attributes);
-            let to = Amendment { tags: attributes.tags, acl: attributes.acl };
+            let mut attributes = Attributes { lock: version.head.lock, ..body::decode(&version.body)?.0 };
+            change(&mut attributes)?;
+            let to = Amendment { tags: attributes.tags, acl: attributes.acl, lock: attributes.lock };
             let amended = version.amended(&to)?;
             let metadata = amended.head.metadata.saturating_sub(version.head.metadata);
             let mut room = self.reserve(bucket, Usage { metadata, ..Usage::default() }).await?;

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use crate::{
     Bucket, Error, Etag, Object, Objects, Removal, Result, Summary, Usage, VersionId, Versioning,
     entries::swap::{Bounds, Claims},
+    lock::Authority,
     schema::{
         names,
         object::{Head, Provisional},
@@ -150,9 +151,20 @@ impl Objects {
         key: &str,
         versions: &[(VersionId, &Condition)],
     ) -> Result<Vec<Removal>> {
+        let versions: Vec<_> = versions.iter().map(|&(id, condition)| (id, condition, Authority::None)).collect();
+        self.delete_versions_with(bucket, key, &versions).await
+    }
+
+    /// The same, with the authority to override some locks.
+    pub async fn delete_versions_with(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        versions: &[(VersionId, &Condition, Authority)],
+    ) -> Result<Vec<Removal>> {
         self.note_request(bucket);
         // Without versioning, the null version is just the object.
-        if let ([(VersionId::Null, condition)], None) = (versions, bucket.fence) {
+        if let ([(VersionId::Null, condition, _)], None) = (versions, bucket.fence) {
             match self.admit(self.replace_unversioned(bucket, &bucket.object_key(key), (None, None), condition)).await {
                 Err(Error::Cluster(Fenced)) => {}
                 Err(Error::NoSuchKey) => return Ok(vec![Removal::Absent]),
@@ -160,10 +172,10 @@ impl Objects {
                 deleted => return deleted.map(|_| vec![Removal::Removed { was_marker: false }]),
             }
         }
-        let ids: Vec<_> = versions.iter().map(|(id, _)| *id).collect();
+        let ids: Vec<_> = versions.iter().map(|&(id, _, authority)| (id, authority)).collect();
         let holds =
             |index: usize, object: &Object, _: &_, _: &[_]| versions[index].1.check(Some(&object.summary)).is_ok();
-        self.admit(Box::pin(self.remove_versions(bucket, key, &ids, 0, holds))).await
+        self.admit(Box::pin(self.remove_versions_with(bucket, key, &ids, 0, holds))).await
     }
 
     /// Makes `content` the key's object, or deletes that. `upload` has brought the blocks, if there are any.

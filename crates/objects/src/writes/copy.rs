@@ -44,7 +44,9 @@ impl Original {
 impl Objects {
     /// The condition for a request that may replace only this version.
     pub fn original(&self, Object { summary, revision, attributes, .. }: &Object) -> Box<Original> {
-        Box::new(Original { summary: *summary, revision: revision.clone(), attributes: attributes.clone() })
+        // No copy takes its lock along.
+        let attributes = Attributes { lock: Default::default(), ..attributes.clone() };
+        Box::new(Original { summary: *summary, revision: revision.clone(), attributes })
     }
 
     /// Stores `source` again under `key`, with other attributes. No block moves.

@@ -4,3 +4,4 @@ pub(crate) mod attributes;
 pub(crate) mod condition;
 pub(crate) mod copy;
 pub(crate) mod draft;
+pub(crate) mod lock;

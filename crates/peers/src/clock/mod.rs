@@ -67,6 +67,18 @@ impl Times {
         self.earliest().min(if rule("rules_wait_for_the_proven_time") { proven } else { Date::MAX })
     }
 
+    /// The time by which a retention has ended. No clock makes it come early.
+    pub fn of_locks(self) -> Date {
+        let proven = self.proven.unwrap_or(Date::UNIX_EPOCH);
+        self.earliest().min(if rule("locks_wait_for_the_proven_time") { proven } else { Date::MAX })
+    }
+
+    /// The time from which a default retention counts, in whole seconds. It follows no jump of the clocks: one back would
+    /// shorten the retention, and one ahead would lock versions for years.
+    pub fn of_new_locks(self) -> Date {
+        Date::from_seconds(self.steady.max(self.proven.unwrap_or(self.latest())).seconds() + 1)
+    }
+
     /// The time by which to drop records that have had their day. Of two clocks it waits for both.
     pub fn earliest(self) -> Date {
         self.earlier().min(if rule("removal_waits_for_most_clocks") { self.passed } else { Date::MAX })

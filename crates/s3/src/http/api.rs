@@ -21,7 +21,7 @@ use crate::{
     error::{Refusal, Result},
     http::{Exchange, bucket_in_host},
     intake::MAX_BODY,
-    ops::{absent, acl, bucket, copy, delete, documents, list, multipart, object, tags},
+    ops::{absent, acl, bucket, copy, delete, documents, list, lock, multipart, object, tags},
     unsigned_chunks::Trailer,
 };
 
@@ -156,13 +156,18 @@ operations! {
         put_object_tagging(PutObjectTaggingInput) -> PutObjectTaggingOutput;
         delete_object_tagging(DeleteObjectTaggingInput) -> DeleteObjectTaggingOutput;
     }
+    lock {
+        get_object_lock_configuration(GetObjectLockConfigurationInput) -> GetObjectLockConfigurationOutput;
+        put_object_lock_configuration(PutObjectLockConfigurationInput) -> PutObjectLockConfigurationOutput;
+        get_object_retention(GetObjectRetentionInput) -> GetObjectRetentionOutput;
+        put_object_retention(PutObjectRetentionInput) -> PutObjectRetentionOutput;
+        get_object_legal_hold(GetObjectLegalHoldInput) -> GetObjectLegalHoldOutput;
+        put_object_legal_hold(PutObjectLegalHoldInput) -> PutObjectLegalHoldOutput;
+    }
     absent {
         get_bucket_encryption(GetBucketEncryptionInput) -> GetBucketEncryptionOutput;
         get_bucket_replication(GetBucketReplicationInput) -> GetBucketReplicationOutput;
         get_bucket_ownership_controls(GetBucketOwnershipControlsInput) -> GetBucketOwnershipControlsOutput;
-        get_object_lock_configuration(GetObjectLockConfigurationInput) -> GetObjectLockConfigurationOutput;
-        get_object_retention(GetObjectRetentionInput) -> GetObjectRetentionOutput;
-        get_object_legal_hold(GetObjectLegalHoldInput) -> GetObjectLegalHoldOutput;
         get_bucket_logging(GetBucketLoggingInput) -> GetBucketLoggingOutput;
         get_bucket_notification_configuration(GetBucketNotificationConfigurationInput)
             -> GetBucketNotificationConfigurationOutput;

@@ -17,8 +17,6 @@ macro_rules! answers {
     };
 }
 
-const NO_LOCK: &str = "Bucket is missing Object Lock Configuration";
-
 answers! {
     get_bucket_encryption(GetBucketEncryptionInput) -> GetBucketEncryptionOutput,
         "s3:GetEncryptionConfiguration" => Err(not_found("ServerSideEncryptionConfigurationNotFoundError"));
@@ -26,12 +24,6 @@ answers! {
         "s3:GetReplicationConfiguration" => Err(not_found("ReplicationConfigurationNotFoundError"));
     get_bucket_ownership_controls(GetBucketOwnershipControlsInput) -> GetBucketOwnershipControlsOutput,
         "s3:GetBucketOwnershipControls" => Err(not_found("OwnershipControlsNotFoundError"));
-    get_object_lock_configuration(GetObjectLockConfigurationInput) -> GetObjectLockConfigurationOutput,
-        "s3:GetBucketObjectLockConfiguration" => Err(not_found("ObjectLockConfigurationNotFoundError"));
-    get_object_retention(GetObjectRetentionInput) -> GetObjectRetentionOutput,
-        "s3:GetObjectRetention" => Err(refusal!(InvalidRequest, "{NO_LOCK}"));
-    get_object_legal_hold(GetObjectLegalHoldInput) -> GetObjectLegalHoldOutput,
-        "s3:GetObjectLegalHold" => Err(refusal!(InvalidRequest, "{NO_LOCK}"));
     get_bucket_logging(GetBucketLoggingInput) -> GetBucketLoggingOutput,
         "s3:GetBucketLogging" => reply(Default::default());
     get_bucket_notification_configuration(GetBucketNotificationConfigurationInput)

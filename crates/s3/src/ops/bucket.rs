@@ -1,7 +1,7 @@
 //! Making, finding and deleting buckets. There is one region, which answers to any name.
 
 use cobble_objects::{Acl, Document, MAX_SHARDS, NewBucket};
-use s3s::dto::*;
+use s3s::{dto::*, header::X_AMZ_BUCKET_OBJECT_LOCK_ENABLED};
 
 use super::{Reply, acl, documents, reply};
 use crate::{
@@ -37,6 +37,12 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
         require!(status == "Enabled", InvalidArgument, "{VERSIONING_HEADER} can only be Enabled.");
         new.settings = new.settings.with_versioning();
     }
+    let lock = call.header(X_AMZ_BUCKET_OBJECT_LOCK_ENABLED).map_or(Ok(false), |it| it.to_ascii_lowercase().parse());
+    let wants_lock =
+        lock.map_err(|_| refusal!(InvalidArgument, "{X_AMZ_BUCKET_OBJECT_LOCK_ENABLED} is true or false."))?;
+    if wants_lock {
+        new.settings = new.settings.with_lock();
+    }
     let versioning = new.settings.versioning;
     let (acl, grants) = acl::requested(call, owner, None).await?.unwrap_or_default();
     let is_plain = acl == Acl::Private && grants.is_empty() && tags.is_none() && versioning.is_none();
@@ -54,6 +60,8 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
     require!(has_tags, BucketAlreadyOwnedByYou, "You already have this bucket, with other tags.");
     let has_versioning = versioning.is_none() || bucket.versioning() == versioning;
     require!(has_versioning, BucketAlreadyOwnedByYou, "You already have this bucket, without versioning.");
+    let has_lock = !wants_lock || bucket.settings.lock.is_some();
+    require!(has_lock, BucketAlreadyOwnedByYou, "You already have this bucket, without object lock.");
     reply(CreateBucketOutput { location: Some(format!("/{}", bucket.name)), ..Default::default() })
 }
 

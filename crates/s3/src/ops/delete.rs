@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, slice, sync::Arc};
 
 use cobble_host::priority::{Priority, Urgency};
-use cobble_objects::{Bucket, Condition, Removal, VersionId};
+use cobble_objects::{Bucket, Condition, Removal, VersionId, lock::Authority};
 use futures::{StreamExt, stream};
 use s3s::dto::*;
 
@@ -13,7 +13,7 @@ use crate::{
     call::Call,
     conditions,
     dates::from_timestamp,
-    error::Result,
+    error::{Refusal, Result},
     strict::grammar::MAX_BATCH,
     versions,
 };
@@ -30,14 +30,23 @@ struct Target {
     condition: Condition,
 }
 
+/// What became of a target.
+enum Outcome {
+    /// With the delete marker that was made or deleted, if any.
+    Deleted(Option<VersionId>),
+    /// The version's lock or the target's condition was in the way.
+    Kept(Refusal),
+}
+
 impl Target {
     fn action(&self, bucket: &Bucket) -> Action {
         Action::DELETE.on_version(bucket, self.version)
     }
 
-    fn check(&self, call: &Call<'_>, bucket: &Bucket) -> Result<()> {
+    fn check(&self, call: &Call<'_>, bucket: &Bucket) -> Result<Authority> {
         call.may(bucket, self.action(bucket), Some(&self.key))?.then_some(()).ok_or_else(denied)?;
-        call.condition(bucket, &self.key, self.condition.clone()).map(drop)
+        call.condition(bucket, &self.key, self.condition.clone())?;
+        call.authority(bucket, &self.key)
     }
 }
 
@@ -68,27 +77,40 @@ fn condition_of(object: &ObjectIdentifier) -> Condition {
     }
 }
 
-/// Deletes an object, or versions that are all of one key. Each outcome is the delete marker that was made or deleted,
-/// if any.
-async fn delete(call: &Call<'_>, bucket: &Bucket, targets: &[&Target]) -> Result<Vec<Result<Option<VersionId>>>> {
-    let key = &targets[0].key;
-    let versions: Vec<_> = targets.iter().filter_map(|target| Some((target.version?, &target.condition))).collect();
+/// Deletes an object, or versions that are all of one key.
+async fn delete(call: &Call<'_>, bucket: &Bucket, targets: &[(&Target, Authority)]) -> Result<Vec<Outcome>> {
+    let Target { key, condition, .. } = targets[0].0;
+    let versions: Vec<_> =
+        targets.iter().filter_map(|(it, authority)| Some((it.version?, &it.condition, *authority))).collect();
     if versions.is_empty() {
-        return Ok(vec![Ok(call.objects().delete_if(bucket, key, &targets[0].condition).await?.map(|it| it.version))]);
+        return Ok(vec![Outcome::Deleted(
+            call.objects().delete_if(bucket, key, condition).await?.map(|it| it.version),
+        )]);
     }
-    let outcome = |(removal, (id, _)): (_, &(VersionId, _))| match removal {
-        Removal::Removed { was_marker } => Ok(was_marker.then_some(*id)),
-        Removal::Absent => Ok(None),
-        Removal::Kept => Err(refusal!(PreconditionFailed, "A condition of the request does not hold.")),
+    let outcome = |(removal, (id, ..)): (_, &(VersionId, _, _))| match removal {
+        Removal::Removed { was_marker } => Outcome::Deleted(was_marker.then_some(*id)),
+        Removal::Absent => Outcome::Deleted(None),
+        Removal::Locked(locked) => Outcome::Kept(locked.into()),
+        Removal::Kept => Outcome::Kept(refusal!(PreconditionFailed, "A condition of the request does not hold.")),
     };
-    Ok(call.objects().delete_versions(bucket, key, &versions).await?.into_iter().zip(&versions).map(outcome).collect())
+    Ok(call
+        .objects()
+        .delete_versions_with(bucket, key, &versions)
+        .await?
+        .into_iter()
+        .zip(&versions)
+        .map(outcome)
+        .collect())
 }
 
 pub(crate) async fn delete_object(call: &Call<'_>, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {
     let target = Target { key: input.key, version: call.version()?, condition: conditions::of_change(&call.headers)? };
     let bucket = bucket_of(call, &input.bucket, slice::from_ref(&target)).await?;
-    target.check(call, &bucket)?;
-    let marker = delete(call, &bucket, &[&target]).await?.pop().transpose()?.flatten();
+    let marker = match delete(call, &bucket, &[(&target, target.check(call, &bucket)?)]).await?.pop() {
+        Some(Outcome::Kept(refusal)) => return Err(refusal),
+        Some(Outcome::Deleted(marker)) => marker,
+        None => None,
+    };
     reply(DeleteObjectOutput {
         delete_marker: marker.map(|_| true),
         version_id: marker.map(|id| id.to_string()).or_else(|| versions::shown(&bucket, target.version?)),
@@ -110,15 +132,17 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
     let bucket = &bucket_of(call, &input.bucket, &targets).await?;
 
     // The versions of one key go together, since each would otherwise wait for the one before.
-    let (mut results, mut groups) = (Vec::new(), BTreeMap::<_, Vec<&Target>>::new());
+    let (mut results, mut groups) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     let mut steps = 0;
     for (index, target) in targets.iter().enumerate() {
-        call.pace(bucket, &target.key, &mut steps).await?;
+        for _judgement in 0..=u8::from(call.asks_to_bypass()) {
+            call.pace(bucket, &target.key, &mut steps).await?;
+        }
         match target.check(call, bucket) {
-            Ok(()) => groups
+            Ok(authority) => groups
                 .entry((&target.key, (target.version.is_none() || bucket.versioning().is_none()).then_some(index)))
                 .or_default()
-                .push(target),
+                .push((target, authority)),
             Err(refusal) => results.push((target, Err(refusal))),
         }
     }
@@ -133,8 +157,8 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
         Urgency::new(Priority::VITAL).scope(stream::iter(deletions).buffered(at_once).collect()).await;
     for (group, outcomes) in groups.iter().zip(outcomes) {
         match outcomes {
-            Ok(outcomes) => results.extend(group.iter().copied().zip(outcomes)),
-            Err(refusal) => results.extend(group.iter().map(|target| (*target, Err(refusal.repeated())))),
+            Ok(outcomes) => results.extend(group.iter().map(|(target, _)| *target).zip(outcomes.into_iter().map(Ok))),
+            Err(refusal) => results.extend(group.iter().map(|(target, _)| (*target, Err(refusal.repeated())))),
         }
     }
 
@@ -143,7 +167,7 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
     for (Target { key, version, .. }, result) in results {
         let (key, version_id) = (Some(key.clone()), version.map(|id| id.to_string()));
         match result {
-            Ok(marker) => deleted.push(DeletedObject {
+            Ok(Outcome::Deleted(marker)) => deleted.push(DeletedObject {
                 key,
                 version_id,
                 delete_marker: marker.map(|_| true),
@@ -151,7 +175,7 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
             }),
             // Clients retry a request that failed, but often overlook the failures inside one that succeeded.
             Err(refusal) if none_succeeded || refusal.status().is_server_error() => return Err(refusal),
-            Err(refusal) => {
+            Ok(Outcome::Kept(refusal)) | Err(refusal) => {
                 let (code, message) = (Some(refusal.0.code().as_str().into()), refusal.0.message().map(Into::into));
                 errors.push(Error { code, message, key, version_id });
             }

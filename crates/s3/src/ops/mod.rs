@@ -8,6 +8,7 @@ pub(crate) mod copy;
 pub(crate) mod delete;
 pub(crate) mod documents;
 pub(crate) mod list;
+pub(crate) mod lock;
 pub(crate) mod multipart;
 pub(crate) mod object;
 pub(crate) mod tags;

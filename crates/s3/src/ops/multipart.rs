@@ -54,6 +54,12 @@ async fn find(call: &Call<'_>, action: Action, (bucket, key): (&str, &str), id: 
 async fn open(call: &Call<'_>, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
     let upload = call.objects().multipart(bucket, key, id).await?;
     call.context.check_still_in_service(bucket)?;
+    let asked = call.asked_lock()?;
+    require!(
+        !asked.is_set() || asked == upload.attributes.lock,
+        InvalidArgument,
+        "An upload gets its lock at its start."
+    );
     let is_own = upload.summary.initiator.as_ref() == call.key.as_ref().map(|key| &key.id);
     if is_own || call.scope().may_change(&bucket.name, key) { Ok(upload) } else { Err(denied()) }
 }

@@ -45,7 +45,7 @@ impl<'a> Destination<'a> {
             InvalidArgument,
             "A key cannot hold control characters, which no listing can show."
         );
-        let attributes = attributes::from_headers(&call.headers)?;
+        let attributes = Attributes { lock: call.asked_lock()?, ..attributes::from_headers(&call.headers)? };
         if attributes.class() != Default::default() {
             call.objects().require_format(Format::RELEASE_0_4)?;
         }
@@ -54,9 +54,13 @@ impl<'a> Destination<'a> {
             Ok(may(Action::PUT)?
                 && (attributes.acl == Acl::Private || may(Action::PUT_WITH_ACL)?)
                 && call.may_set_acl(bucket, attributes.acl)?
+                && call.may_lock(bucket, key, &attributes.lock)?
                 && (attributes.tags.is_empty() || may(Action::PUT_WITH_TAGS)?))
         };
-        let bucket = call.bucket_if(bucket, allows).await?;
+        let mut bucket = call.bucket_if(bucket, allows).await?;
+        if attributes.lock.is_set() {
+            bucket = call.with_object_lock(bucket).await?;
+        }
         let condition = call.condition(&bucket, key, conditions::of_change(&call.headers)?)?;
         let terms = Terms::new(call, &bucket, key, condition)?;
         Ok(Self { bucket, key, attributes, terms, customer_key: encryption::OF_OBJECT.read(&call.headers)? })

@@ -15,15 +15,16 @@ const ON_THE_BUCKET: &str = "s3:deletebucket s3:deletebucketpolicy s3:deletebuck
     s3:getbucketacl s3:getbucketcors s3:getbucketlocation s3:getbucketlogging s3:getbucketnotification \
     s3:getbucketobjectlockconfiguration s3:getbucketownershipcontrols s3:getbucketpolicy s3:getbucketpolicystatus \
     s3:getbucketpublicaccessblock s3:getbucketrequestpayment s3:getbuckettagging s3:getbucketversioning \
-    s3:getbucketwebsite s3:getencryptionconfiguration s3:getlifecycleconfiguration s3:getobjectlegalhold \
-    s3:getobjectretention s3:getreplicationconfiguration s3:putbucketacl s3:putbucketcors s3:putbucketpolicy \
+    s3:getbucketwebsite s3:getencryptionconfiguration s3:getlifecycleconfiguration s3:getreplicationconfiguration \
+    s3:putbucketacl s3:putbucketcors s3:putbucketobjectlockconfiguration s3:putbucketpolicy \
     s3:putbucketpublicaccessblock s3:putbuckettagging s3:putbucketversioning s3:putbucketwebsite \
     s3:putlifecycleconfiguration";
 
 const ON_OBJECTS: &str = "s3:abortmultipartupload s3:deleteobject s3:deleteobjecttagging s3:deleteobjectversion \
     s3:deleteobjectversiontagging s3:getobject s3:getobjectacl s3:getobjecttagging s3:getobjectversion \
     s3:getobjectversionacl s3:getobjectversiontagging s3:listmultipartuploadparts s3:putobject s3:putobjectacl \
-    s3:putobjecttagging s3:putobjectversionacl s3:putobjectversiontagging";
+    s3:putobjecttagging s3:putobjectversionacl s3:putobjectversiontagging s3:bypassgovernanceretention \
+    s3:getobjectlegalhold s3:getobjectretention s3:putobjectlegalhold s3:putobjectretention";
 
 /// Whether the pattern matches some key of the bucket.
 fn reaches_objects(resource: &WildMatch, bucket: &str) -> bool {

@@ -109,6 +109,15 @@ pub(crate) static PUBLIC_ACCESS_BLOCK: Element = group(
 
 pub(crate) static VERSIONING: Element = group("VersioningConfiguration", &[text("Status"), text("MfaDelete")]);
 
+pub(crate) static OBJECT_LOCK: Element =
+    group("ObjectLockConfiguration", &[text("ObjectLockEnabled"), group("Rule", &[DEFAULT_RETENTION])]);
+
+const DEFAULT_RETENTION: Element = group("DefaultRetention", &[text("Mode"), integer("Days"), integer("Years")]);
+
+pub(crate) static RETENTION: Element = group("Retention", &[text("Mode"), text("RetainUntilDate")]);
+
+pub(crate) static LEGAL_HOLD: Element = group("LegalHold", &[text("Status")]);
+
 pub(crate) static CORS: Element = group("CORSConfiguration", &[many(CORS_RULE)]);
 
 const CORS_RULE: Element = group(

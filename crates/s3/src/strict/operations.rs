@@ -73,8 +73,17 @@ const ANY_REQUEST: Headers = &[
     "user-agent",
 ];
 /// Some clients repeat these with every part and at completion. As on S3, those at the upload's start count.
-const NEW_OBJECT: Headers =
-    &["acl", "meta-", "server-side-encryption-customer-", "storage-class", "tagging", "website-redirect-location"];
+const NEW_OBJECT: Headers = &[
+    "acl",
+    "meta-",
+    "object-lock-legal-hold",
+    "object-lock-mode",
+    "object-lock-retain-until-date",
+    "server-side-encryption-customer-",
+    "storage-class",
+    "tagging",
+    "website-redirect-location",
+];
 const SOURCE: Headers = &[
     "copy-source",
     "copy-source-if-match",
@@ -89,8 +98,7 @@ const DIRECTIVES: Headers = &["metadata-directive", "tagging-directive"];
 const ACL: Headers = &["acl", "grant-full-control", "grant-read", "grant-read-acp", "grant-write", "grant-write-acp"];
 const NEW_BUCKET: Headers =
     &["bucket-namespace", "bucket-object-lock-enabled", "object-ownership", "x-cobble-shards", "x-cobble-versioning"];
-/// Nothing is ever locked, so there is nothing to bypass.
-const DELETION: Headers = &["bypass-governance-retention"];
+const BYPASS: Headers = &["bypass-governance-retention"];
 const CONDITIONS: Headers = &["if-match", "if-none-match"];
 const CONDITIONS_OF_DELETION: Headers = &["if-match", "if-match-last-modified-time", "if-match-size"];
 const FORM_SIGNATURE: Headers = &["algorithm", "credential", "signature"];
@@ -108,7 +116,14 @@ const fn operation(
 }
 
 /// The changes that may name a version.
-const OF_A_VERSION: [&str; 4] = ["DeleteObject", "DeleteObjectTagging", "PutObjectAcl", "PutObjectTagging"];
+const OF_A_VERSION: [&str; 6] = [
+    "DeleteObject",
+    "DeleteObjectTagging",
+    "PutObjectAcl",
+    "PutObjectLegalHold",
+    "PutObjectRetention",
+    "PutObjectTagging",
+];
 
 const PART: &[&str] = &["partNumber", "uploadId"];
 
@@ -117,8 +132,8 @@ const PART: &[&str] = &["partNumber", "uploadId"];
 pub(crate) static CHANGES: &[Operation] = &[
     operation("CopyObject", ("PUT", Object, &[]), &[SOURCE, DIRECTIVES, NEW_OBJECT, CONDITIONS], EMPTY),
     operation("PutObject", ("PUT", Object, &[]), &[NEW_OBJECT, CONDITIONS], Streamed),
-    operation("DeleteObject", ("DELETE", Object, &[]), &[DELETION, CONDITIONS_OF_DELETION], EMPTY),
-    operation("DeleteObjects", ("POST", Bucket, &["delete"]), &[DELETION],
+    operation("DeleteObject", ("DELETE", Object, &[]), &[BYPASS, CONDITIONS_OF_DELETION], EMPTY),
+    operation("DeleteObjects", ("POST", Bucket, &["delete"]), &[BYPASS],
         xml(LONG_LIST, &grammar::DELETE, Action::DELETE)),
     operation("CreateMultipartUpload", ("POST", Object, &["uploads"]), &[DIRECTIVES, NEW_OBJECT], EMPTY),
     operation("UploadPartCopy", ("PUT", Object, PART), &[SOURCE, &["copy-source-range"], DIRECTIVES, NEW_OBJECT], EMPTY),
@@ -130,6 +145,10 @@ pub(crate) static CHANGES: &[Operation] = &[
     operation("PutObjectTagging", ("PUT", Object, &["tagging"]), &[],
         xml(DOCUMENT, &grammar::TAGGING, Action::PUT_TAGS)),
     operation("DeleteObjectTagging", ("DELETE", Object, &["tagging"]), &[], EMPTY),
+    operation("PutObjectRetention", ("PUT", Object, &["retention"]), &[BYPASS],
+        xml(DOCUMENT, &grammar::RETENTION, Action::PUT_RETENTION)),
+    operation("PutObjectLegalHold", ("PUT", Object, &["legal-hold"]), &[],
+        xml(DOCUMENT, &grammar::LEGAL_HOLD, Action::PUT_HOLD)),
 
     operation("CreateBucket", ("PUT", Bucket, &[]), &[ACL, NEW_BUCKET],
         Payload::Whole { most: DOCUMENT, grammar: Some(&grammar::NEW_BUCKET), right: None }),
@@ -150,6 +169,8 @@ pub(crate) static CHANGES: &[Operation] = &[
     operation("DeleteBucketTagging", ("DELETE", Bucket, &["tagging"]), &[], EMPTY),
     operation("PutBucketVersioning", ("PUT", Bucket, &["versioning"]), &[],
         setting(&grammar::VERSIONING, "s3:PutBucketVersioning")),
+    operation("PutObjectLockConfiguration", ("PUT", Bucket, &["object-lock"]), &[&["bucket-object-lock-token"]],
+        xml(DOCUMENT, &grammar::OBJECT_LOCK, Action::CONFIGURE_LOCK)),
     operation("PutBucketWebsite", ("PUT", Bucket, &["website"]), &[], setting(&grammar::WEBSITE, "s3:PutBucketWebsite")),
     operation("DeleteBucketWebsite", ("DELETE", Bucket, &["website"]), &[], EMPTY),
 ];

@@ -36,6 +36,8 @@ pub struct Mix {
     pub(super) has_interruptions: bool,
     /// Whether members also use a bucket with versioning.
     pub(super) has_versions: bool,
+    /// Whether members also use buckets with object lock.
+    pub(super) has_locks: bool,
     /// Whether pages, batches and caps are so small that every run crosses them.
     pub(super) has_small_limits: bool,
 }
@@ -63,6 +65,7 @@ impl Mix {
         has_swaps: false,
         has_interruptions: false,
         has_versions: false,
+        has_locks: false,
         has_small_limits: false,
     };
 
@@ -96,6 +99,7 @@ impl Mix {
         damages_rows: false,
         moves_buckets: false,
         has_versions: false,
+        has_locks: false,
         doomed_keys: 0,
         has_swaps: false,
         has_interruptions: false,
@@ -106,6 +110,11 @@ impl Mix {
     #[must_use]
     pub fn with_swaps(&self) -> Self {
         Self { has_swaps: true, ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn with_locks(&self) -> Self {
+        Self { has_locks: true, clients: 1..=2, has_ambush: false, ..self.clone() }
     }
 
     #[must_use]

@@ -20,6 +20,7 @@ mod expirers;
 mod faults;
 mod known;
 mod load;
+mod lockers;
 mod members;
 mod mix;
 mod register;
@@ -36,7 +37,7 @@ use tokio::time::sleep;
 
 use self::{
     changes::Changes, completers::Completers, editors::Editors, expirers::Expirers, faults::Weather, load::Load,
-    swappers::Swappers, versions::Versions,
+    lockers::Lockers, swappers::Swappers, versions::Versions,
 };
 pub use self::{known::KnownFailure, mix::Mix};
 use crate::{Setup, World, fake::Dice};
@@ -152,6 +153,9 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let swapping = OptionFuture::from(swappers.as_ref().map(|swappers| swappers.run(&load, &weather)));
     let versions = OptionFuture::from(mix.has_versions.then(|| Versions::new(world))).await;
     let versioning = OptionFuture::from(versions.as_ref().map(|versions| versions.run(world, &weather)));
+    let lockers = OptionFuture::from(mix.has_locks.then(|| Lockers::new(world))).await;
+    let locking = OptionFuture::from(lockers.as_ref().map(|lockers| lockers.run(world, &weather)));
+    let versioning = futures::future::join(versioning, locking);
     let completers = OptionFuture::from(mix.has_interruptions.then(|| Completers::new(world))).await;
     let completing = OptionFuture::from(completers.as_ref().map(|completers| completers.run(&load, &weather)));
     let expirers = OptionFuture::from(mix.has_interruptions.then(|| Expirers::new(world))).await;
@@ -163,7 +167,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let is_excused =
         async |object: &_| known::is_under_a_far_promise(world, object, weather.has_had_wrong_clocks()).await;
     let left = if mix.moves_buckets { world.moves_leave_nothing_but(is_excused).await } else { Vec::new() };
-    if mix.moves_buckets || mix.has_versions {
+    if mix.moves_buckets || mix.has_versions || mix.has_locks {
         // Whatever blocks have lost their references are gone after this.
         sleep(world.setup().tuning.collection_delay * 3).await;
     }
@@ -176,6 +180,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
         swappers.read_everything(world).await;
     }
     OptionFuture::from(versions.as_ref().map(|versions| versions.read_everything(world))).await;
+    OptionFuture::from(lockers.as_ref().map(|lockers| lockers.read_everything(world))).await;
     OptionFuture::from(completers.as_ref().map(|completers| completers.finish_everything(world))).await;
     OptionFuture::from(expirers.as_ref().map(|expirers| expirers.read_everything(world))).await;
     let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;

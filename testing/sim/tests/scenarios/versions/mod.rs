@@ -6,6 +6,7 @@ mod fresh_start;
 mod full_disks;
 mod late_disks;
 mod lifecycle;
+mod locks;
 mod lost_blocks;
 mod races;
 

@@ -1,0 +1,45 @@
+# Object lock
+
+**The problem.** With the key that the members' guide has in `~/.cobble`, a tester removed a Deny policy, every version and the bucket in 1.9 s. An add-only key helped only those with a second, clean machine.
+[The protocol's page](../docs/protocols/object-lock.md) says what was built. It needed no new call: a key's [head](versions.md) already orders every change of its versions.
+
+## Where a lock lies
+
+| Option | Why not |
+|---|---|
+| An entry of its own | A lock and a deletion would be swaps of two entries, with no order between them |
+| A field of the attributes, as the storage class is | A copy takes fields along unless told not to. A default would rewrite the body after its room was reserved, and a full quota would refuse a lock |
+| A new variant of the head | Replicas know a delete marker by its first byte, and a marker's head must be able to amend a locked version |
+| **A second record after the head** | Chosen. A head without a lock keeps its bytes. One with a retention has 16 more |
+
+## S3's default does not protect a backup
+
+It counts from a version's making. restic stores each piece once, so yesterday's snapshot needs packs from last year. With a default of 30 days, the switch would have passed its test on the first day, and from the 31st a thief
+could have erased nearly everything.
+
+| Option | Cost for a repository of 100,000 files | |
+|---|---|---|
+| The member extends every retention from a timer | 100,000 swaps each time, and as many when the switch is turned on | It needs a terminal, and lapses silently |
+| Housekeeping does that | The same swaps | It lapses while housekeeping is behind |
+| Date a version's replacement by its successor | A scan of the archive for each deletion, since it sorts newest first | |
+| **Refuse to remove a current version, and date it in the step that replaces it** | Nothing until a file is replaced. Then one amendment, which the key's next step or daily housekeeping writes | Chosen: the **rolling** default |
+
+The thief can change the bucket's settings too, so the end of a rolling default is itself delayed by its period. It is asked for by S3's unused token and not by a header of ours, since the AWS CLI can send only that.
+
+Delete markers are not locked, as in S3. So a thief can bring pruned files back, and a copy "as of yesterday" then has more files than yesterday had. The guide's test does that, and restic restores all the same.
+
+## Which time
+
+- **A retention ends by the proven time, without the rules' margin of ten minutes.** That margin covers the date of an object, and a retention names its own date.
+- **A default counts from the steady time.** Objects are dated by the later of the two times, which is safe for a rule. For a lock it would turn a day of clocks that are 70 years ahead into 70 years of compliance.
+
+## Wrong guesses
+
+- I took the seals to be enough against a gateway that believes versioning to be suspended. But a change can fail between the register and the seals, and gossip then tells some nodes of it. One of those locks the `null` version,
+  and another replaces it. So a null write now reads the version that it replaces. That costs a suspended bucket one trip, where the null version is an old one.
+
+## What is left
+
+- An operator can take down a whole bucket, and no single version. A thief can lock rubbish for a century, and the member must then copy what is good to a new bucket.
+- `--even-if-locked` is needed for any bucket with object lock, even if nothing in it is locked. Finding out would take a scan.
+- A bucket that holds objects still gets its first versioning only with all its sites up (known issue 67), so the switch may have to be tried again.

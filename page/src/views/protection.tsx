@@ -1,0 +1,82 @@
+// The switch that keeps ransomware from erasing a bucket.
+import { useState } from "preact/hooks";
+import type { Client } from "../api/http";
+import { endProtection, protect, protection } from "../api/protection";
+import { count, date } from "../format";
+import { Ask, Pending, useLoad } from "../ui";
+
+const PERIODS = [7, 30, 90, 365];
+const USUAL_PERIOD = 30;
+
+interface Props {
+  client: Client;
+  bucket: string;
+  hasVersions: boolean;
+  onChange(): void;
+}
+
+export function ProtectionSwitch({ client, bucket, hasVersions, onChange }: Props) {
+  const state = useLoad(() => protection(client, bucket), bucket);
+  const [isAsking, setAsking] = useState(false);
+  if (!state.value) return state.error ? <Pending of={state} /> : null;
+  const { days, until, hasOtherDefault } = state.value;
+  const turnOn = (field: (name: string) => string) => protect(client, bucket, Number(field("days")), !!field("erase"));
+  function close() {
+    setAsking(false);
+    state.reload();
+    onChange();
+  }
+  return (
+    <div class="protection">
+      <button role="switch" aria-checked={!!days} onClick={() => setAsking(true)}>
+        Protect my backups
+      </button>
+      <small>
+        {days
+          ? `On. Whatever is replaced or deleted here can be got back for ${count(days, "day")}.`
+          : until
+            ? `Turned off. What is here stays protected until ${date(until)}.`
+            : "Off."}
+      </small>
+      {isAsking && !days && (
+        <Ask title="Protect my backups" verb="Protect" action={turnOn} onClose={close}>
+          <p>
+            You can then get back whatever is replaced or deleted in {bucket}, even if a virus or a thief has your keys.
+            Your backup tool works as before.
+          </p>
+          <label>
+            Keep replaced and deleted files for
+            <select name="days">
+              {PERIODS.map((it) => (
+                <option key={it} value={it} selected={it === USUAL_PERIOD}>
+                  {count(it, "day")}
+                </option>
+              ))}
+            </select>
+            <small>For that long they count against your quota, and not even you can erase them.</small>
+          </label>
+          <label class="choice">
+            <input name="erase" type="checkbox" defaultChecked={!hasVersions} />
+            Erase them after that, to free their room
+            {hasVersions && ", and the older versions that are here already too"}
+          </label>
+          {hasOtherDefault && <p>This replaces the default retention that another tool has given the bucket.</p>}
+        </Ask>
+      )}
+      {isAsking && days && (
+        <Ask
+          title="Stop protecting?"
+          verb="Turn off"
+          danger
+          action={() => endProtection(client, bucket)}
+          onClose={close}
+        >
+          <p>
+            A thief could do this too, so it takes {count(days, "day")}. After that, anybody with your key can erase
+            what is in {bucket}.
+          </p>
+        </Ask>
+      )}
+    </div>
+  );
+}

@@ -1,0 +1,224 @@
+//! No member removes a locked version, by any way.
+
+use std::sync::Arc;
+
+use cobble_model::{
+    lock::{Authority, DefaultRetention, Locked, Mode, Period},
+    mutation,
+};
+use cobble_objects::{Bucket, DAY, Error, Quota, Removal, VersionId, VersionRule, Versioning};
+use cobble_sim::{Failure, Setup, needs_rule};
+use futures::future::join;
+use tokio::time::{Duration, sleep};
+
+use super::{Scene, calm, scene_in, unversioned};
+use crate::staging::{SEVERAL_COLLECTIONS, YEAR, collecting, needs_rule_without, set_clocks};
+
+const FOR_A_DAY: DefaultRetention =
+    DefaultRetention { mode: Mode::Compliance, period: Period::Days(1), is_rolling: false };
+const ROLLING: DefaultRetention = DefaultRetention { is_rolling: true, ..FOR_A_DAY };
+
+fn with_lock(setup: Setup, default: Option<DefaultRetention>, scenario: impl AsyncFnOnce(Scene)) {
+    scene_in(setup, async |s| scenario(Scene { bucket: s.set_default(default).await, ..s }).await);
+}
+
+impl Scene<'_> {
+    async fn set_default(&self, default: Option<DefaultRetention>) -> Arc<Bucket> {
+        self.w.set_bucket_lock(self.near, &self.bucket, default).await.unwrap()
+    }
+
+    async fn lock(&self, id: VersionId, is_locked: bool) {
+        self.w.lock_version(self.near, &self.bucket, ("k", id), is_locked).await.unwrap();
+    }
+
+    /// Tries to delete it.
+    async fn is_kept(&self, id: VersionId) -> bool {
+        let removals = self.w.delete_versions(self.far, &self.bucket, "k", &[id]).await.unwrap();
+        matches!(removals[0], Removal::Locked(_))
+    }
+
+    /// As if so many hours had passed since the start.
+    async fn confirm_hours(&self, hours: i64) {
+        set_clocks(self.w, &self.w.nodes(), hours * 3600).await;
+        self.w.cluster(self.near).confirm_time().unwrap();
+        self.w.wait(30).await;
+    }
+}
+
+#[test]
+fn of_a_lock_and_a_deletion_exactly_one_succeeds_with_a_site_away() {
+    with_lock(calm(), None, async |s| {
+        s.w.crash(s.w.replicas("")[2]);
+        let mut locked = 0;
+        for round in 0..24 {
+            let id = [s.put().await, s.put().await][round as usize % 2];
+            let after = |rounds: u64| sleep(Duration::from_millis(rounds * rounds * 10));
+            let lock = async {
+                after(12u64.saturating_sub(round)).await;
+                s.w.lock_version(s.near, &s.bucket, ("k", id), true).await
+            };
+            let deletion = async {
+                after(round.saturating_sub(12)).await;
+                s.is_kept(id).await
+            };
+            let (lock, is_kept) = join(lock, deletion).await;
+            assert_eq!(lock.is_ok(), is_kept, "{lock:?}");
+            assert_eq!(s.w.get_version(s.far, &s.bucket, "k", Some(id)).await.unwrap().is_some(), is_kept);
+            locked += u32::from(is_kept);
+        }
+        assert!((1..24).contains(&locked));
+    })
+}
+
+#[test]
+fn a_locked_version_outlasts_tags_promotion_rules_a_move_and_collection() {
+    needs_rule("removal_heeds_the_lock", || {
+        with_lock(collecting(), None, async |s| {
+            let [first, second] = [s.put().await, s.put().await];
+            for id in [first, second] {
+                s.lock(id, true).await;
+                s.w.tag_version(s.far, &s.bucket, "k", id).await.unwrap();
+            }
+            s.delete(&[s.put().await]).await;
+            s.mark("k").await;
+            let rules = vec![VersionRule { keep_days: Some(1), ..VersionRule::default() }];
+            s.w.objects(s.near).configure(&s.bucket, |it| it.version_rules = rules.clone()).await.unwrap();
+            s.tidy_as_in(s.near, 10).await.unwrap();
+            s.w.move_bucket(s.near, &s.bucket, 2).await.unwrap();
+            s.w.buckets_have_moved().await;
+            s.w.wait(SEVERAL_COLLECTIONS).await;
+            assert!(s.is_kept(first).await && s.is_kept(second).await);
+            assert!(matches!(s.w.delete_bucket(s.far, &s.bucket).await, Err(Failure::Objects(Error::BucketNotEmpty))));
+            assert_eq!(s.versions().await[1..], [second, first]);
+            s.lock(first, false).await;
+            assert!(!s.is_kept(first).await);
+        })
+    });
+}
+
+#[test]
+fn versioning_stays_enabled() {
+    needs_rule("lock_keeps_versioning_enabled", || {
+        with_lock(calm(), None, async |s| {
+            let suspended = s.w.set_versioning(s.far, &s.bucket, Versioning::Suspended).await;
+            assert!(matches!(suspended, Err(Failure::Objects(Error::LockNeedsVersioning))));
+        })
+    });
+}
+
+#[test]
+fn a_gateway_that_takes_versioning_for_suspended_replaces_no_locked_null_version() {
+    needs_rule("null_version_heeds_the_lock", || {
+        for is_current in [true, false] {
+            unversioned(calm(), async |s| {
+                s.put().await;
+                let suspended = s.set(Versioning::Suspended).await;
+                // As if each change had failed between the register and the seals.
+                let _unsealed =
+                    ["change_of_versioning_seals_the_shards", "change_of_lock_seals_the_shards"].map(mutation::without);
+                s.set(Versioning::Enabled).await;
+                let s = Scene { bucket: s.set_default(None).await, ..s };
+                if !is_current {
+                    s.put().await;
+                }
+                s.lock(VersionId::Null, true).await;
+                assert_ne!(s.w.put_version(s.far, &suspended, "k").await.unwrap(), VersionId::Null);
+                assert_ne!(s.w.put_marker(s.far, &suspended, "k").await.unwrap(), VersionId::Null);
+                assert!(s.is_kept(VersionId::Null).await);
+            })
+        }
+    });
+}
+
+#[test]
+fn a_new_default_holds_through_a_gateway_that_has_not_heard_of_it() {
+    needs_rule("change_of_lock_seals_the_shards", || {
+        scene_in(calm(), async |s| {
+            s.set_default(Some(FOR_A_DAY)).await;
+            assert!(s.is_kept(s.w.put_version(s.far, &s.bucket, "k").await.unwrap()).await);
+        })
+    });
+}
+
+#[test]
+fn no_clock_ends_a_retention() {
+    needs_rule_without("locks_wait_for_the_proven_time", "steady_time", || {
+        with_lock(calm(), Some(FOR_A_DAY), async |s| {
+            let id = s.put().await;
+            set_clocks(s.w, &s.w.nodes(), YEAR).await;
+            s.w.wait(600).await;
+            let shortened = s.w.objects(s.near).set_retention(&s.bucket, ("k", None), None, Authority::Bypass).await;
+            assert!(matches!(shortened, Err(Error::Locked(Locked::Retained(_)))) && s.is_kept(id).await);
+        })
+    });
+}
+
+#[test]
+fn a_default_counts_from_the_right_time_while_all_clocks_are_wrong() {
+    for error in [YEAR, -YEAR] {
+        with_lock(calm(), Some(FOR_A_DAY), async |s| {
+            s.w.wait(60).await;
+            let due = s.w.objects(s.near).now() + DAY;
+            set_clocks(s.w, &s.w.nodes(), error).await;
+            s.put().await;
+            let lock = s.w.objects(s.near).get(&s.bucket, "k").await.unwrap().unwrap().attributes.lock;
+            assert!((due..due + DAY / 24).contains(&lock.retention.unwrap().until), "{lock:?}");
+        })
+    }
+}
+
+#[test]
+fn under_a_rolling_default_an_old_file_stays_for_a_period_after_its_deletion() {
+    for rule in ["rolling_default_keeps_the_current_version", "rolling_default_keeps_what_is_replaced"] {
+        let _believed = mutation::without("steady_time");
+        needs_rule(rule, || {
+            scene_in(calm(), async |s| {
+                let id = s.put().await;
+                s.set_default(Some(ROLLING)).await;
+                s.confirm_hours(100).await;
+                assert!(s.is_kept(id).await);
+                s.mark("k").await;
+                s.confirm_hours(123).await;
+                assert!(s.is_kept(id).await);
+                s.tidy_as_in(s.near, 0).await.unwrap();
+                assert!(s.is_kept(id).await);
+                s.confirm_hours(125).await;
+                assert!(!s.is_kept(id).await);
+            })
+        });
+    }
+}
+
+#[test]
+fn a_rolling_default_holds_for_a_period_after_a_thief_has_ended_it() {
+    let _believed = mutation::without("steady_time");
+    needs_rule("rolling_default_outlasts_its_end", || {
+        scene_in(calm(), async |s| {
+            let id = s.put().await;
+            s.set_default(Some(ROLLING)).await;
+            s.confirm_hours(100).await;
+            s.set_default(None).await;
+            assert!(s.is_kept(id).await);
+            let newer = s.put().await;
+            s.confirm_hours(123).await;
+            assert!(s.is_kept(id).await);
+            s.confirm_hours(125).await;
+            assert!(!s.is_kept(newer).await && !s.is_kept(id).await);
+        })
+    });
+}
+
+#[test]
+fn a_full_quota_refuses_no_lock() {
+    with_lock(calm(), None, async |s| {
+        let ids = [s.put().await, s.put().await];
+        s.w.objects(s.near).set_bucket_quota(&s.bucket, Quota { bytes: Some(1), objects: Some(1) }).await.unwrap();
+        s.w.wait(10).await;
+        let s = Scene { bucket: s.w.known_record(s.near, &s.bucket), ..s };
+        assert!(s.w.put_version(s.near, &s.bucket, "k").await.is_err());
+        for id in ids {
+            s.lock(id, true).await;
+            assert!(s.is_kept(id).await);
+        }
+    })
+}
