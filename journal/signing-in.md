@@ -75,4 +75,4 @@ A tile of the grid costs 68 KiB if its photo has a thumbnail. Three load at once
 - Passkeys work at one host, and not at `SITE.site.DOMAIN`. With the whole domain as their party, members' websites could overwrite them.
 - Signature counters are not followed, so a cloned security key is not noticed.
 - Invitations have scenarios, but are not in the random runs.
-- The dashboard has no button for invitations. Only Chromium is tested, with its virtual authenticator.
+- Only Chromium is tested, with its virtual authenticator.

@@ -113,6 +113,32 @@ def test_a_sign_in_link_shuts_out_the_lost_device_and_a_rotation_spares_the_new_
     person.sign_in_by_passkey()
 
 
+def test_the_dashboard_invites_and_restores_a_member_who_may_then_end_her_links(cluster, person, browser):
+    person.name = f"{person.name} <b>invited"
+    browser.driver.get(cluster.nodes[1].cli("dashboard").stdout.strip())
+    browser.press("Accounts")
+    browser.press("Invite a member")
+    browser.keep_picture("invite-member")
+    person.join(browser.confirm("Make the link", name=person.name, size="2"))
+    browser.keep_picture("invited-member")
+    browser.press("Done")
+    browser.press(person.name)
+    browser.wait_for("#account-view", "of 2")
+
+    cluster.s3(key=person.session_key()).create_bucket(Bucket="shared-before")
+    share = {"Action": "CreateLink", "Bucket": "shared-before", "Path": "diary/", "Seconds": "3600"}
+    assert call(cluster.nodes[0], share, person.session_key())[0] == 200
+    for choice, is_left in (("Cancel", True), ("End all links", False)):
+        browser.press("Sign-in link")
+        person.take_new_device()
+        person.join(browser.confirm("Make the link"))
+        browser.press("Done")
+        person.wait_for("dialog", "shared-before/diary/")
+        person.keep_picture("page-earlier-links")
+        person.confirm(choice)
+        assert ("shared-before" in call(cluster.nodes[0], {"Action": "ListLinks"}, person.session_key())[1]) == is_left
+
+
 def test_a_passkey_makes_a_lasting_key_and_a_key_a_passkey_that_a_rotation_removes(cluster, person):
     person.sign_in()
     person.press("Keys")

@@ -10,7 +10,7 @@ import { Buckets } from "./views/buckets";
 import { Folder } from "./views/folder";
 import { Join } from "./views/join";
 import { Keys } from "./views/keys";
-import { Links } from "./views/links";
+import { EarlierLinks, Links } from "./views/links";
 import { Shared } from "./views/shared";
 import { SignIn } from "./views/sign-in";
 import { Storage } from "./views/storage";
@@ -72,6 +72,7 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
         {shown === "storage" && <Storage member={member} />}
         {shown === "links" && <Links member={member} />}
         {shown === "keys" && <Keys member={member} />}
+        {view === "joined" && <EarlierLinks member={member} onClose={() => location.replace("#")} />}
       </main>
       <Uploads queue={queue} />
     </>

@@ -12,6 +12,7 @@ import {
   takeProviderProof,
   visitProvider,
 } from "./api/sign-in";
+import { link } from "./route";
 
 export interface Session {
   key: Key;
@@ -88,7 +89,7 @@ export async function signInBy(proof: Proof, invitation?: string): Promise<Sessi
     only: [],
   };
   sessionStorage.setItem(STORED_AS, JSON.stringify(session));
-  if (invitation) location.replace("#");
+  if (invitation) location.replace(link({ view: "joined" }));
   return session;
 }
 

@@ -47,7 +47,7 @@ export async function showAccount({ subject }) {
         ["Id", make("code", id)],
       ])),
     make("section.card.wide",
-      make("div.toolbar", make("h2", "Keys"), button("New key", () => askForKey(id))),
+      make("div.toolbar", make("h2", "Keys"), make("span.buttons", button("Sign-in link", () => askForSignInLink(place, name)), button("New key", () => askForKey(id)))),
       table(["Name", "Access key", "State", "May", "Last used", ""], keys.map(keyRow), "It has no keys.")));
 }
 
@@ -125,9 +125,33 @@ function askToRevoke(key) {
   });
 }
 
+const lifetime = () => choice("The link works once, within", "seconds", [[14 * DAY, "two weeks"], [DAY, "a day"], [90 * DAY, "90 days"]]);
+const newAccountFields = () => [field("The member's name", "name", { required: "" }), make("p.muted", "An empty field takes the default quota's limit."), quotaFields({})];
+
+async function makeLink(place, seconds, more) {
+  const made = await post(place, { expires_in_seconds: Number(seconds), ...more });
+  return [make("p", "Send this link to ", make("bdi", made.account), ". Whoever opens it first gets the account. It is shown only this once."), secret(made.link)];
+}
+
+function askForSignInLink(place, name) {
+  ask({
+    title: ["A new sign-in for ", make("bdi", name), "?"],
+    body: [make("p", "Make sure that it is the member who asks. Using the link removes their other ways to sign in, and leaves their keys."), lifetime()],
+    verb: "Make the link",
+    act: ({ seconds }) => makeLink(`${place}/sign-in-link`, seconds),
+  });
+}
+
+byId("invite-member").onclick = () => ask({
+  title: "Invite a member",
+  body: [newAccountFields(), lifetime()],
+  verb: "Make the link",
+  act: (values) => makeLink("member-invitations", values.seconds, { name: values.name.trim(), quota: readQuota(values, undefined) }),
+});
+
 byId("new-account").onclick = () => ask({
   title: "New account",
-  body: [field("The member's name", "name", { required: "" }), make("p.muted", "An empty field takes the default quota's limit."), quotaFields({})],
+  body: newAccountFields(),
   verb: "Make the account",
   act: (values) => makeKey("accounts", { name: values.name.trim(), quota: readQuota(values, undefined) }),
 });

@@ -102,3 +102,29 @@ export function Links({ member: { client } }: { member: Member }) {
     </>
   );
 }
+
+/** For a member who has got a lost sign-in back. Whoever had that may have made links, or copied hers. */
+export function EarlierLinks({ member: { client }, onClose }: { member: Member; onClose(): void }) {
+  const links = useLoad(() => listLinks(client), "links");
+  const { value = [] } = links;
+  if (value.length === 0) return links.error ? <Pending of={links} /> : null;
+  async function endAll() {
+    for (const { id } of value) await deleteLink(client, id);
+  }
+  return (
+    <Ask title="End your shared links?" verb="End all links" danger action={endAll} onClose={onClose}>
+      <p>
+        These still work. End them if somebody else may have used your account. You can also do that later, under Links.
+      </p>
+      <ul class="names">
+        {value.map((link) => (
+          <li key={link.id}>
+            <bdi>
+              {link.bucket}/{link.path}
+            </bdi>
+          </li>
+        ))}
+      </ul>
+    </Ask>
+  );
+}
