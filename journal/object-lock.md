@@ -37,6 +37,8 @@ Delete markers are not locked, as in S3. So a thief can bring pruned files back,
 
 - I took the seals to be enough against a gateway that believes versioning to be suspended. But a change can fail between the register and the seals, and gossip then tells some nodes of it. One of those locks the `null` version,
   and another replaces it. So a null write now reads the version that it replaces. That costs a suspended bucket one trip, where the null version is an old one.
+- I took the proven time for exact. On real nodes it lay 0.02 to 0.4 s behind, since each takes it from a heartbeat. Ceph's suite deletes a version at the very end of its retention, and two of its tests failed for that.
+  Allowing a second of slack would let wrong clocks end a lock early, so the deletion waits instead.
 
 ## What is left
 

@@ -13,7 +13,8 @@ sys.path.append(str(ROOT / "testing/checks"))
 from locks import Attempt, wrong_locks
 
 DAY = datetime.timedelta(days=1)
-FAR = datetime.datetime(2100, 1, 1, 0, 0, 0, 123_000, tzinfo=datetime.UTC)
+MILLISECOND = datetime.timedelta(milliseconds=1)
+FAR = datetime.datetime(2100, 1, 1, tzinfo=datetime.UTC)
 COMPLIANCE = {"ObjectLockMode": "COMPLIANCE", "ObjectLockRetainUntilDate": FAR}
 GOVERNANCE = COMPLIANCE | {"ObjectLockMode": "GOVERNANCE"}
 
@@ -100,10 +101,10 @@ def test_compliance_can_only_be_made_longer_and_governance_yields_to_a_bypass(s3
     s3.delete_object(**at)
     assert not retains(firm, "COMPLIANCE", FAR - DAY, **bypass) and not retains(firm, "GOVERNANCE", FAR, **bypass)
     assert not works(s3.put_object_retention, **firm, Retention={}, **bypass)
-    assert retains(firm, "COMPLIANCE", FAR) and retains(firm, "COMPLIANCE", FAR + DAY)
+    assert retains(firm, "COMPLIANCE", FAR) and retains(firm, "COMPLIANCE", FAR + MILLISECOND / 2)
     s3.put_object_tagging(**firm, Tagging={"TagSet": [{"Key": "a", "Value": "b"}]})
     s3.put_object_acl(**firm, ACL="private")
-    assert s3.get_object_retention(**firm)["Retention"] == {"Mode": "COMPLIANCE", "RetainUntilDate": FAR + DAY}
+    assert s3.get_object_retention(**firm)["Retention"] == {"Mode": "COMPLIANCE", "RetainUntilDate": FAR + MILLISECOND}
     assert not works(s3.delete_object, **firm, **bypass)
 
     assert not retains(soft, "GOVERNANCE", FAR - DAY) and retains(soft, "GOVERNANCE", FAR - DAY, **bypass)
@@ -114,7 +115,7 @@ def test_compliance_can_only_be_made_longer_and_governance_yields_to_a_bypass(s3
 
 
 def test_a_retention_ends_and_not_before_its_date(s3, at):
-    end = now() + datetime.timedelta(seconds=8)
+    end = now().replace(microsecond=0) + datetime.timedelta(seconds=8)
     brief = version(at, by_put(s3, at, COMPLIANCE | {"ObjectLockRetainUntilDate": end}))
     wait_for("the retention to end", lambda: works(s3.delete_object, **brief))
     assert now() >= end

@@ -302,7 +302,6 @@ def test_one_switch_protects_what_is_there_already_and_turning_it_off_takes_the_
         ada.wait_for("dialog [role=alert]", "Object lock protects this version")
         ada.keep_picture("page-protected-erasing")
         ada.press("Cancel")
-        assert ada.stored() == {"backup": b"from last year"}
 
     bucket = {"Bucket": ada.bucket}
     own = {"ID": "<mine>", "Status": "Enabled", "Filter": {"Prefix": "a&b/"}, "Expiration": {"Days": 3}}
@@ -321,12 +320,15 @@ def test_one_switch_protects_what_is_there_already_and_turning_it_off_takes_the_
     assert (kept, added["NoncurrentVersionExpiration"]) == (own, {"NoncurrentDays": 90})
     ada.select("backup")
     erasing_is_refused()
+    assert ada.stored() == {"backup": b"from last year"}
 
     ada.press("Protect my backups")
     ada.confirm("Turn off")
     ada.wait_for(".protection:has([aria-checked=false])", "stays protected until")
     ada.keep_picture("page-protection-ending")
+    ada.s3.delete_object(**bucket, Key="backup")
     erasing_is_refused()
+    assert ada.stored() == {}
 
     # A bucket that has versions gets no rule against them unasked.
     ada.press("Protect my backups")

@@ -21,7 +21,7 @@ async function* doomed(
   { client, bucket, targets }: Props,
   versions: boolean,
   signal: AbortSignal,
-): AsyncGenerator<Name[]> {
+): AsyncGenerator<(Name & { isDeletion?: boolean })[]> {
   const files = targets.filter((it) => !it.isFolder);
   if (!versions && files.length) yield files;
   for (const { key } of versions ? files : []) {
@@ -40,7 +40,10 @@ export function DeleteDialog(props: Props) {
   const [withVersions, setWithVersions] = useState(false);
   async function action(_: unknown, signal: AbortSignal) {
     for await (const names of doomed(props, withVersions, signal)) {
-      await deleteObjects(client, bucket, names, signal);
+      // Markers go last. Otherwise a version that is locked would come back.
+      for (const some of [names.filter((it) => !it.isDeletion), names.filter((it) => it.isDeletion)]) {
+        if (some.length) await deleteObjects(client, bucket, some, signal);
+      }
       setDeleted((it) => it + names.length);
     }
     onDeleted();

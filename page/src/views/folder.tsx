@@ -169,7 +169,9 @@ export function Folder({ member, queue, bucket, folder }: Props) {
           </>
         )}
       </div>
-      {!folder && setting.value && <ProtectionSwitch {...{ client, bucket, hasVersions }} onChange={setting.reload} />}
+      {!folder && (
+        <ProtectionSwitch {...{ client, bucket }} hasVersions={setting.value !== "never"} onChange={setting.reload} />
+      )}
       <DropTarget queue={queue} bucket={bucket} folder={folder} />
       <div class="bar tools">
         <input

@@ -18,7 +18,21 @@ interface Props {
 export function ProtectionSwitch({ client, bucket, hasVersions, onChange }: Props) {
   const state = useLoad(() => protection(client, bucket), bucket);
   const [isAsking, setAsking] = useState(false);
-  if (!state.value) return state.error ? <Pending of={state} /> : null;
+  if (!state.value) {
+    // It keeps its room, so that nothing moves under a finger.
+    return (
+      <div class="protection">
+        <button role="switch" aria-checked={false} disabled>
+          Protect my backups
+        </button>
+        {state.error ? (
+          <Pending of={state} />
+        ) : (
+          <small>{state.value === null ? "This key cannot see the setting." : "…"}</small>
+        )}
+      </div>
+    );
+  }
   const { days, until, hasOtherDefault } = state.value;
   const turnOn = (field: (name: string) => string) => protect(client, bucket, Number(field("days")), !!field("erase"));
   function close() {

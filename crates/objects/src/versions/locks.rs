@@ -2,7 +2,7 @@
 //!
 //! Invariant: a version's own lock is heeded whatever the gateway believes of the bucket.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, time::Duration};
 
 use cobble_model::{
     Date,
@@ -10,12 +10,16 @@ use cobble_model::{
     mutation::{reached, rule},
     versions::Number,
 };
+use tokio::time::sleep;
 
 use crate::{
     BucketSettings, Objects, Result, Versioning,
     schema::{body, versioning::Amendment},
     versions::archive::{Seen, Version},
 };
+
+/// A node's proven time is behind by up to the age of a heartbeat. A deletion just after a retention's end waits that out.
+const USUAL_LAG: Duration = Duration::from_secs(2);
 
 impl Seen<'_> {
     /// What a rolling default makes of the current version, if that is replaced `now`.
@@ -62,11 +66,14 @@ impl Objects {
         if !own.is_set() && of_bucket.is_none() {
             return Ok(None);
         }
-        let proven = self.times().await?.of_locks();
-        Ok(of_bucket
-            .unwrap_or_default()
-            .check_removal(proven, authority)
-            .and(own.check_removal(proven, authority))
-            .err())
+        let at = |time| {
+            of_bucket.unwrap_or_default().check_removal(time, authority).and(own.check_removal(time, authority)).err()
+        };
+        let times = self.times().await?;
+        let lag = times.earliest().since(times.of_locks());
+        if lag < USUAL_LAG && at(times.of_locks()).is_some() && at(times.earliest()).is_none() {
+            sleep(lag).await;
+        }
+        Ok(at(self.known_times().of_locks()))
     }
 }

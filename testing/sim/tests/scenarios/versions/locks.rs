@@ -142,7 +142,7 @@ fn a_new_default_holds_through_a_gateway_that_has_not_heard_of_it() {
 
 #[test]
 fn no_clock_ends_a_retention() {
-    needs_rule_without("locks_wait_for_the_proven_time", "steady_time", || {
+    needs_rule_without("steady_time", "locks_wait_for_the_proven_time", || {
         with_lock(calm(), Some(FOR_A_DAY), async |s| {
             let id = s.put().await;
             set_clocks(s.w, &s.w.nodes(), YEAR).await;
