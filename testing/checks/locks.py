@@ -11,9 +11,10 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from typing import Any
 
 from clients import Client, answer
-from rig import Node, Rig
+from rig import Node
 from scenarios import CALM, scenario
 
 BUCKET = "locked"
@@ -65,7 +66,7 @@ def wrong_locks(attempts: list[Attempt]) -> Iterator[tuple[str, str]]:
             yield "a version without a lock was kept", str(refusal)
 
 
-def ask(rig: Rig, node: Node, version: tuple[str, str], verbs: list[str], longest_pause: float = 0) -> list[Attempt]:
+def ask(rig: Any, node: Node, version: tuple[str, str], verbs: list[str], longest_pause: float = 0) -> list[Attempt]:
     def send(client: Client, verb: str) -> Attempt:
         time.sleep(random.uniform(0, longest_pause))
         (method, query, body), (key, name), start = REQUESTS[verb], version, rig.load.now()
@@ -76,7 +77,7 @@ def ask(rig: Rig, node: Node, version: tuple[str, str], verbs: list[str], longes
     return list(rig.load.at(node.endpoint, lambda client: [send(client, verb) for verb in verbs], BUCKET).result())
 
 
-def contests(rig: Rig, stopping: threading.Event, folder: int) -> dict[tuple[str, str], list[Attempt]]:
+def contests(rig: Any, stopping: threading.Event, folder: int) -> dict[tuple[str, str], list[Attempt]]:
     def store(client: Client) -> tuple[str, str] | None:
         """Half of the versions are old ones."""
         key = f"{folder}/{random.randrange(20)}"
@@ -99,8 +100,7 @@ def contests(rig: Rig, stopping: threading.Event, folder: int) -> dict[tuple[str
     return found
 
 
-@scenario([0, 1, 2, 3], 40)
-def locks(rig: Rig) -> None:
+def locks(rig: Any) -> None:
     def create(client: Client) -> None:
         client.send("PUT", "", headers={"x-amz-bucket-object-lock-enabled": "true"})
 
@@ -122,3 +122,6 @@ def locks(rig: Rig) -> None:
         rig.breaches += [(kind, f"{version}: {evidence}") for kind, evidence in wrong_locks([*attempts, last])]
     if rig.tally["versions unread"] or not (rig.tally["versions kept"] and rig.tally["versions deleted"]):
         rig.breaches.append(("the contests were not judged", str(rig.tally)))
+
+
+scenario([0, 1, 2, 3], 40)(locks)
