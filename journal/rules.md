@@ -351,6 +351,11 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A node's time stands still while its site is away | `absence_of_a_site_pauses_its_nodes` | `a_site_that_returns_within_its_limit_keeps_the_nodes_that_boot_late` |
 | Its site's return does not reset it | `only_an_answer_ends_a_silence` | `a_site_that_flaps_keeps_its_live_node_and_not_its_dead_one` |
 | A hung disk counts as dead | `hung_node_is_replaced` | `a_node_whose_disk_has_hung_is_replaced_and_then_says_that_it_cannot_serve` |
+| A silent node gets stand-ins | `silent_node_gets_stand_ins` | `by_default_a_node_that_died_an_hour_ago_and_any_absent_site_cost_no_request` |
+| One stand-in leaves old blocks for later | `stand_in_defers_old_blocks` | `old_blocks_wait_until_a_second_node_dies_and_then_nobody_has_to_act` |
+| A returning node keeps its entries | `returning_node_keeps_its_entries` | `a_node_that_returns_copies_little_more_than_it_missed` |
+| But only those that an owner has | `returning_node_mirrors_an_owner` | `what_was_deleted_and_purged_meanwhile_and_a_failed_write_do_not_come_back_with_it` |
+| It waits for the other two replicas | `return_waits_for_the_other_replicas` | `a_node_does_not_take_its_place_back_while_another_replica_is_away` |
 | A redirected learner erases nothing | `redirected_learner_keeps_its_entries` | `a_redirected_learner_has_the_last_copy_when_two_disks_die_before_it_has_pulled_again` |
 
 A draining replica erases its watermarks and its entries in one batch, so there is no order to get wrong.

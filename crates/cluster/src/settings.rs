@@ -76,7 +76,11 @@ pub struct Tuning {
     pub collection_delay: Duration,
     /// How long after its last write a key takes writes in one trip again. With `None`, every write takes two.
     pub quiet_after: Option<Duration>,
-    /// How long a node stays dead before the others take over its partitions.
+    /// How long a node is silent before others stand in for it. They copy its entries, and leave its blocks for later.
+    pub stand_in_after: Duration,
+    /// The same for the nodes of a site that has several, of which none answers.
+    pub stand_in_for_site_after: Duration,
+    /// How long a node stays dead before the others take over its partitions for good, with their blocks.
     pub replace_node_after: Duration,
     /// The same for the nodes of a site in which none answers.
     pub replace_site_after: Duration,
@@ -108,6 +112,8 @@ impl Default for Tuning {
         Self {
             collection_delay: Duration::from_secs(3600),
             quiet_after: Some(Duration::from_secs(1)),
+            stand_in_after: Duration::from_secs(15 * 60),
+            stand_in_for_site_after: DAY / 2,
             replace_node_after: 3 * DAY,
             replace_site_after: 14 * DAY,
             row_scrub_interval: 7 * DAY,

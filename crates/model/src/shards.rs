@@ -80,7 +80,7 @@ pub fn choose(
         layout.nodes.iter().map(|node| site_names.partition_point(|&it| *it < node.site)).collect();
     let number_of: BTreeMap<NodeId, usize> = layout.nodes.iter().map(|node| node.id).zip(0..).collect();
     let replicas_of = |partition| {
-        let [a, b, c] = layout.placement(partition)?.replicas.map(|id| number_of.get(&id).copied());
+        let [a, b, c] = layout.placement(partition)?.regulars().map(|id| number_of.get(&id).copied());
         Some([a?, b?, c?])
     };
     let mut candidates: Vec<_> = layout.partitions().filter_map(|(id, _)| Some((id, replicas_of(id)?))).collect();
@@ -150,7 +150,7 @@ pub fn have_strayed(layout: &Layout, home: Option<&Site>, shards: &[PartitionId]
     let is_home = |id| layout.node(id).is_some_and(|node| Some(&node.site) == home);
     let exposed = layout.exposed_partitions();
     let is_astray = |shard: &&PartitionId| {
-        let is_at_home = layout.placement(**shard).is_some_and(|it| it.replicas.into_iter().any(is_home));
+        let is_at_home = layout.placement(**shard).is_some_and(|it| it.regulars().into_iter().any(is_home));
         exposed.contains(shard) || (home.is_some() && !is_at_home)
     };
     let [now, afterwards] = [shards, fresh].map(|shards| shards.iter().filter(is_astray).count());

@@ -37,6 +37,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("full-line", include_str!("../scenarios/full-line.toml")),
     ("refill", include_str!("../scenarios/refill.toml")),
     ("refill-site", include_str!("../scenarios/refill-site.toml")),
+    ("dead-node", include_str!("../scenarios/dead-node.toml")),
     ("drain", include_str!("../scenarios/drain.toml")),
     ("old-desktops", include_str!("../scenarios/old-desktops.toml")),
     ("hostile", include_str!("../scenarios/hostile.toml")),
@@ -121,7 +122,7 @@ pub struct Absence {
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, swaps, grow,
-    /// grow-faults, grow-homes, grow-lines, reshape, operators, relocate, long-cuts, clocks-back, slow-disks,
+    /// grow-faults, grow-homes, grow-lines, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, dead-node,
     /// stale-site, full-line, refill, refill-site, drain, old-desktops, hostile, versions, training, evening.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.

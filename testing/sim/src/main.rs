@@ -51,6 +51,9 @@ struct Options {
     /// Makes pages, batches and caps so small that every run crosses them
     #[arg(long, global = true)]
     small_limits: bool,
+    /// Has a node die before each bout of faults
+    #[arg(long, global = true)]
+    deaths: bool,
 }
 
 #[derive(Subcommand)]
@@ -93,6 +96,7 @@ fn main() -> anyhow::Result<ExitCode> {
         versions,
         locks,
         small_limits,
+        deaths,
     } = Options::parse();
     let mix = match (moves, expiries) {
         (true, _) => &Mix::MOVES,
@@ -107,6 +111,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let mix = &if interruptions { mix.with_interruptions() } else { mix.clone() };
     let mix = &if locks { mix.with_locks() } else { mix.clone() };
     let mix = &if small_limits { mix.with_small_limits() } else { mix.clone() };
+    let mix = &if deaths { mix.with_deaths() } else { mix.clone() };
     match command {
         Command::Run { seeds, first, threads, only_edits, strict } => {
             rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;

@@ -47,6 +47,9 @@ impl World {
                 if self.cluster(node).layout().is_none_or(|held| held.epoch < layout.epoch) {
                     return Err(format!("{node:?} has not heard of {:?}", layout.epoch));
                 }
+                if layout.absent_nodes().contains_key(&node) {
+                    return Err(format!("others still stand in for {node:?}"));
+                }
                 for (partition, placement) in layout.partitions() {
                     if !placement.replicas.contains(&node) && !self.entries(node, partition).await.is_empty() {
                         return Err(format!("{node:?} still keeps entries of {partition:?}"));

@@ -92,6 +92,15 @@ fn the_first_seeds_with_interruptions_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_a_dead_node_besides_keep_every_promise() {
+    let mix = explore::Mix::BROAD.with_deaths();
+    let report = sum_of((0..8).into_par_iter().map(|seed| explore::run_in(&mix, seed)));
+    for branch in ["stand_ins_are_proposed", "return_is_proposed"] {
+        assert!(report.branches.contains_key(branch), "{report}");
+    }
+}
+
+#[test]
 fn the_first_seeds_with_small_limits_keep_every_promise() {
     use explore::Mix;
     let mixes = [Mix::BROAD.with_swaps(), Mix::DAMAGE, Mix::EXPIRIES, Mix::VERSIONS, Mix::MOVING_VERSIONS];

@@ -145,6 +145,9 @@ pub struct NodeStatus {
     pub capacity: u64,
     /// Of how many partitions it is a replica.
     pub partitions: u32,
+    /// In how many of those another node votes in its place, until it has returned and caught up.
+    #[serde(default)]
+    pub partitions_with_stand_ins: u32,
     /// Partitions that would have no quorum while it restarts, because another of their replicas is away.
     pub quorums_needing_it: usize,
     pub addresses: Vec<String>,

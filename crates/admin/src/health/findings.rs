@@ -139,10 +139,11 @@ impl Findings {
             }
             for node in down {
                 let id = short(&node.id);
+                let relief = if node.partitions_with_stand_ins > 0 { " Other nodes stand in for it." } else { "" };
                 self.add(
                     Severity::Warning,
                     format!("node_away:{id}"),
-                    format!("Node {id} in {site_name} does not answer, although others there do."),
+                    format!("Node {id} in {site_name} does not answer, although others there do.{relief}"),
                     format!(
                         "Check that it runs: `systemctl status cobble`. \
                          If it is gone for good, run `cobble layout remove {id}` and apply."
@@ -396,6 +397,7 @@ mod tests {
             |site_name| SiteStatus { site: site_name, nodes: 1, nodes_up: 1, can_be_lost: true, round_trip_ms: None };
         let node = |site_name: String| NodeStatus {
             quorums_needing_it: 0,
+            partitions_with_stand_ins: 0,
             release: None,
             host_name: None,
             last_seen: None,

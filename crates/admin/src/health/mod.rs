@@ -199,7 +199,7 @@ impl Admin {
     async fn nodes(&self, layout: &Layout, reports: &Reports, needed: &BTreeMap<NodeId, usize>) -> Vec<NodeStatus> {
         let (held, retired) =
             (layout.replicas_held(), BTreeSet::from_iter(layout.retired.iter().map(|retired| retired.node.id)));
-        let mut nodes = self.cluster.nodes();
+        let (mut nodes, absent) = (self.cluster.nodes(), layout.absent_nodes());
         nodes.retain(|node| !retired.contains(&node.id) || self.cluster.is_up(node.id));
         nodes.sort_by(|a, b| a.site.cmp(&b.site));
         let describe = async |node: cobble_cluster::NodeRecord| NodeStatus {
@@ -214,6 +214,7 @@ impl Admin {
             release: node.release.map(|release| release.version),
             capacity: node.capacity,
             partitions: held.get(&node.id).copied().unwrap_or(0),
+            partitions_with_stand_ins: absent.get(&node.id).copied().unwrap_or(0),
             quorums_needing_it: needed.get(&node.id).copied().unwrap_or(0),
             behind: reports.get(&node.id).and_then(|report| report.as_ref()?.behind),
             addresses: node.addresses,

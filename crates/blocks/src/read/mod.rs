@@ -76,7 +76,9 @@ impl Blocks {
     /// Whether the block can probably be read without this site's line.
     pub fn has_block_in_site(&self, block: &BlockRef) -> bool {
         let is_held = |layout: Arc<Layout>| {
-            layout.placement(block.partition).is_some_and(|it| it.holders().any(|node| self.is_in_site(node)))
+            layout.placement(block.partition).is_some_and(|it| {
+                it.holders().any(|node| self.is_in_site(node) && !it.is_absent(node) && !it.defers_blocks(node))
+            })
         };
         self.table.layout().is_some_and(is_held) || self.cache.0.peek(&block.hash).is_some()
     }
@@ -114,7 +116,12 @@ impl Blocks {
     fn holders(self: &Arc<Self>, block: BlockRef) -> Result<Vec<NodeId>> {
         let layout = self.table.layout().ok_or(Error::NoLayout)?;
         let placement = layout.placement(block.partition).ok_or(Error::MissingBlock)?;
-        Ok(self.soonest_first(placement.holders(), Direction::In, block.len as usize))
+        let mut holders = self.soonest_first(placement.holders(), Direction::In, block.len as usize);
+        if !placement.stand_ins.is_empty() {
+            // A stand-in has only the newest blocks, so asking it would mostly waste a trip.
+            holders.sort_by_key(|&it| (!self.peers.is_up(it), placement.defers_blocks(it) && !self.is_in_site(it)));
+        }
+        Ok(holders)
     }
 
     fn far_holders(self: &Arc<Self>, block: BlockRef) -> Result<Vec<BlockSource>> {

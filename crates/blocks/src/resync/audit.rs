@@ -40,7 +40,7 @@ pub(super) struct AuditFindings {
     pub named: Vec<BlockRef>,
     /// No sample shows that all the missing blocks are lost, and a move waits for that.
     names_all: bool,
-    /// Whether a missing block was left out since it may still be on its way.
+    /// Whether a missing block was left out since it may still be on its way, or is not wanted yet.
     pub awaits_more: bool,
     /// When there will be more to do even if nothing else happens.
     pub again_in: Option<Duration>,
@@ -123,6 +123,10 @@ impl Blocks {
 
     /// `awaited_since` is the time of its reference, unless the block has arrived before and is damaged.
     fn note_missing(&self, findings: &mut AuditFindings, block: BlockRef, awaited_since: Option<u64>) {
+        if findings.duty.defers && awaited_since.is_some() {
+            findings.awaits_more = true;
+            return;
+        }
         // A block that was lost with the disk is not on its way, however new it is.
         let doubted = self.backlog.ledger(block.partition, |ledger| ledger.doubted);
         let may_be_lost = doubted.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY))

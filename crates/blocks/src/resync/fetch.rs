@@ -147,7 +147,7 @@ impl AuditTrigger {
                     if duty.erases { has_blocks && (before.is_some() || seen.is_none()) } else { before != Some(duty) };
                 if is_news {
                     // A replica that only stays on through a move is given no references that it did not have.
-                    let is_joining = duty.resyncs && !before.is_some_and(|before| before.has_joined);
+                    let is_joining = duty.resyncs && !before.is_some_and(|before| before.has_joined && !before.defers);
                     backlog.ledger(partition, |ledger| {
                         ledger.complete_since = None;
                         if is_joining {

@@ -351,6 +351,7 @@ impl Blocks {
     pub fn has_all_readable(&self, partition: PartitionId) -> bool {
         let lacks_only_those = |it: &mut AuditState| it.missing > 0 && it.missing == it.unreadable && !it.is_unchecked;
         self.blocks_complete(partition)
+            || self.duty(partition).defers
             || (self.backlog.ledger(partition, lacks_only_those) && rule("recovery_ends_without_unreadable_blocks"))
     }
 

@@ -10,6 +10,8 @@ use crate::Blocks;
 pub(crate) struct Duty {
     /// It is a replica, and fetches what it lacks.
     pub resyncs: bool,
+    /// It only stands in for an absent node, and fetches no blocks but new ones.
+    pub defers: bool,
     /// It is a replica, and has no join to finish.
     pub has_joined: bool,
     /// It votes, and has no join to finish.
@@ -38,11 +40,12 @@ impl Blocks {
         let is_draining = placement.draining.contains(&self.peers.id()) && mutation::rule("draining_keeps_blocks");
         Duty {
             resyncs,
+            defers: placement.defers_blocks(self.peers.id()) && mutation::rule("stand_in_defers_old_blocks"),
             has_joined: resyncs && state.has_joined(partition),
             is_whole: state.whole_partition_epoch(partition).is_some(),
             knows_all_references: (counts || resyncs && !mutation::rule("joiner_frees_nothing"))
                 .then_some(placement.since),
-            has_draining_replicas: resyncs && !placement.draining.is_empty(),
+            has_draining_replicas: resyncs && placement.has_leavers(),
             is_draining,
             erases: !must_keep && !is_draining && !placement.voters().any(|node| node == self.peers.id()),
             incarnation: state.partition(partition).incarnation(self.peers.id()),

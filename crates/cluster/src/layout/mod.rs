@@ -5,7 +5,7 @@
 //! An operator makes a [`change`], or the voters [`replace`] dead nodes. A partition then moves in three stages, which
 //! a [`rebalancer`] notes in further epochs: its learners join, the old replicas stop voting, and those, now draining,
 //! [`leave`] once the blocks have followed. When two replicas are gone for good, an operator accepts the [`loss`].
-//! After a theft, the operators [`reclaim`] the layout.
+//! After a theft, the operators [`reclaim`] the layout. Long before a silent node is replaced, it gets [`relief`].
 
 mod agree;
 mod change;
@@ -14,6 +14,7 @@ mod leave;
 mod loss;
 mod rebalancer;
 mod reclaim;
+mod relief;
 mod replace;
 mod upgrade;
 mod voter;
@@ -49,6 +50,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
     leave::routes(router);
     loss::routes(router);
     reclaim::routes(router);
+    relief::routes(router);
     replace::routes(router);
     rebalancer::routes(router);
     upgrade::routes(router);
@@ -60,6 +62,7 @@ pub(crate) fn start(cluster: &Arc<Cluster>) {
     cluster.spawn(reclaim::run(cluster.clone()));
     cluster.spawn(replace::run(cluster.clone()));
     cluster.spawn(replace::leave_if_hung(cluster.clone()));
+    cluster.spawn(relief::run(cluster.clone()));
     cluster.spawn(rebalancer::run(cluster.clone()));
     cluster.spawn(upgrade::run(cluster.clone()));
 }

@@ -1,4 +1,5 @@
-//! Replacing nodes that stay dead, with nobody on call.
+//! Acting on nodes that stay silent, with nobody on call: after minutes they get [stand-ins](super::relief), and after days
+//! they are replaced.
 //!
 //! Every voter times how long each node has been silent. Its timers stop while more than one site is away, since the
 //! fault may then be its own line's. Sites that were said to fail together count as one. Before it acts, a majority of the
@@ -8,6 +9,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::{Discriminant, discriminant},
     pin::pin,
     sync::Arc,
     time::Duration,
@@ -30,6 +32,8 @@ use crate::{Cluster, Error, Result, problems::HUNG};
 const LOOKS_PER_DELAY: u32 = 20;
 const MIN_TICK: Duration = Duration::from_millis(500);
 const MAX_TICK: Duration = Duration::from_secs(60);
+/// Voters propose stand-ins this long after each other, since each proposal sends a whole layout to all of them.
+const TURN: Duration = Duration::from_secs(3);
 /// The nodes that remain must have room for what is stored and a tenth more.
 const SPARE_DIVISOR: u64 = 10;
 
@@ -52,7 +56,23 @@ impl Call for ReplaceMe {
     type Reply = ();
 }
 
+/// It has hung for as long as a node may be silent without a stand-in.
+#[derive(Serialize, Deserialize)]
+struct RelieveMe;
+
+impl Call for RelieveMe {
+    const ID: u8 = 141;
+    type Reply = ();
+}
+
 pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, hung, RelieveMe| async move {
+        let layout = cluster.layout().unwrap_or_default();
+        match cluster.worth_relieving(&layout, vec![hung]) {
+            hung if hung.is_empty() => Ok(()),
+            hung => cluster.relieve(layout, hung).await.map_err(|error| rpc::Refusal::Denied(error.to_string())),
+        }
+    });
     router.on(|cluster, hung, ReplaceMe| async move {
         let layout = cluster.layout().unwrap_or_default();
         let silent = layout.nodes.iter().map(|node| node.id).filter(|&node| !cluster.is_up(node)).collect();
@@ -80,16 +100,18 @@ struct Silence {
     in_all: Duration,
 }
 
-fn tick(cluster: &Cluster) -> Duration {
+pub(super) fn tick(cluster: &Cluster) -> Duration {
     let tuning = &cluster.settings.tuning;
-    (tuning.replace_node_after.min(tuning.replace_site_after) / LOOKS_PER_DELAY).clamp(MIN_TICK, MAX_TICK)
+    let soonest_relief = tuning.stand_in_after.min(tuning.stand_in_for_site_after);
+    (tuning.replace_node_after.min(tuning.replace_site_after).min(soonest_relief) / LOOKS_PER_DELAY)
+        .clamp(MIN_TICK, MAX_TICK)
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
     let (tuning, tick) = (&cluster.settings.tuning, tick(&cluster));
     let (node_limit, site_limit) = (tuning.replace_node_after, tuning.replace_site_after);
     let mut silences = BTreeMap::<NodeId, Silence>::new();
-    let mut last_complaint = None;
+    let (mut replacing, mut relieving) = (Complaint::default(), Complaint::default());
     loop {
         sleep(tick).await;
         let layout = cluster.layout().unwrap_or_default();
@@ -108,7 +130,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         if layout.voter(cluster.id()).is_none() || !are_one_fault(&layout, &away) {
             continue;
         }
-        let mut dead = Vec::new();
+        let (mut dead, mut missed) = (Vec::new(), Vec::new());
         for LayoutNode { id, site, .. } in layout.nodes.iter().filter(|node| silent.contains(&node.id)) {
             let step = if silences.contains_key(id) { tick } else { Duration::ZERO };
             let silence = silences.entry(*id).or_default();
@@ -121,12 +143,37 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
                 (if rule("absence_of_a_site_pauses_its_nodes") { silence.alone } else { silence.in_all }) >= node_limit
             };
             dead.extend((is_due || silence.in_all >= site_limit.saturating_add(node_limit)).then_some(*id));
+            let has_mates = layout.nodes.iter().any(|other| other.site == *site && other.id != *id);
+            let is_missed = (if has_mates { silence.alone } else { silence.in_all }) >= tuning.stand_in_after;
+            missed.extend((is_missed || silence.with_its_site >= tuning.stand_in_for_site_after).then_some(*id));
         }
-        if !dead.is_empty()
-            && let Err(error) = replace_if_missed(&cluster, layout.clone(), dead).await
-            && last_complaint.replace(std::mem::discriminant(&error)) != Some(std::mem::discriminant(&error))
+        if let Some(dead) = confirmed(&cluster, &layout, dead).await {
+            let outcome = replace(&cluster, layout.clone(), dead).await;
+            replacing.note("a node has been dead for long, but cannot be replaced", outcome);
+        }
+        let missed = cluster.worth_relieving(&layout, missed);
+        if !missed.is_empty() {
+            let earlier = layout.voters.iter().take_while(|voter| voter.node != cluster.id());
+            sleep(TURN * earlier.filter(|voter| cluster.is_up(voter.node)).count() as u32).await;
+        }
+        let layout = cluster.layout().unwrap_or_default();
+        if let Some(missed) = confirmed(&cluster, &layout, cluster.worth_relieving(&layout, missed)).await {
+            let outcome = cluster.relieve(layout, missed).await;
+            relieving.note("a node does not answer, but none can stand in for it", outcome);
+        }
+    }
+}
+
+/// Logs an error unless the one before was of the same kind.
+#[derive(Default)]
+struct Complaint(Option<Discriminant<Error>>);
+
+impl Complaint {
+    fn note(&mut self, what: &str, outcome: Result<()>) {
+        if let Err(error) = outcome
+            && self.0.replace(discriminant(&error)) != Some(discriminant(&error))
         {
-            tracing::warn!("a node has been dead for long, but cannot be replaced: {error}");
+            tracing::warn!("{what}: {error}");
         }
     }
 }
@@ -143,27 +190,31 @@ fn are_one_fault(layout: &Layout, away: &BTreeSet<&Site>) -> bool {
     away.iter().all(|a| away.iter().all(|b| a == b || are_named(a, b))) || !rule("replace_with_one_site_away")
 }
 
-/// Has this node replaced once its disk has hung for as long as a node may stay dead.
+/// Has this node treated as a silent one while its disk hangs.
 pub(super) async fn leave_if_hung(cluster: Arc<Cluster>) {
-    let (limit, tick) = (cluster.settings.tuning.replace_node_after, tick(&cluster));
+    let tuning = &cluster.settings.tuning;
+    let relief = ask_if_hung(&cluster, tuning.stand_in_after, &RelieveMe);
+    futures::join!(relief, ask_if_hung(&cluster, tuning.replace_node_after, &ReplaceMe));
+}
+
+async fn ask_if_hung(cluster: &Arc<Cluster>, limit: Duration, call: &impl Call<Reply = ()>) {
+    let tick = tick(cluster);
     loop {
         sleep(tick).await;
-        let (mut recovery, mut patience) = (pin!(until_disks_work(&cluster, tick)), limit);
-        let mut last_complaint = None;
+        let (mut recovery, mut patience) = (pin!(until_disks_work(cluster, tick)), limit);
+        let mut complaint = Complaint::default();
         while timeout(patience, &mut recovery).await.is_err() {
             patience = tick.max(POLL_LIMIT);
-            if rule("hung_node_is_replaced")
-                && let Err(error) = ask_to_be_replaced(&cluster).await
-                && last_complaint.replace(std::mem::discriminant(&error)) != Some(std::mem::discriminant(&error))
-            {
-                tracing::warn!("this node's disk has hung for long, but it cannot be replaced: {error}");
+            if rule("hung_node_is_replaced") {
+                let outcome = ask_a_voter(cluster, call).await;
+                complaint.note("this node's disk has hung for long, but it cannot be replaced", outcome);
             }
         }
     }
 }
 
 /// A disk that is merely full works: its copies can be read, and disks fill up together.
-async fn until_disks_work(cluster: &Cluster, tick: Duration) {
+pub(super) async fn until_disks_work(cluster: &Cluster, tick: Duration) {
     // An empty change waits behind any read or sync that hangs, and itself touches no disk.
     while cluster.room().rows.free > 0 {
         match cluster.table.replica.update(Vec::new(), |_| ()).await {
@@ -176,20 +227,24 @@ async fn until_disks_work(cluster: &Cluster, tick: Duration) {
     }
 }
 
-async fn ask_to_be_replaced(cluster: &Arc<Cluster>) -> Result<()> {
+async fn ask_a_voter(cluster: &Arc<Cluster>, call: &impl Call<Reply = ()>) -> Result<()> {
     let Some(layout) = cluster.layout().filter(|layout| layout.node(cluster.id()).is_some()) else { return Ok(()) };
     let voters = layout.voters.iter().map(|voter| voter.node);
     let voters: Vec<NodeId> = voters.filter(|&voter| voter != cluster.id() && cluster.is_up(voter)).collect();
     let Some(turn) = (cluster.random() as usize).checked_rem(voters.len()) else { return Ok(()) };
-    cluster.peers.call(voters[turn], &ReplaceMe).await.map_err(|failure| Error::Refused(failure.to_string()))
+    cluster.peers.call(voters[turn], call).await.map_err(|failure| Error::Refused(failure.to_string()))
 }
 
-async fn replace_if_missed(cluster: &Arc<Cluster>, base: Arc<Layout>, mut dead: Vec<NodeId>) -> Result<()> {
+/// Those of `dead` that a majority of the sites cannot reach either, if there are any.
+async fn confirmed(cluster: &Arc<Cluster>, base: &Layout, mut dead: Vec<NodeId>) -> Option<Vec<NodeId>> {
+    if dead.is_empty() {
+        return None;
+    }
     let voters = base.voters(&[]);
     let witnesses = BTreeMap::from_iter(cluster.poll(voters.nodes(), &AskMissing(dead.clone())).await);
     let is_missed = |node| voters.is_quorum(|by| witnesses.get(&by).is_some_and(|missed| missed.contains(&node)));
     dead.retain(|&node| is_missed(node) || !rule("replace_needs_witnesses"));
-    if dead.is_empty() { Ok(()) } else { replace(cluster, base, dead).await }
+    Some(dead).filter(|dead| !dead.is_empty())
 }
 
 async fn replace(cluster: &Arc<Cluster>, base: Arc<Layout>, dead: Vec<NodeId>) -> Result<()> {
@@ -202,7 +257,14 @@ async fn replace(cluster: &Arc<Cluster>, base: Arc<Layout>, dead: Vec<NodeId>) -
         return Err(Refusal::TooLittleRoom { usable, stored }.into());
     }
     tracing::warn!("replacing nodes that have been dead for too long: {dead:?}");
-    let step = cluster.appoint_voters(planned).await?;
-    cluster.announce_sites(&base, &step.take_from(&base)).await?;
-    cluster.election(base, &[]).decide(Some(step)).await
+    cluster.propose_version(base, planned).await
+}
+
+impl Cluster {
+    /// Another step may be decided instead.
+    pub(super) async fn propose_version(self: &Arc<Self>, base: Arc<Layout>, next: Layout) -> Result<()> {
+        let step = self.appoint_voters(next).await?;
+        self.announce_sites(&base, &step.take_from(&base)).await?;
+        self.election(base, &[]).decide(Some(step)).await
+    }
 }

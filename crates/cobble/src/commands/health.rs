@@ -78,8 +78,9 @@ impl Status {
         let mut paragraphs = vec![summary.to_string(), here, sites];
 
         let all = self.all || status.nodes.len() <= NODES_SHOWN;
-        let shown: Vec<_> =
-            status.nodes.iter().filter(|node| all || !node.up || !node.in_layout || node.behind.is_some()).collect();
+        let is_well =
+            |it: &NodeStatus| it.up && it.in_layout && it.behind.is_none() && it.partitions_with_stand_ins == 0;
+        let shown: Vec<_> = status.nodes.iter().filter(|node| all || !is_well(node)).collect();
         if !shown.is_empty() {
             let rows = shown.iter().map(|node| node_row(node, status));
             paragraphs.push(table(["NODE", "HOST", "SITE", "RELEASE", "CAPACITY", "PARTITIONS", "STATE"], rows));
@@ -136,12 +137,14 @@ fn describe_lag(Behind { entries, blocks, seconds_left }: Behind) -> String {
 fn node_row(node: &NodeStatus, status: &api::Status) -> [String; 7] {
     let behind = node.behind.map(describe_lag).unwrap_or_default();
     let seen = node.last_seen.as_ref().map(|time| format!(", last seen {time}")).unwrap_or_default();
-    let absent = format!("out of reach{seen}");
+    let relief = if node.partitions_with_stand_ins > 0 { "; others stand in" } else { "" };
+    let absent = format!("out of reach{seen}{relief}");
     let state = match node {
         NodeStatus { up: false, .. } if status.must_be_upgraded(node) => style("shut out until it is upgraded").red(),
         NodeStatus { up: false, .. } => style(&*absent).red(),
         NodeStatus { safe_to_stop: true, .. } => style("removed, and safe to stop").green(),
         NodeStatus { in_layout: false, .. } => style("up, not in the layout: keep it running").yellow(),
+        NodeStatus { partitions_with_stand_ins: 1.., .. } => style("up; others still stand in").yellow(),
         NodeStatus { behind: Some(_), .. } => style(&*behind).yellow(),
         _ => style("up"),
     };

@@ -4,8 +4,12 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
-use super::{Epoch, Placement};
+use super::{Epoch, Placement, StandIn};
 use crate::NodeId;
+
+/// In a list of draining replicas, this is followed by the three regular replicas, if there are stand-ins. So a layout
+/// without any has the bytes that it had in format 7.
+const REGULARS_FOLLOW: usize = u32::MAX as usize;
 
 #[derive(Serialize, Deserialize)]
 struct PackedLayout {
@@ -30,11 +34,13 @@ pub fn serialize<S: Serializer>(placements: &[Placement], serializer: S) -> Resu
             nodes.len() - 1
         })
     };
-    let pack = |placement: &Placement| PackedPlacement {
-        since: placement.since,
-        replicas: placement.replicas.map(&mut index),
-        old: placement.old.map(|old| old.map(&mut index)),
-        draining: placement.draining.iter().copied().map(&mut index).collect(),
+    let pack = |placement: &Placement| {
+        let (replicas, old) = (placement.replicas.map(&mut index), placement.old.map(|old| old.map(&mut index)));
+        let mut draining: Vec<usize> = placement.draining.iter().copied().map(&mut index).collect();
+        if !placement.stand_ins.is_empty() {
+            draining.extend([REGULARS_FOLLOW].into_iter().chain(placement.regulars().map(&mut index)));
+        }
+        PackedPlacement { since: placement.since, replicas, old, draining }
     };
     let placements = placements.iter().map(pack).collect();
     PackedLayout { nodes, placements }.serialize(serializer)
@@ -48,11 +54,18 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Pla
         if a == b || a == c || b == c { Err(D::Error::custom("a node is named twice")) } else { Ok([a, b, c]) }
     };
     let unpack = |packed: PackedPlacement| {
+        let (draining, regulars) = match packed.draining[..] {
+            [ref draining @ .., REGULARS_FOLLOW, a, b, c] => (draining, [a, b, c]),
+            ref draining => (draining, packed.replicas),
+        };
+        let replicas = trio(packed.replicas)?;
+        let places = replicas.into_iter().zip(trio(regulars)?).map(|(node, absent)| StandIn { node, absent });
         Ok(Placement {
             since: packed.since,
-            replicas: trio(packed.replicas)?,
+            replicas,
             old: packed.old.map(trio).transpose()?,
-            draining: packed.draining.into_iter().map(node).collect::<Result<_, _>>()?,
+            draining: draining.iter().copied().map(node).collect::<Result<_, _>>()?,
+            stand_ins: places.filter(|it| it.node != it.absent).collect(),
         })
     };
     placements.into_iter().map(unpack).collect()

@@ -12,6 +12,7 @@ mod plan;
 mod reclaim;
 mod shares;
 mod sites;
+mod stand_ins;
 mod step;
 #[cfg(test)]
 mod tests;
@@ -25,6 +26,7 @@ pub use plan::{Plan, Refusal, Transfer, plan, plan_with};
 pub use reclaim::reclaim;
 use serde::{Deserialize, Serialize};
 pub use sites::Sites;
+pub use stand_ins::{Offer, StandIn};
 pub use step::{MoveProgressStep, Step};
 
 use crate::{NodeId, PartitionId, Site};
@@ -83,11 +85,13 @@ pub struct Placement {
     pub old: Option<[NodeId; 3]>,
     /// Nodes that no longer vote, but keep their blocks until all three replicas hold them.
     pub draining: Vec<NodeId>,
+    /// The replicas that only keep another node's place. Since [`Format::RELEASE_0_4`](crate::Format::RELEASE_0_4).
+    pub stand_ins: Vec<StandIn>,
 }
 
 impl Placement {
     pub fn settled(since: Epoch, replicas: [NodeId; 3]) -> Self {
-        Self { since, replicas, old: None, draining: Vec::new() }
+        Self { since, replicas, old: None, draining: Vec::new(), stand_ins: Vec::new() }
     }
 
     /// Every node that votes, each once: the replicas, then the old replicas that are leaving.
@@ -113,7 +117,7 @@ impl Placement {
 
     /// Whether entries or blocks are still on their way.
     pub fn is_moving(&self) -> bool {
-        self.old.is_some() || !self.draining.is_empty()
+        self.old.is_some() || self.has_leavers()
     }
 
     /// Starts a move to `target`, or gives the move under way that destination instead.
@@ -133,7 +137,7 @@ impl Placement {
 
     fn change(&mut self, replicas: [NodeId; 3], old: Option<[NodeId; 3]>, since: Epoch) {
         let holders: Vec<NodeId> = self.holders().collect();
-        *self = Self { since, replicas, old, draining: Vec::new() };
+        (self.since, self.replicas, self.old) = (since, replicas, old);
         self.draining = holders.into_iter().filter(|&node| self.voters().all(|voter| voter != node)).collect();
     }
 }
@@ -189,10 +193,10 @@ impl Layout {
         exposed.map(|(partition, _)| partition).collect()
     }
 
-    /// Of how many partitions each node is a replica.
+    /// Of how many partitions each node is a regular replica.
     pub fn replicas_held(&self) -> BTreeMap<NodeId, u32> {
         let mut held: BTreeMap<NodeId, u32> = self.nodes.iter().map(|node| (node.id, 0)).collect();
-        for node in self.placements.iter().flat_map(|placement| placement.replicas) {
+        for node in self.placements.iter().flat_map(Placement::regulars) {
             *held.entry(node).or_default() += 1;
         }
         held

@@ -93,13 +93,16 @@ pub fn plan_with(
     let (added, resized) = changed.cloned().partition(|node| current.node(node.id).is_none());
     let removed: Vec<_> = current.nodes.iter().filter(|node| !by_id.contains_key(&node.id)).cloned().collect();
 
-    let mut layout = Layout { version: current.version + 1, epoch: current.epoch.next(), nodes, ..current.clone() };
+    let mut layout = Layout { nodes, ..current.next_version() };
     layout.fail_together.clone_from(&geography.fail_together);
     layout.retired.retain(|retired| !by_id.contains_key(&retired.node.id));
     layout.retired.extend(removed.iter().map(|node| Retired { node: node.clone(), version: layout.version }));
     for (partition, target) in targets(geography, current, &layout.nodes, partitions.into()).into_iter().enumerate() {
         match layout.placements.get_mut(partition) {
-            Some(placement) => placement.move_to(target, layout.epoch),
+            Some(placement) => {
+                let (stand_ins, site) = (placement.stand_ins.clone(), |id| by_id.get(&id).map(|node| &node.site));
+                placement.move_with(target, &stand_ins, site, layout.epoch);
+            }
             None => layout.placements.push(Placement::settled(layout.epoch, target)),
         }
     }
@@ -122,7 +125,7 @@ fn targets(geography: &Geography, current: &Layout, nodes: &[LayoutNode], partit
         everyone.extend(stays.is_none().then_some(node));
     }
     let before: Vec<[usize; 3]> =
-        current.placements.iter().map(|placement| placement.replicas.map(|id| index_before[&id])).collect();
+        current.placements.iter().map(|placement| placement.regulars().map(|id| index_before[&id])).collect();
     let mut held = vec![0; everyone.len()];
     before.iter().flatten().for_each(|&index| held[index] += 1);
 
@@ -145,10 +148,9 @@ fn transfers(before: &Layout, after: &Layout) -> Vec<Transfer> {
         (sites_of(before), sites_of(after));
     let mut counts = BTreeMap::<(&Site, &Site), u32>::new();
     for (was, is) in before.placements.iter().zip(&after.placements) {
-        let going: Vec<_> =
-            was.replicas.iter().filter(|id| !is.replicas.contains(id)).map(|id| &site_before[id]).collect();
-        let coming: Vec<_> =
-            is.replicas.iter().filter(|id| !was.replicas.contains(id)).map(|id| &site_after[id]).collect();
+        let (was, is) = (was.regulars(), is.regulars());
+        let going: Vec<_> = was.iter().filter(|id| !is.contains(id)).map(|id| &site_before[id]).collect();
+        let coming: Vec<_> = is.iter().filter(|id| !was.contains(id)).map(|id| &site_after[id]).collect();
         let mut going_away = going.iter().filter(|site| !coming.contains(site));
         for to in &coming {
             let from = if going.contains(to) { to } else { going_away.next().unwrap_or(to) };

@@ -26,7 +26,7 @@ pub fn reclaim(last: &Layout, trusted: &[LayoutNode], partitions: u16, epoch: Ep
             lost => take_back(lost, &trusted, partition.into()),
         };
         placement.draining.retain(|node| trusted.contains_key(node));
-        Placement { since: epoch, ..placement }
+        Placement { since: epoch, stand_ins: Vec::new(), ..placement }
     };
     let version = last.version % MAX_VERSION + 1;
     let mut layout = Layout { version, epoch, placements: (0..partitions).map(place).collect(), ..Layout::default() };

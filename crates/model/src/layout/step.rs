@@ -37,7 +37,7 @@ impl Step {
             if moved.contains(&partition) {
                 placement.finish_move(layout.epoch);
             } else if filled.contains(&partition) {
-                placement.draining.clear();
+                placement.draining.retain(|&node| placement.stand_ins.iter().any(|it| it.absent == node));
             }
         }
         for voter in &mut layout.voters {

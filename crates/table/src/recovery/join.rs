@@ -31,6 +31,7 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::returning::are_two_sound;
 use crate::{
     Table,
     repair::{
@@ -61,6 +62,8 @@ pub(crate) struct Joins {
     /// Where an operator has accepted a loss, the number of sources that will do instead of two.
     forced: Mutex<BTreeMap<PartitionId, usize>>,
     finished: Mutex<BTreeMap<PartitionId, Instant>>,
+    /// The partitions that this node has brought up to date for its [return](super::returning).
+    pub(super) caught_up: Mutex<BTreeSet<PartitionId>>,
 }
 
 impl Joins {
@@ -75,6 +78,8 @@ struct Join {
     /// The peers that can be sources, with what each said.
     sources: Vec<(NodeId, ReplicaStatus)>,
     forgot: bool,
+    /// Whether it holds only what a source has held under this placement.
+    has_mirrored: bool,
     /// Those of the shards that buckets have left or fenced, for a learner to take before it votes.
     seals: Vec<(Key, Entry)>,
     /// Of the sources that have been pulled so far: their watermarks, their damage, and what none of them held.
@@ -208,6 +213,7 @@ async fn join_group(
         let has_choice = state.partition(*partition).may_be_whole && !table.joins.forced.lock().contains_key(partition);
         !(has_choice && sources.iter().any(|(_, status)| status.is_damaged) && rule("copy_inherits_no_damage"))
     });
+    mirror_once_more(table, &mut joins).await;
     let joins = join_all(joins.into_iter().map(|join| with_seals(table, join))).await.into_iter().flatten().collect();
     let mut by_sources = BTreeMap::<Vec<NodeId>, Vec<Join>>::new();
     for join in prepare(table, joins).await? {
@@ -220,6 +226,20 @@ async fn join_group(
         pull_and_finish(table, &sources, joins).await?;
     }
     Ok(())
+}
+
+/// A partition whose mirror breaks off waits for the next attempt, so that it need not start from nothing.
+async fn mirror_once_more(table: &Arc<Table>, joins: &mut Vec<Join>) {
+    let (state, caught_up) = (table.replica.state(), table.joins.caught_up.lock().clone());
+    let returns = |Join { partition_epoch, sources, .. }: &Join| {
+        caught_up.contains(&partition_epoch.partition) && state.may_mirror(*partition_epoch) && are_two_sound(sources)
+    };
+    let returning = joins.iter().filter(|join| returns(join)).map(|join| (join.partition_epoch, &join.sources[..]));
+    let mirrored = table.mirror(returning.collect()).await;
+    joins.retain_mut(|join| {
+        join.has_mirrored = mirrored.contains(&join.partition_epoch.partition);
+        join.has_mirrored || !returns(join)
+    });
 }
 
 /// Finds two sources for each partition where it can: undamaged ones if there are, or one site's damage would spread to
@@ -259,6 +279,7 @@ async fn enquire(table: &Arc<Table>, candidates: Vec<NodeId>, partition_epochs: 
         partition_epoch,
         sources,
         forgot: false,
+        has_mirrored: false,
         seals: Vec::new(),
         watermarks: Watermarks::default(),
         damaged_ranges: Ranges::default(),
@@ -320,9 +341,9 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
             // What a learner holds from an earlier time may have been deleted and purged since. But if the sources have
             // lost something it may be the last copy of a write, so the learner then keeps it, and joins as an old disk
             // does.
-            let has_old_entries = enters && owner.replica.holds_any(partition);
-            let sound = join.sources.iter().filter(|(_, status)| !status.is_damaged).count();
-            let has_loss = sound < 2 || !txn.state().partition(partition).accepted_loss.is_empty();
+            let has_old_entries = enters && !join.has_mirrored && owner.replica.holds_any(partition);
+            owner.joins.caught_up.lock().remove(&partition);
+            let has_loss = !are_two_sound(&join.sources) || !txn.state().partition(partition).accepted_loss.is_empty();
             let keeps_them = has_old_entries && has_loss && rule("learner_erases_only_what_two_hold");
             if has_old_entries && !keeps_them {
                 txn.erase_entries(partition);

@@ -1,7 +1,8 @@
 //! Recovery of a replica that has lost something: its whole disk, its latest writes, or some rows.
 //!
 //! - A node's peers, as its [`witness`]es, tell it when its disk is empty or old, and it notices when its folder was
-//!   [`copied`]. It then has to [`join`], as the learners of a move do.
+//!   [`copied`]. It then has to [`join`], as the learners of a move do. One that is [`returning`] from an absence
+//!   keeps most of what it had.
 //! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers'
 //!   [`excerpt`]s.
 
@@ -9,6 +10,7 @@ mod copied;
 mod excerpt;
 pub(crate) mod join;
 pub(crate) mod resync;
+mod returning;
 pub(crate) mod scrub;
 pub(crate) mod witness;
 

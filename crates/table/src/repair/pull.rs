@@ -77,6 +77,8 @@ pub(crate) enum Mode {
     /// Also drops what the source's resolved watermark proves dead, and takes nothing that the resolved watermark of an
     /// earlier source does.
     Join { earlier_resolved_watermark: Watermark },
+    /// Takes whatever differs, and drops whatever the source lacks. It is for a node that does not vote.
+    Mirror,
 }
 
 /// The placement and the source's incarnation, which must still hold whenever a pull changes something.
@@ -217,6 +219,9 @@ impl Pull {
 
     /// Once this succeeds, the replica has every entry of the source's snapshot, or something newer.
     pub(super) async fn run(&self) -> Result<(), PullError> {
+        if matches!(self.mode, Mode::Mirror) && !self.damage.names.is_empty() {
+            return Err(PullError::Overtaken);
+        }
         let (mut span_queue, mut steps) = (SpanQueue::default(), FuturesUnordered::new());
         let mut found = self.compare(&self.outline).await?;
         loop {
@@ -326,6 +331,10 @@ impl Pull {
         let (terms, resolved) = (self.terms, self.status.watermarks.resolved);
         if matches!(self.mode, Mode::Merge) && rule("only_a_joiner_drops") {
             return Ok(());
+        }
+        if matches!(self.mode, Mode::Mirror) {
+            let entries = Entries::new(terms.partition_epoch.partition, span);
+            return self.table.remove_entries(entries, is_extra, move |state| terms.check(state)).await.map(drop);
         }
         let may_be_lost = |key: &Key| self.damage.names.contains(&key.name) && rule("lost_is_not_purged");
         // Resolved watermarks know only of writes, so a source that holds the write says nothing against its edit.
@@ -470,7 +479,10 @@ fn take(table: &Table, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) ->
             Mode::Join { earlier_resolved_watermark } if key.kind().is_collected() => earlier_resolved_watermark,
             _ => txn.state().partition(key.partition).resolved_watermark_for(&key),
         };
-        if takes_pulled(resolved, held, entry.stamp) || txn.is_restored_by(&key, &entry) {
+        if matches!(mode, Mode::Mirror) && held > Some(entry.stamp) {
+            txn.replace(&key, None);
+            txn.replace(&key, Some(&entry));
+        } else if takes_pulled(resolved, held, entry.stamp) || txn.is_restored_by(&key, &entry) {
             table.expect_copy(txn, &key, entry.stamp);
             txn.replace(&key, Some(&entry));
         } else if held.is_none() && !key.kind().is_mortal(entry.version()) && matches!(mode, Mode::Merge) {

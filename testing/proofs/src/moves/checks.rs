@@ -144,3 +144,54 @@ fn an_empty_disk_that_trusts_a_stale_layout_joins_from_the_wrong_nodes() {
 fn a_second_change_that_drops_the_old_replicas_loses_the_history() {
     assert_broken(Moves::new(&[[A, B, D], [A, E, D]], Some(Rule::SecondChangeKeepsOld)));
 }
+
+const AWAY_AND_BACK: [[usize; 3]; 2] = [[A, B, D], [A, B, C]];
+/// The stand-in dies too, and gets one of its own.
+const TWO_STAND_INS_IN_TURN: [[usize; 3]; 3] = [[A, B, D], [A, B, E], [A, B, C]];
+
+#[test]
+fn an_absent_node_returns_with_what_it_kept() {
+    assert_safe(Moves::new(&AWAY_AND_BACK, None).returning(&[C]));
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn an_absent_node_returns_while_tombstones_are_collected() {
+    assert_safe(Moves::new(&AWAY_AND_BACK, None).returning(&[C]).collecting());
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn an_absent_node_returns_while_a_disk_is_lost() {
+    assert_safe(Moves::new(&AWAY_AND_BACK, None).returning(&[C]).losing_a_disk());
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn an_absent_node_returns_halfway_and_falls_silent_again() {
+    assert_safe(Moves::new(&[[A, B, D], [A, B, C], [A, B, D]], None).returning(&[C]));
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn an_absent_node_returns_while_a_second_has_a_stand_in() {
+    assert_safe(Moves::new(&[[A, B, D], [A, E, D], [A, E, C]], None).returning(&[C]));
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn an_absent_node_returns_after_its_stand_in_has_died_too() {
+    assert_safe(Moves::new(&TWO_STAND_INS_IN_TURN, None).returning(&[C]));
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn an_absent_node_that_only_merges_brings_back_a_dead_put() {
+    assert_broken(Moves::new(&AWAY_AND_BACK, Some(Rule::MirrorDrops)).returning(&[C]).collecting());
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn an_absent_node_that_trusts_an_earlier_mirror_brings_back_a_dead_put() {
+    assert_broken(Moves::new(&TWO_STAND_INS_IN_TURN, Some(Rule::MirrorsAgain)).returning(&[C]).collecting());
+}

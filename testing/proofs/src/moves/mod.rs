@@ -4,6 +4,9 @@
 //! was, and the put may arrive anywhere, at any time, long after its gateway gave up. In every state, every quorum
 //! that would answer a read must give an answer that a register could give.
 //!
+//! A node that is dead or cut off is one that takes no step, so any number of such failures overlap. A stand-in is a move,
+//! and the absent node's return is the move back, in which it may mirror an owner and need not start from nothing.
+//!
 //! Left out: a pull and a read each happen at one instant, and there is one closed watermark, above both stamps.
 
 mod checks;
@@ -41,6 +44,10 @@ enum Rule {
     LatestLayoutFirst,
     /// A change during a move leaves the old replicas as they are.
     SecondChangeKeepsOld,
+    /// A mirror drops what its source lacks.
+    MirrorDrops,
+    /// A returning node mirrors once more under the placement in which it votes.
+    MirrorsAgain,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,6 +62,8 @@ enum Version {
 enum FastWriteState {
     #[default]
     Counts,
+    /// Added by a move, with the entries that it had kept. It does not vote before it has mirrored an owner.
+    Returning,
     /// Added by a move. It votes, but takes no write yet.
     AwaitsClosedWatermark,
     /// Added by a move. It votes and takes writes, and still lacks the history.
@@ -102,6 +111,8 @@ struct Node {
     pulled_resolved_watermark: bool,
     /// Whether it has heard that a disk was lost.
     knows_loss: bool,
+    /// Whether it has mirrored an owner since it last voted.
+    has_caught_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -137,6 +148,7 @@ enum Action {
     ClosedWatermark { node: usize },
     TakeClosedWatermark { node: usize, source: usize },
     Pull { node: usize, source: usize },
+    Mirror { node: usize, source: usize },
     Purge { node: usize },
     LoseDisk { node: usize, view: u8 },
 }
@@ -155,12 +167,14 @@ struct Moves {
     views: Vec<View>,
     collects: bool,
     loses_disk: bool,
+    /// The nodes that catch up while others stand in for them.
+    returning: Set,
     without: Option<Rule>,
 }
 
 impl Moves {
     fn new(targets: &[[usize; 3]], without: Option<Rule>) -> Self {
-        let mut model = Self { views: Vec::new(), collects: false, loses_disk: false, without };
+        let mut model = Self { views: Vec::new(), collects: false, loses_disk: false, returning: Set(0), without };
         model.add_view(Placement::settled(Epoch(0), ids([A, B, C])), Vec::new(), targets);
         model
     }
@@ -171,6 +185,10 @@ impl Moves {
 
     fn losing_a_disk(self) -> Self {
         Self { loses_disk: true, ..self }
+    }
+
+    fn returning(self, nodes: &[usize]) -> Self {
+        Self { returning: nodes.iter().fold(Set(0), |set, &node| set.with(node)), ..self }
     }
 
     fn obeys(&self, rule: Rule) -> bool {
@@ -225,7 +243,7 @@ impl Moves {
 
     fn serves(&self, state: &State, node: usize, view: u8) -> bool {
         let held = state.nodes[node].view;
-        state.nodes[node].status != FastWriteState::Forgot
+        !matches!(state.nodes[node].status, FastWriteState::Forgot | FastWriteState::Returning)
             && self.voters(view).has(node)
             && (held == view || !self.obeys(Rule::SamePlacement))
     }
@@ -254,8 +272,8 @@ impl Moves {
         let node = &mut state.nodes[index];
         let voted = self.voters(node.view).has(index);
         let is_learner = |view| Set::of(self.view(view).placement.learners()).has(index);
-        let is_redirected =
-            is_learner(node.view) && is_learner(view) && node.status != FastWriteState::AwaitsClosedWatermark;
+        let has_entered = !matches!(node.status, FastWriteState::AwaitsClosedWatermark | FastWriteState::Returning);
+        let is_redirected = is_learner(node.view) && is_learner(view) && has_entered;
         let is_next = self.view(view).past.ends_with(&[node.view, view]) || !self.obeys(Rule::MissedPlacementMeansJoin);
         *node = Node { view, pulled: Set(0), pulled_resolved_watermark: false, ..*node };
         if is_redirected && self.obeys(Rule::RedirectedLearnerKeeps) {
@@ -265,12 +283,15 @@ impl Moves {
                 // It keeps its rows for an accepted loss, but shows only those that a source has too.
                 *node = Node { status: FastWriteState::Forgot, holds: Version::Nothing, resolved: false, ..*node };
             }
+        } else if is_learner(view) && node.has_caught_up && self.obeys(Rule::MirrorsAgain) {
+            node.status = FastWriteState::Returning;
         } else if is_learner(view) {
             state.has_erased |= is_redirected && node.holds != Version::Nothing;
-            let holds = if self.obeys(Rule::LearnerStartsEmpty) { Version::Nothing } else { node.holds };
+            let holds =
+                if self.obeys(Rule::LearnerStartsEmpty) && !node.has_caught_up { Version::Nothing } else { node.holds };
             let waits = self.collects && self.obeys(Rule::LearnerTakesClosedWatermark);
             let status = if waits { FastWriteState::AwaitsClosedWatermark } else { FastWriteState::Catching };
-            *node = Node { status, holds, closed: false, resolved: false, ..*node };
+            *node = Node { status, holds, closed: false, resolved: false, has_caught_up: false, ..*node };
         } else if !self.voters(view).has(index) {
             *node = Node { status: FastWriteState::Counts, closed: false, resolved: false, ..*node };
         } else if !voted {
@@ -345,13 +366,15 @@ impl Moves {
                 actions.push(Action::Purge { node });
             }
         }
-        for source in self.owners(me.view).nodes().filter(|&source| source != node && is_known_node(&me.view)) {
+        for source in self.owners(me.view).nodes().filter(|&source| source != node) {
             if self.serves(state, source, me.view) {
-                let waits = me.status == FastWriteState::AwaitsClosedWatermark;
-                actions.push(if waits {
-                    Action::TakeClosedWatermark { node, source }
-                } else {
-                    Action::Pull { node, source }
+                actions.extend(match me.status {
+                    _ if !is_known_node(&me.view) => {
+                        self.returning.has(node).then_some(Action::Mirror { node, source })
+                    }
+                    FastWriteState::Returning => Some(Action::Mirror { node, source }),
+                    FastWriteState::AwaitsClosedWatermark => Some(Action::TakeClosedWatermark { node, source }),
+                    _ => Some(Action::Pull { node, source }),
                 });
             }
         }
@@ -412,6 +435,14 @@ impl Model for Moves {
                 state.nodes[node].status = FastWriteState::Catching;
             }
             Action::Pull { node, source } => self.pull(&mut state, node, source),
+            Action::Mirror { node, source } => {
+                let (from, node) = (state.nodes[source], &mut state.nodes[node]);
+                node.holds = if self.obeys(Rule::MirrorDrops) { from.holds } else { from.holds.max(node.holds) };
+                node.has_caught_up = node.status != FastWriteState::Returning;
+                if !node.has_caught_up {
+                    (node.status, node.closed) = (FastWriteState::Catching, from.closed);
+                }
+            }
             Action::Purge { node } => state.nodes[node].holds = Version::Nothing,
             Action::LoseDisk { node, view } => {
                 let status = if self.voters(view).has(node) { FastWriteState::Forgot } else { FastWriteState::Counts };

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use tokio::time::sleep;
 use tracing::info;
 
-use super::{Mix, damage::Reach};
+use super::{Mix, damage::Reach, deaths};
 use crate::{
     Calls, World,
     fake::{Dice, Image},
@@ -184,11 +184,20 @@ impl<'a> Weather<'a> {
         for _ in 0..dice.within(1..=3) {
             let victim = self.any_site(dice);
             let site = (!self.is_storm).then_some(victim);
-            self.note_trouble(site, Duration::MAX);
-            join_all((0..dice.within(self.mix.faults_at_once.clone())).map(|_| self.episodes(victim, dice.fork())))
-                .await;
+            let dead = self.mix.has_deaths.then(|| (self.any_site(dice), dice.fork()));
+            let bereft = dead.as_ref().filter(|_| !self.is_storm).map(|&(site, _)| site);
+            self.note_trouble(bereft, Duration::MAX);
+            let bout = async {
+                self.note_trouble(site, Duration::MAX);
+                let at_once = dice.within(self.mix.faults_at_once.clone());
+                join_all((0..at_once).map(|_| self.episodes(victim, dice.fork()))).await;
+            };
+            match dead {
+                Some((site, dice)) => deaths::overlap(world, site, self.is_storm, &dice, bout).await,
+                None => bout.await,
+            }
             self.recover().await;
-            self.note_trouble(site, world.elapsed());
+            [site, bereft].into_iter().for_each(|site| self.note_trouble(site, world.elapsed()));
         }
         self.is_over.set(true);
     }

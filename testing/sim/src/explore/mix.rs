@@ -40,6 +40,8 @@ pub struct Mix {
     pub(super) has_locks: bool,
     /// Whether pages, batches and caps are so small that every run crosses them.
     pub(super) has_small_limits: bool,
+    /// Whether a node dies before each bout of faults, which begins once others stand in for it.
+    pub(super) has_deaths: bool,
 }
 
 impl Mix {
@@ -67,6 +69,7 @@ impl Mix {
         has_versions: false,
         has_locks: false,
         has_small_limits: false,
+        has_deaths: false,
     };
 
     pub const DAMAGE: Self = Self { damages_rows: true, ..Self::BROAD };
@@ -104,7 +107,13 @@ impl Mix {
         has_swaps: false,
         has_interruptions: false,
         has_small_limits: false,
+        has_deaths: false,
     };
+
+    #[must_use]
+    pub fn with_deaths(&self) -> Self {
+        Self { has_deaths: true, has_ambush: false, ..self.clone() }
+    }
 
     /// The same, with conditional writes beside it.
     #[must_use]

@@ -6,7 +6,7 @@
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
 //! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries, damage or buckets that
-//! change their shards. Any of them can have conditional writes or interrupted work added, and its limits made small.
+//! change their shards. Any of them can have conditional writes, interrupted work or [`deaths`] added, and its limits made small.
 //!
 //! A request that misses what it was owed fails the run only at its end, so that it hides no worse failure. A few
 //! [`KnownFailure`]s are only reported.
@@ -15,6 +15,7 @@ mod ambush;
 mod changes;
 mod completers;
 mod damage;
+mod deaths;
 mod editors;
 mod expirers;
 mod faults;
@@ -123,11 +124,16 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
         (tuning.replace_node_after, tuning.replace_site_after) =
             (dice.millis(1_000..=9_000), dice.millis(3_000..=15_000));
     }
+    if mix.has_deaths {
+        let dice = dice.of("stand-ins");
+        (tuning.stand_in_after, tuning.stand_in_for_site_after) =
+            (dice.millis(1_000..=9_000), dice.millis(3_000..=30_000));
+    }
     let setup = Setup {
         fast_writes: true,
         seed,
         sites: dice.pick(&[3, 3, 4, 5]),
-        nodes_per_site: dice.pick(&[1, 1, 2]),
+        nodes_per_site: dice.pick(&[1, 1, 2]) + usize::from(mix.has_deaths),
         partitions: dice.pick(&[1, 2, 4, 8]),
         tuning,
         has_layout: true,

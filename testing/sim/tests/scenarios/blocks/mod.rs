@@ -11,6 +11,7 @@ mod pieces;
 mod placing;
 mod resyncing;
 mod safety;
+mod stand_ins;
 mod strays;
 
 use std::{sync::Arc, time::Duration};

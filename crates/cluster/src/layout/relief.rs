@@ -1,0 +1,141 @@
+//! Finding [stand-ins](cobble_model::layout::StandIn) for a node that has been silent for some minutes, and taking its
+//! places back when it returns.
+//!
+//! Both are ordinary moves, so a wrong guess costs only the entries that it copies. `journal/stand-ins.md` has the
+//! model behind the delays.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cobble_model::{
+    Format, Layout, NodeId, PartitionId, Placement,
+    layout::Offer,
+    mutation::{reached, rule},
+};
+use cobble_peers::rpc::{Call, Router};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{POLL_LIMIT, replace};
+use crate::{Cluster, Result};
+
+/// In bytes a second: 20 Mbit/s, unless a line has been seen to carry more. Members are taken to need half.
+const THINNEST_LINE: f64 = 2.5e6;
+/// A node asks for its places once it has been well for this part of the delay, so that one that keeps crashing does not.
+const PROBATION_DIVISOR: u32 = 3;
+/// It catches up again and again until a pass is this short, since the last one holds up its vote.
+const SHORT_PASS: Duration = Duration::from_secs(3);
+const MAX_PASSES: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+struct AskRoom;
+
+/// In bytes.
+#[derive(Serialize, Deserialize)]
+struct EntryRoom {
+    used: u64,
+    free: u64,
+}
+
+impl Call for AskRoom {
+    const ID: u8 = 140;
+    type Reply = EntryRoom;
+}
+
+pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, _, AskRoom| async move {
+        let room = cluster.room();
+        let is_well = room.takes_objects() && !cluster.host.store.is_failing();
+        let free = room.rows.free.min(cluster.settings.capacity.saturating_sub(room.used()));
+        // The other half is for its own partitions, so that standing in fills no disk.
+        Ok(EntryRoom { used: room.rows.used, free: if is_well { free / 2 } else { 0 } })
+    });
+}
+
+impl Cluster {
+    /// Those of `silent` that still have a place which some node that is up could take. It asks nobody.
+    pub(super) fn worth_relieving(&self, base: &Layout, mut silent: Vec<NodeId>) -> Vec<NodeId> {
+        let up = base.nodes.iter().filter(|node| self.is_up(node.id));
+        let offers = up.map(|node| (node.id, Offer { room: u64::MAX, line: u64::MAX })).collect();
+        let is_allowed = self.format() >= Format::RELEASE_0_4 && rule("silent_node_gets_stand_ins");
+        silent.retain(|&node| is_allowed && base.relieve(&[node], &offers, 0).is_some());
+        silent
+    }
+
+    pub(super) async fn relieve(self: &Arc<Self>, base: Arc<Layout>, silent: Vec<NodeId>) -> Result<()> {
+        let absent = base.absent_nodes();
+        let is_asked = |node: &NodeId| self.is_up(*node) && !silent.contains(node) && !absent.contains_key(node);
+        let rooms = BTreeMap::from_iter(self.poll(base.nodes.iter().map(|it| it.id).filter(is_asked), &AskRoom).await);
+        let held = base.placements.iter().flat_map(Placement::owners).filter(|node| rooms.contains_key(node)).count();
+        let entry_bytes = rooms.values().map(|room| room.used).fold(0, u64::saturating_add) / held.max(1) as u64;
+        let line = |node| self.peers.rate_to(node).map_or(0.0, |(rate, _)| rate).max(THINNEST_LINE) as u64 / 2;
+        let offers = rooms.iter().map(|(&node, room)| (node, Offer { room: room.free, line: line(node) })).collect();
+        let Some(next) = base.relieve(&silent, &offers, entry_bytes) else {
+            return Err(crate::Error::Refused("no other node has room for its entries".into()));
+        };
+        tracing::warn!("other nodes will stand in for those that do not answer: {silent:?}");
+        reached("stand_ins_are_proposed");
+        self.propose_version(base, next).await
+    }
+
+    /// The partitions that this node should take back now. While another replica is away, a stand-in that has joined
+    /// is the safer of the two.
+    fn due_back(&self, layout: &Layout) -> BTreeSet<PartitionId> {
+        let is_due = |placement: &Placement| {
+            let is_there = |&node: &NodeId| self.is_up(node) || placement.stands_in_for(node) == Some(self.id());
+            let is_calm = placement.replicas.iter().all(is_there) || !rule("return_waits_for_the_other_replicas");
+            placement.is_absent(self.id()) && (is_calm || placement.owners().contains(&self.id()))
+        };
+        layout.partitions().filter(|(_, placement)| is_due(placement)).map(|(partition, _)| partition).collect()
+    }
+
+    async fn take_back(self: &Arc<Self>, mut partitions: BTreeSet<PartitionId>, must_catch_up: bool) -> Result<()> {
+        for _ in (0..MAX_PASSES).filter(|_| must_catch_up && rule("returning_node_keeps_its_entries")) {
+            let began = Instant::now();
+            partitions = self.table.catch_up_for_return(&partitions).await;
+            if began.elapsed() < SHORT_PASS {
+                break;
+            }
+        }
+        let base = self.layout().unwrap_or_default();
+        let Some(next) = base.hand_back(self.id(), &(&partitions & &self.due_back(&base))) else { return Ok(()) };
+        tracing::info!("taking back partitions in which others have stood in for this node");
+        reached("return_is_proposed");
+        self.propose_version(base, next).await
+    }
+}
+
+/// Takes this node's places back from its stand-ins.
+pub(super) async fn run(cluster: Arc<Cluster>) {
+    let (tick, mut well_since) = (replace::tick(&cluster).min(POLL_LIMIT), Instant::now());
+    let probation = cluster.settings.tuning.stand_in_after / PROBATION_DIVISOR;
+    loop {
+        sleep(tick).await;
+        let layout = cluster.layout().unwrap_or_default();
+        let is_well = layout.placements.iter().any(|it| it.is_absent(cluster.id()))
+            && cluster.table.replica.state().is_sound()
+            && layout.voters(&[]).is_quorum(|node| cluster.is_up(node))
+            && cluster.room().rows.free > 0
+            && timeout(POLL_LIMIT, replace::until_disks_work(&cluster, tick)).await.is_ok();
+        if !is_well {
+            well_since = Instant::now();
+            continue;
+        }
+        // Where its stand-in has not joined yet, the node has never stopped voting, and the move is just called off.
+        let is_owner = |&it: &PartitionId| layout.placement(it).is_some_and(|it| it.owners().contains(&cluster.id()));
+        let (unmoved, moved): (BTreeSet<_>, BTreeSet<_>) = cluster.due_back(&layout).into_iter().partition(is_owner);
+        let outcome = if !unmoved.is_empty() {
+            cluster.take_back(unmoved, false).await
+        } else if !moved.is_empty() && well_since.elapsed() >= probation {
+            cluster.take_back(moved, true).await
+        } else {
+            continue;
+        };
+        if let Err(error) = outcome {
+            tracing::debug!("cannot take partitions back yet: {error}");
+        }
+    }
+}

@@ -1,0 +1,233 @@
+//! **Stand-ins**: nodes that vote in the place of an **absent** one, until it returns or is removed.
+//!
+//! Invariant: the replicas are in three sites, and stay so in whatever order absent nodes take their places back.
+//!
+//! A stand-in comes and goes by an ordinary move, so no quorum depends on anything here. The absent node stays in the
+//! layout with its share, and stays a draining replica, so that it keeps its entries and its blocks.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Epoch, Layout, LayoutNode, Placement, site_pair};
+use crate::{NodeId, PartitionId, Site};
+
+/// The absent node's own site takes as many partitions as its line can bring in this time. Others share the rest.
+const LONGEST_FILL: Duration = Duration::from_secs(20 * 60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StandIn {
+    pub node: NodeId,
+    pub absent: NodeId,
+}
+
+/// A node that could stand in.
+#[derive(Clone, Copy, Debug)]
+pub struct Offer {
+    /// In bytes, for entries.
+    pub room: u64,
+    /// The bytes a second that members leave of its site's line.
+    pub line: u64,
+}
+
+impl Placement {
+    /// The replicas once every absent node has returned.
+    pub fn regulars(&self) -> [NodeId; 3] {
+        self.replicas.map(|node| self.stands_in_for(node).unwrap_or(node))
+    }
+
+    pub fn stands_in_for(&self, node: NodeId) -> Option<NodeId> {
+        self.stand_ins.iter().find(|it| it.node == node).map(|it| it.absent)
+    }
+
+    pub fn is_absent(&self, node: NodeId) -> bool {
+        self.stand_ins.iter().any(|it| it.absent == node)
+    }
+
+    /// Whether a draining replica waits to be dismissed. An absent one does not.
+    pub fn has_leavers(&self) -> bool {
+        self.draining.iter().any(|&node| !self.is_absent(node))
+    }
+
+    /// Whether the node may do without the blocks from before it stood in: two regular replicas have them, and nobody
+    /// waits to hand them over.
+    pub fn defers_blocks(&self, node: NodeId) -> bool {
+        matches!(self.stand_ins[..], [only] if only.node == node) && !self.has_leavers()
+    }
+
+    /// Moves to `regulars`, with as many of `stand_ins` as still have a place. `site` knows the nodes of the layout.
+    pub(super) fn move_with<'a>(
+        &mut self,
+        regulars: [NodeId; 3],
+        stand_ins: &[StandIn],
+        site: impl Fn(NodeId) -> Option<&'a Site>,
+        epoch: Epoch,
+    ) {
+        let mut target = regulars;
+        for StandIn { node, absent } in stand_ins.iter().copied().filter(|it| site(it.node).is_some()) {
+            let is_apart = regulars.iter().chain(&target).all(|&other| other == absent || site(other) != site(node));
+            target = target.map(|other| if other == absent && is_apart { node } else { other });
+        }
+        self.move_to(target, epoch);
+        let places = target.into_iter().zip(regulars).map(|(node, absent)| StandIn { node, absent });
+        self.stand_ins = places.filter(|it| it.node != it.absent).collect();
+    }
+}
+
+impl Layout {
+    /// For each absent node, in how many partitions another stands in.
+    pub fn absent_nodes(&self) -> BTreeMap<NodeId, u32> {
+        let mut absent = BTreeMap::new();
+        self.placements.iter().flat_map(|it| &it.stand_ins).for_each(|it| *absent.entry(it.absent).or_default() += 1);
+        absent
+    }
+
+    /// The next version, in which stand-ins have taken the places of the `silent` nodes. `None` if none could be found.
+    pub fn relieve(&self, silent: &[NodeId], offers: &BTreeMap<NodeId, Offer>, entry_bytes: u64) -> Option<Self> {
+        let (mut next, mut taken) = (self.next_version(), Taken::default());
+        let sites = self.sites_of_nodes();
+        let site = |node| sites.get(&node).copied();
+        for placement in &mut next.placements {
+            for gone in placement.replicas.into_iter().filter(|node| silent.contains(node)) {
+                let absent = placement.stands_in_for(gone).unwrap_or(gone);
+                let others = placement.replicas.into_iter().chain(placement.regulars());
+                let others: BTreeSet<&Site> =
+                    others.filter(|&it| it != gone && it != absent).filter_map(site).collect();
+                let rank = |node: &LayoutNode| {
+                    let Offer { room, line } = offers.get(&node.id).filter(|_| !silent.contains(&node.id))?;
+                    let [by_node, by_site] = taken.with_one_more(node);
+                    let seconds = (by_site * u128::from(entry_bytes)).div_ceil(u128::from(*line).max(1));
+                    let stays_home = site(absent) == Some(&node.site) && seconds <= LONGEST_FILL.as_secs().into();
+                    let shares_fate = others.iter().any(|it| self.fail_together.contains(&site_pair(it, &node.site)));
+                    let fits = by_node * u128::from(entry_bytes) < u128::from(*room) && !others.contains(&node.site);
+                    // An owner has all the entries. It is the stand-in of a node that fell silent halfway back.
+                    let is_new = !placement.owners().contains(&node.id);
+                    let load = (by_node << u64::BITS) / u128::from(node.capacity.max(1));
+                    fits.then_some((is_new, shares_fate, !stays_home, seconds, load))
+                };
+                let ranked = self.nodes.iter().filter_map(|node| Some((rank(node)?, node)));
+                let Some((_, best)) = ranked.min_by_key(|(rank, _)| *rank) else { continue };
+                taken.add(best);
+                let mut stand_ins = Vec::from_iter(placement.stand_ins.iter().copied().filter(|it| it.node != gone));
+                stand_ins.push(StandIn { node: best.id, absent });
+                placement.move_with(placement.regulars(), &stand_ins, site, next.epoch);
+            }
+        }
+        (next.placements != self.placements).then_some(next)
+    }
+
+    /// The next version, in which `node` has its places in these partitions again.
+    pub fn hand_back(&self, node: NodeId, partitions: &BTreeSet<PartitionId>) -> Option<Self> {
+        let (mut next, sites) = (self.next_version(), self.sites_of_nodes());
+        for (partition, placement) in (0..=u16::MAX).map(PartitionId).zip(&mut next.placements) {
+            if partitions.contains(&partition) {
+                let others = Vec::from_iter(placement.stand_ins.iter().copied().filter(|it| it.absent != node));
+                placement.move_with(placement.regulars(), &others, |node| sites.get(&node).copied(), next.epoch);
+            }
+        }
+        (next.placements != self.placements).then_some(next)
+    }
+
+    pub(super) fn next_version(&self) -> Self {
+        Self { version: self.version + 1, epoch: self.epoch.next(), ..self.clone() }
+    }
+
+    fn sites_of_nodes(&self) -> BTreeMap<NodeId, &Site> {
+        self.nodes.iter().map(|node| (node.id, &node.site)).collect()
+    }
+}
+
+/// The partitions that one version has given to each stand-in, and to each site.
+#[derive(Default)]
+struct Taken(BTreeMap<NodeId, u128>, BTreeMap<Site, u128>);
+
+impl Taken {
+    fn with_one_more(&self, node: &LayoutNode) -> [u128; 2] {
+        [self.0.get(&node.id), self.1.get(&node.site)].map(|count| count.map_or(1, |count| count + 1))
+    }
+
+    fn add(&mut self, node: &LayoutNode) {
+        *self.0.entry(node.id).or_default() += 1;
+        *self.1.entry(node.site.clone()).or_default() += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::layout::plan;
+
+    const GB: u64 = 1_000_000_000;
+
+    fn nodes(count: u8, sites: u8) -> Vec<LayoutNode> {
+        let site = |number: u8| Site::from(&*(number % sites).to_string());
+        (0..count).map(|it| LayoutNode { id: NodeId([it; 32]), site: site(it), capacity: 4000 * GB }).collect()
+    }
+
+    fn offers(layout: &Layout, room: u64, mbit: u64) -> BTreeMap<NodeId, Offer> {
+        layout.nodes.iter().map(|node| (node.id, Offer { room, line: mbit * 125_000 })).collect()
+    }
+
+    /// How many partitions of the first node, out of 103, each site takes.
+    fn spread(all_entries: u64, mbit: u64, room_at_home: u64) -> Vec<usize> {
+        let (nodes, mut taken) = (nodes(120, 12), vec![0; 12]);
+        let layout = plan(None, &nodes, 4120, 0).unwrap().layout;
+        let mut offers = offers(&layout, 100 * GB, mbit);
+        offers.iter_mut().filter(|(id, _)| id.0[0] % 12 == 0).for_each(|(_, offer)| offer.room = room_at_home);
+        let next = layout.relieve(&[nodes[0].id], &offers, all_entries / 103).unwrap();
+        assert_eq!(next.absent_nodes(), [(nodes[0].id, 103)].into());
+        assert_eq!(next.usable_capacity(), layout.usable_capacity());
+        next.placements.iter().flat_map(|it| &it.stand_ins).for_each(|it| taken[usize::from(it.node.0[0] % 12)] += 1);
+        taken
+    }
+
+    #[test]
+    fn entries_stay_in_their_site_as_far_as_its_line_and_its_disks_allow() {
+        assert_eq!(spread(10 * GB, 100, 100 * GB)[0], 103);
+        assert_eq!(spread(10 * GB, 100, GB / 4)[0], 18);
+        let thin = spread(20 * GB, 10, 100 * GB);
+        assert!(thin.iter().all(|taken| (8..=9).contains(taken)), "{thin:?}");
+    }
+
+    proptest! {
+        #[test]
+        fn any_order_of_absences_returns_and_changes_keeps_three_sites(
+            sites in 3..6u8, events in prop::collection::vec((0..8u8, 0..12usize), 0..24),
+        ) {
+            let nodes = nodes(12, sites);
+            let mut layout = plan(None, &nodes, 16, 0).unwrap().layout;
+            for (event, number) in events {
+                let (node, all) = (nodes[number].id, layout.partitions().map(|(it, _)| it).collect());
+                let next = match event {
+                    0..=2 => layout.relieve(&[node], &offers(&layout, GB, 1), GB / 10 * u64::from(event)),
+                    3 | 4 => layout.hand_back(node, &all),
+                    5 => {
+                        let rest = Vec::from_iter(nodes.iter().filter(|it| it.id != node).cloned());
+                        Some(plan(Some(&layout), &rest, 16, 0).unwrap().layout)
+                    }
+                    _ => {
+                        let mut next = layout.next_version();
+                        next.placements.iter_mut().for_each(|it| it.finish_move(next.epoch));
+                        Some(next)
+                    }
+                };
+                let before = std::mem::take(&mut layout);
+                layout = next.unwrap_or_else(|| before.clone());
+                for (was, now) in before.placements.iter().zip(&layout.placements) {
+                    for trio in [now.replicas, now.regulars()] {
+                        prop_assert_eq!(BTreeSet::from(trio.map(|it| &layout.node(it).unwrap().site)).len(), 3);
+                    }
+                    prop_assert!(now.regulars().iter().all(|&it| now.holders().any(|holder| holder == it)));
+                    prop_assert!(event == 5 || BTreeSet::from(was.regulars()) == BTreeSet::from(now.regulars()));
+                    prop_assert!(!(3..=4).contains(&event) || !now.is_absent(node));
+                }
+                prop_assert_eq!(&postcard::from_bytes::<Layout>(&postcard::to_stdvec(&layout).unwrap()).unwrap(), &layout);
+            }
+        }
+    }
+}

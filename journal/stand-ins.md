@@ -1,0 +1,58 @@
+# Getting a dead node's votes back within the hour
+
+**The problem.** At `af9fc2a` a dead node kept its partitions for three days. It shares some with every other site, so any site that went away in that time took their quorums.
+
+## How long to wait
+
+`testing/proofs/absences.py` draws 400 years. The rates are guesses, for 120 nodes and a year: 1,440 reboots with a median of 3 minutes, 100 nights of 9 hours, 17 deaths, and 40 absences of a site with
+a median of 3 hours and a long tail. A node has 20 GB of entries, which stand-ins copy in 24 minutes, and a site's take 4 hours.
+
+| A node waits | A site waits | Hours a year in which some partition has no quorum | Such outages of over an hour | TB of entries copied |
+|---|---|---|---|---|
+| 3 days | 14 days | 339 | 34.5 | 0.3 |
+| 2 h | 14 days | 27 | 7.0 | 2.3 |
+| 30 min | 14 days | 16 | 1.0 | 2.4 |
+| 15 min | 14 days | 14 | 1.0 | 2.5 |
+| 5 min | 14 days | 13 | 1.0 | 3.5 |
+| 2 min | 14 days | 13 | 1.0 | 5.1 |
+| 15 min | 24 h | 10 | 0.7 | 3.0 |
+| **15 min** | **12 h** | 8 | 0.6 | 3.7 |
+| 15 min | 3 h | 5 | 0.4 | 5.5 |
+
+Below 15 minutes, reboots start moves and nothing is gained. What is left then is mostly the other order: a node fails while a site is away already. No quorum is left to copy from, so only stand-ins for the site
+help. Twelve hours leaves the usual absence of a night to plain repair. 3.7 TB a year is about 1 Mbit/s over all lines together. A site of one node costs what a node does, and waits as long.
+
+## What moves
+
+| Option | Why not, or why |
+|---|---|
+| Replace the node after 15 minutes | One setting. But every night would start moving 4.5 TB, and the node would return to other partitions than it holds |
+| A fourth vote that holds nothing | New quorums for every protocol |
+| Heads first, and small bodies later | Heads are about 2 of the 20 GB. But a replica lists its missing bodies by name, which suits dozens and not millions. And with a site away, one replica would serve all reads |
+| **An ordinary move, marked as temporary** | Chosen. No quorum changes. The mark keeps the absent node from being dismissed, and the stand-in from fetching old blocks |
+
+**Bodies go with their heads, so one thin line is not enough.** 20 GB over half of 20 Mbit/s take 4.4 hours, and over twelve such lines 22 minutes. So the node's own site takes what its line can bring in 20 minutes, and the others share
+the rest. A line counts as 20 Mbit/s unless the proposer has seen it carry more. These times are arithmetic: no node of that size was run. A bucket whose shard leaves its home is slower there until the node is back.
+
+The mark is a list of the regular replicas, at the end of the draining ones. So a layout without stand-ins has the bytes of format 7, and no call that carries layouts had to be doubled.
+
+## Returning
+
+A learner starts from nothing, since what it kept may have been deleted and purged. That would copy all entries again after every night. Three ideas failed on paper:
+
+- **Stop the watermarks while it is away.** Collection would stop too. And a failed write that only it holds would outlive seals that "all three replicas" had taken.
+- **Join as an old disk does.** It has no vote meanwhile, and the new quorum already needs it.
+- **Keep what lies below its cleared watermark.** Reads see through a purged entry, but a swap takes it for its base, and fails.
+
+So it **mirrors** one owner while it has no vote, and once more under the placement in which it enters. After that it is like any learner that has pulled. The second pass is a few trips, in which the partition has no replica to spare.
+In the simulator, a node with 624 entries that had missed 32 fetched 1,017 bytes of entries, against 12,335 without the mirror, and 4,250 bytes for the 4,096 of blocks that it had missed.
+
+## Checks
+
+`cobble-sim run --deaths` has a node die, or be cut off, before each bout of faults. In a spell, requests must succeed promptly once it has stand-ins. In a storm it keeps returning and dying.
+
+## What is left
+
+- A node that dies in the first 12 hours of a site's absence takes some quorums until one of them is back. With three sites that holds for the whole absence.
+- A node that dies again halfway back waits its 15 minutes anew.
+- Old blocks have two copies for three days, as before, unless a second replica falls silent.

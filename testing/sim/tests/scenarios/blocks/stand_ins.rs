@@ -1,0 +1,273 @@
+//! A dead node's votes go to stand-ins within minutes, its blocks much later, and it takes its places back cheaply.
+
+use std::time::Duration;
+
+use cobble_cluster::Tuning;
+use cobble_model::{Format, NodeId};
+use cobble_sim::{Calls, Setup, World, needs_rule};
+use futures::future::try_join_all;
+
+use super::{SMALL, Stored, copies, noise, store};
+use crate::staging::SEVERAL_COLLECTIONS;
+
+const DELAY: u64 = 30;
+
+fn prompt(sites: usize) -> Setup {
+    let [stand_in_after, stand_in_for_site_after, collection_delay] = [DELAY, 4 * DELAY, 5].map(Duration::from_secs);
+    let tuning = Tuning { stand_in_after, stand_in_for_site_after, collection_delay, ..Tuning::default() };
+    Setup { sites, nodes_per_site: 2, tuning, ..Setup::default() }
+}
+
+async fn is_relieved(w: &World, node: NodeId) {
+    let is_out = async || w.layout().placements.iter().all(|it| it.voters().all(|voter| voter != node));
+    w.until("others stand in", is_out).await;
+    w.wait(5).await;
+}
+
+fn site_of(w: &World, node: NodeId) -> Vec<NodeId> {
+    w.nodes().into_iter().filter(|&other| w.site_of(other) == w.site_of(node)).collect()
+}
+
+fn bytes_of(w: &World, call: &str) -> u64 {
+    w.net().traffic(|_, _, name| name == call).bytes
+}
+
+async fn large(w: &World, through: NodeId, key: &str) -> Stored {
+    store(w, through, key, noise(w, 24, SMALL)).await
+}
+
+#[test]
+fn by_default_a_node_that_died_an_hour_ago_and_any_absent_site_cost_no_request() {
+    needs_rule("silent_node_gets_stand_ins", || {
+        Setup { sites: 4, nodes_per_site: 2, ..Setup::default() }.run(async |w| {
+            let [dead, ..] = w.replicas("k");
+            let old = large(w, dead, "old").await;
+            old.settles(w).await;
+            w.crash(dead);
+            w.wait(14 * 60).await;
+            assert_eq!(w.layout().version, 1, "a reboot moves nothing");
+            w.wait(5 * 60).await;
+            for site in 0..4 {
+                let through = w.nodes_except(&[w.site(site), vec![dead]].concat())[0];
+                w.isolate(&w.site(site));
+                let value = w.put(through, "k").await.unwrap();
+                assert_eq!(w.get(through, "k").await.unwrap(), Some(value));
+                old.assert_readable(w, through).await;
+                large(w, through, &format!("new{site}")).await.assert_readable(w, through).await;
+                w.net().heal();
+                w.wait(20).await;
+            }
+            let stand_ins = w.layout().placements.iter().flat_map(|it| it.stand_ins.clone()).collect::<Vec<_>>();
+            assert!(stand_ins.iter().all(|it| it.absent == dead && w.site_of(it.node) == w.site_of(dead)));
+        })
+    });
+}
+
+#[test]
+fn old_blocks_wait_until_a_second_node_dies_and_then_nobody_has_to_act() {
+    needs_rule("stand_in_defers_old_blocks", || {
+        Setup { partitions: 1, ..prompt(3) }.run(async |w| {
+            let [first, second, last] = w.replicas("k");
+            let (value, old) = (w.put(last, "k").await.unwrap(), large(w, last, "old").await);
+            old.settles(w).await;
+            w.wipe(first);
+            is_relieved(w, first).await;
+            let new = large(w, last, "new").await;
+            new.settles(w).await;
+            w.wait(60).await;
+            assert!(old.blocks.iter().all(|block| copies(w, block).len() == 2));
+            assert_eq!(w.layout().moving_partitions(), 0);
+
+            w.wipe(second);
+            is_relieved(w, second).await;
+            old.settles(w).await;
+            new.settles(w).await;
+            w.wipe(last);
+            let through = w.nodes_except(&[first, second, last])[0];
+            assert_eq!(w.get(through, "k").await.unwrap(), Some(value));
+            old.assert_readable(w, through).await;
+        })
+    });
+}
+
+#[test]
+fn a_node_that_stays_dead_is_replaced_with_its_blocks() {
+    let mut setup = prompt(4);
+    setup.tuning.replace_node_after = Duration::from_secs(5 * DELAY);
+    setup.run(async |w| {
+        let [dead, through, _] = w.replicas("k");
+        let old = large(w, through, "old").await;
+        old.settles(w).await;
+        w.wipe(dead);
+        is_relieved(w, dead).await;
+        assert!(w.layout().node(dead).is_some());
+        w.until("it is replaced", async || w.layout().node(dead).is_none()).await;
+        w.settle().await;
+        old.settles(w).await;
+        assert!(w.layout().absent_nodes().is_empty() && w.is_safe_to_stop(through, dead).await);
+    })
+}
+
+#[test]
+fn a_node_that_returns_copies_little_more_than_it_missed() {
+    needs_rule("returning_node_keeps_its_entries", || {
+        for was_cut_off in [false, true] {
+            Setup { partitions: 1, ..prompt(3) }.run(async |w| {
+                let [away, through, _] = w.replicas("k");
+                let put_many = async |keys: std::ops::Range<u32>| {
+                    for some in keys.collect::<Vec<_>>().chunks(50) {
+                        try_join_all(some.iter().map(|key| w.put(through, &format!("k{key}")))).await.unwrap();
+                    }
+                };
+                put_many(0..600).await;
+                let old = large(w, through, "old").await;
+                old.settles(w).await;
+                w.converge().await;
+                let start = bytes_of(w, "Fetch");
+                if was_cut_off {
+                    w.isolate(&[away])
+                } else {
+                    w.crash(away)
+                }
+                is_relieved(w, away).await;
+                let whole = bytes_of(w, "Fetch") - start;
+                put_many(590..620).await;
+                let new = store(w, through, "new", noise(w, 2, SMALL)).await;
+                w.wait(SEVERAL_COLLECTIONS).await;
+
+                let before = ["Fetch", "FetchBlock"].map(|call| bytes_of(w, call));
+                w.heal().await;
+                w.settle().await;
+                w.converge().await;
+                old.settles(w).await;
+                new.settles(w).await;
+                assert!(w.replicas("k").contains(&away));
+                let (entries, blocks) = (bytes_of(w, "Fetch") - before[0], bytes_of(w, "FetchBlock") - before[1]);
+                println!("entries: {entries} bytes of {whole}; blocks: {blocks} bytes for {}", new.size());
+                assert!(entries < whole / 5 && (blocks as f64) < 1.5 * new.size());
+            })
+        }
+    });
+}
+
+#[test]
+fn what_was_deleted_and_purged_meanwhile_and_a_failed_write_do_not_come_back_with_it() {
+    needs_rule("returning_node_mirrors_an_owner", || {
+        Setup { partitions: 1, ..prompt(3) }.run(async |w| {
+            let [away, b, c] = w.replicas("k");
+            w.put(b, "deleted").await.unwrap();
+            let kept = w.put(b, "overwritten").await.unwrap();
+            w.converge().await;
+            let traps = (w.stop_repair(), w.net().lose(Calls::named("Store").to(b).to(c)));
+            w.put(away, "failed").await.unwrap_err();
+            w.put(away, "overwritten").await.unwrap_err();
+            assert!(w.held(away, "failed").await.is_some());
+            w.crash(away);
+            drop(traps);
+            is_relieved(w, away).await;
+            w.delete(b, "deleted").await.unwrap();
+            w.until("the tombstone is purged", async || w.held(b, "deleted").await.is_none()).await;
+
+            w.restart(away).await;
+            w.until("it may vote again", async || w.replicas("k").contains(&away)).await;
+            assert_eq!([w.held(away, "deleted").await, w.held(away, "failed").await], [None, None]);
+            w.settle().await;
+            assert_eq!(w.held(away, "overwritten").await, w.held(b, "overwritten").await);
+            w.crash(c);
+            for (key, value) in [("deleted", None), ("failed", None), ("overwritten", Some(kept))] {
+                assert_eq!(w.get(away, key).await.unwrap(), value);
+            }
+        })
+    });
+}
+
+#[test]
+fn a_node_that_dies_again_halfway_back_gets_the_same_stand_in_at_no_cost() {
+    Setup { partitions: 1, nodes_per_site: 3, ..prompt(3) }.run(async |w| {
+        let [away, b, c] = w.replicas("k");
+        w.crash(away);
+        is_relieved(w, away).await;
+        let (value, stand_ins) = (w.put(b, "k").await.unwrap(), w.layout().placements[0].stand_ins.clone());
+        let _unfinished = w.net().lose(Calls::named("AskProgress"));
+        w.restart(away).await;
+        w.until("it is on its way back", async || w.replicas("k").contains(&away)).await;
+        w.wait(3).await;
+        w.crash(away);
+        is_relieved(w, away).await;
+        assert_eq!(w.layout().placements[0].stand_ins, stand_ins);
+        w.isolate(&site_of(w, c));
+        assert_eq!(w.get(b, "k").await.unwrap(), Some(value));
+    })
+}
+
+#[test]
+fn a_node_does_not_take_its_place_back_while_another_replica_is_away() {
+    needs_rule("return_waits_for_the_other_replicas", || {
+        Setup { partitions: 1, ..prompt(3) }.run(async |w| {
+            let [flaky, b, c] = w.replicas("k");
+            w.crash(flaky);
+            is_relieved(w, flaky).await;
+            w.isolate(&site_of(w, c));
+            w.restart(flaky).await;
+            w.wait(2 * DELAY).await;
+            w.crash(flaky);
+            w.put(b, "k").await.unwrap();
+            w.heal().await;
+            w.settle().await;
+            assert!(w.replicas("k").contains(&flaky));
+        })
+    });
+}
+
+#[test]
+fn a_site_gets_stand_ins_later_and_none_while_two_are_away() {
+    prompt(5).run(async |w| {
+        let (first, through) = (w.layout(), w.site(4)[0]);
+        let old = large(w, through, "old").await;
+        old.settles(w).await;
+        w.isolate(&[w.site(0), w.site(1)].concat());
+        w.wait(6 * DELAY).await;
+        w.net().heal();
+        w.wait(DELAY).await;
+        w.isolate(&w.site(0));
+        w.wait(3 * DELAY).await;
+        assert_eq!(w.layout().version, 1);
+        for node in w.site(0) {
+            is_relieved(w, node).await;
+        }
+        w.isolate(&w.site(1));
+        old.assert_readable(w, through).await;
+        try_join_all((0..40).map(|key| w.put(through, &format!("k{key}")))).await.unwrap();
+        w.heal().await;
+        w.settle().await;
+        w.converge().await;
+        for (was, now) in first.placements.iter().zip(&w.layout().placements) {
+            assert!(was.replicas.iter().all(|node| now.replicas.contains(node)));
+        }
+    })
+}
+
+#[test]
+fn a_node_whose_disk_hangs_gets_stand_ins_and_returns_once_it_works() {
+    prompt(3).run(async |w| {
+        let [hung, through, _] = w.replicas("k");
+        w.disk(hung).hang();
+        let value = w.put(through, "k").await.unwrap();
+        is_relieved(w, hung).await;
+        w.heal().await;
+        w.settle().await;
+        assert!(w.replicas("k").contains(&hung));
+        assert_eq!(w.get(hung, "k").await.unwrap(), Some(value));
+    })
+}
+
+#[test]
+fn nobody_stands_in_while_nodes_may_go_back_to_the_last_release() {
+    let mut setup = prompt(3);
+    setup.tuning.newest_format = Format::RELEASE_0_3;
+    setup.run(async |w| {
+        w.crash(w.replicas("k")[0]);
+        w.wait(4 * DELAY).await;
+        assert_eq!(w.layout().version, 1);
+    })
+}
