@@ -167,6 +167,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-68-unframed-bodies.md](bug-68-unframed-bodies.md): an upload without a length was stored empty
 - [bug-found-disks.md](bug-found-disks.md): a new node erased the disks that it found
 - [bug-100-late-disks.md](bug-100-late-disks.md): a disk that came after `accept-loss` lost blocks
+- [bug-110-inherited-uploads.md](bug-110-inherited-uploads.md): an upload that an early build left half completed was made again
+- [bug-120-lost-deletions.md](bug-120-lost-deletions.md): why `accept-loss` keeps an object whose deletion and references were both lost
 - [bug-idle-dead-disk.md](bug-idle-dead-disk.md): an idle node did not notice a dead disk
 - [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why no program can tell
 - [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why that stays open

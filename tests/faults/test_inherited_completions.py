@@ -5,7 +5,7 @@ import os
 import time
 
 import pytest
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from steps import EVENLY_APART, answered, done, kill, texts
 
 OLD = os.environ.get("COBBLE_6F2FD36")
@@ -15,7 +15,6 @@ PARTS = f"<CompleteMultipartUpload>{PART}</CompleteMultipartUpload>".encode()
 
 @slow
 @pytest.mark.skipif(not OLD, reason="COBBLE_6F2FD36 names no program of that commit")
-@known_issue(110, "deleted objects came back", by_chance=True)
 @with_control
 def test_a_completion_that_an_early_build_left_half_done_is_not_made_again(new_cluster, monkeypatch, control):
     """In the control, members return only once the nodes have looked for such uploads."""

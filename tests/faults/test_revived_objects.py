@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from harness import each, eventually, known_issue, need, slow
+from harness import each, eventually, need, slow
 from steps import FOUR_SITES, answered, done, kill, move, stage
 
 
@@ -12,8 +12,7 @@ def stored_bytes(cluster):
 
 
 @slow
-@known_issue(120, "are back and cannot be read")
-def test_accept_loss_leaves_no_object_whose_bytes_were_freed(new_cluster):
+def test_an_object_that_accept_loss_leaves_without_bytes_is_reported_and_can_be_deleted(new_cluster):
     """lyon and gent lose meta/, and porto's comes from a backup that is older than some deletions. So the partitions
     of the blocks have lost references too."""
     cluster = new_cluster(zones=FOUR_SITES, tuning='collection_delay = "3s"')
@@ -38,8 +37,9 @@ def test_accept_loss_leaves_no_object_whose_bytes_were_freed(new_cluster):
     need(eventually(lambda: all(it.status().get("recovering_partitions") == 0 for it in cluster.nodes), 90), "joins")
     time.sleep(30)
     shown = [path for path in paths if graz.s3("HEAD", path).status == 200]
-    unreadable = sum(each(lambda path: graz.s3("GET", path).status not in (200, 404), shown))
-    assert not (unreadable and cluster.is_whole()), "status hides the unreadable objects"
+    statuses = each(lambda path: graz.s3("GET", path).status, need(shown, "revived objects"))
+    assert set(statuses) <= {404, 503}, "an object without bytes got neither 404 nor 503"
+    assert not (503 in statuses and cluster.is_whole()), "status hides the unreadable objects"
     each(lambda path: done(answered(lambda: graz.s3("DELETE", path))), shown)
     assert eventually(cluster.is_whole, 180), f"deleting them did not end the alarm: {graz.headline()}"
-    assert not unreadable, f"{unreadable} of 60 deleted objects are back and cannot be read"
+    assert all(graz.s3("HEAD", path).status == 404 for path in paths)

@@ -80,6 +80,7 @@ pub struct Objects {
     prompt_passes: Arc<Semaphore>,
     account_lookups: Semaphore,
     uses: accounts::Uses,
+    open_uploads: Option<writes::inherited_uploads::OpenUploads>,
 }
 
 impl Objects {
@@ -87,6 +88,7 @@ impl Objects {
     pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
         cluster.restamp_with(|head, stamp| schema::object::dated_head(head, stamp).ok());
         let objects = Arc::new(Self {
+            open_uploads: writes::inherited_uploads::OpenUploads::at_start_of(&cluster),
             cluster,
             transfers: Default::default(),
             queues: Default::default(),

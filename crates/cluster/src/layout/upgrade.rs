@@ -85,6 +85,12 @@ impl Cluster {
         self.format() >= format
     }
 
+    /// The format in force, unless this node has yet to hear of one or to choose one.
+    pub fn confirmed_format(&self) -> Option<Format> {
+        let state = self.peers.formats.state();
+        state.is_confirmed.then_some(state.format)
+    }
+
     /// The format that this node's store is known to have.
     pub fn saved_format(&self) -> Option<Format> {
         self.peers.formats.saved.lock().map(|saved| saved.state.format)

@@ -210,6 +210,7 @@ impl Objects {
             let block = upload.put(bytes).await?;
             return self.replace(bucket, upload.key(), (Some(content(block)), Some(&upload)), condition).await;
         }
+        self.end_inherited_upload(bucket, upload.key()).await?;
         let made = Mutex::new(Content::default());
         let remember = |block| {
             *made.lock() = content(block);
@@ -292,6 +293,7 @@ impl Objects {
         (content, upload): (Option<Content>, Option<&Upload>),
         condition: &Condition,
     ) -> Result<Stamp> {
+        self.end_inherited_upload(bucket, key).await?;
         if !condition.is_none() {
             return Box::pin(self.replace_if(bucket, key, (content, condition.claims(upload)), condition)).await;
         }

@@ -5,3 +5,4 @@ pub(crate) mod condition;
 pub(crate) mod copy;
 pub(crate) mod draft;
 pub(crate) mod lock;
+pub(crate) mod inherited_uploads;

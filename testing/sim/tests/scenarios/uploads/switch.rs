@@ -79,3 +79,37 @@ fn a_completion_that_stands_still_across_the_switch_follows_neither_an_abort_nor
         });
     }
 }
+
+#[test]
+fn an_upload_that_an_earlier_program_completed_and_left_open_is_not_made_again() {
+    needs_rule("write_ends_an_inherited_upload", || {
+        before_the_switch(None, async |s| {
+            let uploads = s.uploads("k", 3).await;
+            let open = s.w.entries(s.near, PartitionId(0)).await;
+            for upload in &uploads {
+                s.complete(s.near, upload).await.unwrap();
+            }
+            s.w.wait(3).await;
+            // All that the completions did is undone, except for their objects.
+            for (key, now) in s.w.entries(s.near, PartitionId(0)).await {
+                if key.kind() == Kind::RECEIPT || now.content.is_none() {
+                    let before = open.iter().find(|it| *it.0.name == *key.name).and_then(|it| it.1.content.clone());
+                    s.w.on(s.near, |cluster| async move { cluster.write(&key, before).await }).await.unwrap();
+                }
+            }
+            // It holds no replica, so its housekeeping finds nothing.
+            let s = Scene { near: s.far, ..s };
+            s.w.crash(s.near);
+            s.w.restart(s.near).await;
+            s.w.until("it serves", async || s.w.is_ready(s.near)).await;
+            for (upload, later) in uploads.iter().zip(["", "later", "block".repeat(20_000).leak()]) {
+                match later {
+                    "" => s.delete(upload).await,
+                    _ => s.put(upload, later).await,
+                }
+                s.complete(s.near, upload).await.unwrap();
+                assert!(s.held(upload).await == later, "{upload:?} was made again");
+            }
+        });
+    });
+}
