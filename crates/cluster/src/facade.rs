@@ -149,6 +149,10 @@ impl Cluster {
         self.table.swap(key, swap, progress).await
     }
 
+    pub fn keeping_its_place<F: Future>(&self, request: F) -> impl Future<Output = F::Output> + use<F> {
+        self.table.keeping_its_place(request)
+    }
+
     pub fn restamp_with(&self, restamp: Restamp) {
         self.table.restamp_with(restamp)
     }

@@ -24,6 +24,7 @@ pub mod shard_move;
 pub mod shards;
 pub mod swap;
 pub mod tree;
+pub mod turns;
 pub mod verdict;
 pub mod versions;
 pub mod watermarks;

@@ -17,7 +17,7 @@ pub struct NodeRecord {
     /// In bytes.
     pub capacity: u64,
     pub addresses: Vec<String>,
-    /// What it ran when it last said so. Only operators go by this.
+    /// What it ran when it last said so. It may have gone back since, so nothing that must be right goes by this.
     pub release: Option<Release>,
 }
 
@@ -114,6 +114,12 @@ impl Peers {
 
     pub fn site_of(&self, node: NodeId) -> Option<Site> {
         self.membership.roll.read().membership.get(&node).map(|record| record.site.clone())
+    }
+
+    /// Whether the node seems to run a release that knows this format, which need not be in force yet.
+    pub fn seems_to_know(&self, node: NodeId, format: Format) -> bool {
+        let said = || Some(self.membership.roll.read().membership.get(&node)?.release.as_ref()?.newest_format);
+        self.formats.state().format >= format || said() >= Some(format)
     }
 
     /// The other nodes of this site.

@@ -3,15 +3,10 @@
 //! Invariant: a value is committed only after a quorum has promised a ballot and a quorum has accepted the value under
 //! that same ballot. Each new ballot is above every one that this proposer has heard of.
 //!
-//! Proposers that compete take turns by age. A ballot's round is a time, and one that has been losing for long sets it a
-//! little in the future. Younger ballots are then refused without disturbing it, and their proposers wait for that time
-//! to pass. Otherwise a site far from the acceptors could lose to the near ones for ever. Wrong clocks only spoil the order.
-//!
-//! Clocks that were once ahead leave ballots in the future, where no lead would reach them. Proposers that meet a rival
-//! there keep their turns by the time of its ballot.
-//!
-//! An [urgent](crate::requester::urgently) proposer that has waited for one turn **jumps** the queue, with a ballot beyond
-//! every lead. The others take that for a wrong clock's, and wait for as long as the greatest lead.
+//! Proposers that compete take turns by age, or a site far from the acceptors could lose to the near ones for ever. The
+//! replicas of keys and registers [keep the turns](cobble_model::turns). The layout's voters do not, and neither does anybody
+//! until an upgrade from release 0.3 has ended. There a proposer that has been losing for long sets its ballot, which is a
+//! time, a little in the future, and the others wait for that time to pass. Wrong clocks only spoil the order.
 
 use std::time::Duration;
 
@@ -24,14 +19,10 @@ use crate::{Error, Peers, Result};
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// A ballot runs ahead of the clock by one part in this many of the time for which its proposer has been trying.
 const AGE_PER_LEAD: u32 = 8;
-/// Several times what a ballot takes from the furthest site. One that is further ahead is not waited for.
-const MAX_LEAD: Duration = Duration::from_secs(2);
-/// How far a proposer that overtakes runs ahead of the clock at the least: two of the longest trips.
-const OVERTAKING: Duration = Duration::from_millis(800);
-/// No ballot is further ahead than this, while clocks agree.
-pub const LONGEST_TURN: Duration = MAX_LEAD.saturating_add(OVERTAKING);
-/// Beyond the lead of any rival, also of one whose time is a whole lead ahead of this proposer's.
-const JUMP: Duration = MAX_LEAD.saturating_mul(4);
+/// Several times what a ballot takes from the furthest site. No rival is waited for any longer.
+pub const LONGEST_TURN: Duration = Duration::from_secs(2);
+/// It leaves room for an urgent change to get ahead of all others.
+const MAX_LEAD: Duration = Duration::from_millis(1500);
 /// With turns to keep them apart, proposers need to back off only this far.
 const MAX_DOUBLINGS: u32 = 2;
 /// It tries this many ballots even so, in case the time went on a pause of its own.
@@ -76,25 +67,14 @@ pub trait Decision {
     /// Whether its ballots are stamps of entries, and so go by the stamp clock. Others go by the date.
     const IS_OF_AN_ENTRY: bool = false;
 
-    /// Whether the ballot that has just lost, after this many others, is known to have met a proposer at work.
-    fn has_met_a_rival(&self, _losses: u32) -> bool {
+    /// Whether its acceptors keep the [turns](cobble_model::turns), so that it can ask again at once.
+    fn has_a_place(&self) -> bool {
         false
     }
 
-    /// Whether it waits for no rival's turn, but overtakes that.
-    fn overtakes(&self) -> bool {
-        false
-    }
-
-    /// Whether a rival may do so, with a ballot just above the greatest lead. The acceptors of such a decision keep the
-    /// turns themselves, so its proposers back off less.
-    fn may_be_overtaken(&self) -> bool {
-        false
-    }
-
-    /// Whether it may jump the queue. Its rivals must tell when they [have met one](Self::has_met_a_rival).
-    fn is_urgent(&self) -> bool {
-        false
+    /// How far ahead of the clock its next ballot runs at the least.
+    fn lead(&self) -> Duration {
+        Duration::ZERO
     }
 }
 
@@ -108,39 +88,33 @@ impl Peers {
     /// value that was proposed may still be chosen.
     pub async fn propose<D: Decision>(&self, mut decision: D, mut highest: Ballot) -> Result<D::Outcome> {
         let (born, mut losses) = (Instant::now(), 0);
-        // In microseconds: how far ahead of the clock the rivals' time is.
-        let mut shift = 0;
-        let now = |shift| if D::IS_OF_AN_ENTRY { self.now() } else { self.date() }.micros().saturating_add(shift);
+        let now = || if D::IS_OF_AN_ENTRY { self.now() } else { self.date() }.micros();
         while losses < MIN_BALLOTS || born.elapsed() < CONTENTION_TIMEOUT {
-            let (began, is_senior) = (Instant::now(), losses > 0 && rule("oldest_proposer_goes_first"));
-            let mut lead = if is_senior { MAX_LEAD.min((began - born) / AGE_PER_LEAD) } else { Duration::ZERO };
-            if decision.overtakes() {
-                lead = lead.max(OVERTAKING);
-            }
-            if decision.is_urgent() && began - born >= MAX_LEAD && rule("urgent_change_jumps") {
-                lead += JUMP;
-            }
-            let ballot = Ballot::after(highest, now(shift).saturating_add(lead.as_micros() as u64), self.random());
+            let (began, has_a_place) = (Instant::now(), decision.has_a_place());
+            let is_senior = losses > 0 && !has_a_place && rule("oldest_proposer_goes_first");
+            let lead = decision.lead().max(if is_senior {
+                MAX_LEAD.min((began - born) / AGE_PER_LEAD)
+            } else {
+                Duration::ZERO
+            });
+            let ballot = Ballot::after(highest, now().saturating_add(lead.as_micros() as u64), self.random());
             highest = match try_ballot(&mut decision, ballot).await {
                 Ok(outcome) | Err(Stop::Done(outcome)) => return Ok(outcome),
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Outbid(other)) => other.max(ballot),
             };
-            let lost_at = now(0);
-            if decision.has_met_a_rival(losses) && rule("turns_follow_ballots_that_are_ahead") {
-                // As if that ballot had the greatest lead, so that this proposer gets ahead of nobody who was there before.
-                shift = shift.max(highest.round.saturating_sub(lost_at).saturating_sub(MAX_LEAD.as_micros() as u64));
-            }
-            let rivals_lead = Duration::from_micros(highest.round.saturating_sub(lost_at.saturating_add(shift)));
-            let longest = if decision.may_be_overtaken() { LONGEST_TURN } else { MAX_LEAD };
-            let rivals_turn = if highest > ballot && rivals_lead <= longest { rivals_lead } else { Duration::ZERO };
-            if !decision.overtakes() {
-                self.back_off(began, losses.min(if decision.may_be_overtaken() { 0 } else { MAX_DOUBLINGS })).await;
+            let rivals_lead = Duration::from_micros(highest.round.saturating_sub(now()));
+            let rivals_turn =
+                if highest > ballot && rivals_lead <= LONGEST_TURN { rivals_lead } else { Duration::ZERO };
+            // A ballot that takes longer loses its place, and two such could outbid each other for ever.
+            let has_kept_it = has_a_place && began.elapsed() < LONGEST_TURN;
+            if has_kept_it {
+                sleep(MIN_BACKOFF.saturating_sub(began.elapsed())).await;
+            } else {
+                self.back_off(began, if has_a_place { 0 } else { losses.min(MAX_DOUBLINGS) }).await;
                 sleep(rivals_turn).await;
-            } else if losses > 0 {
-                self.back_off(began, 0).await;
             }
-            losses += 1;
+            losses += u32::from(!has_kept_it || born.elapsed() >= CONTENTION_TIMEOUT);
         }
         Err(Error::Overloaded)
     }

@@ -21,4 +21,5 @@ mod registers;
 mod removed_rules;
 mod shard_moves;
 mod swaps;
+mod turns;
 mod versions;

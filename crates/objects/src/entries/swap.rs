@@ -19,23 +19,20 @@ use cobble_cluster::{
     requester::regardless,
 };
 use cobble_model::{
-    Content, Date, Entry, Key, Stamp, UploadId, Watermark,
+    Content, Entry, Key, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
     shard_move::{self, Access},
     swap::Lineage,
 };
 use futures::future::try_join3;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Bucket, Error, Objects, Result,
     entries::{Signs, seals::Shows},
     schema::object::{Head, Provisional},
 };
-
-/// How long a swap waits for those of the same key through this gateway.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// How long a swap waits for a plain write that has declared its [intent](crate::entries::intent). The old set is final sooner,
 /// unless a site is away.
@@ -76,15 +73,13 @@ impl Claims<'_> {
 impl Objects {
     /// Replaces the key's entry if that passes `test`. Returns the new stamp. `None` means that it did not pass, and
     /// that nobody will ever see `content`. So does [`Error::Conflict`]. After any other error it may yet take effect.
-    /// If `bucket` has a [fence](crate::schema::versioning::Fence), the caller answers for the key's versions. The ballot
-    /// passes `least`, and goes before those of requests that were `born` later.
+    /// If `bucket` has a [fence](crate::schema::versioning::Fence), the caller answers for the key's versions.
     pub(crate) async fn swap_entry(
         &self,
         bucket: &Bucket,
         key: &Key,
         (content, claims): (Option<Content>, Claims<'_>),
         test: Test<'_>,
-        (least, born): (Watermark, Option<Date>),
     ) -> Result<Option<Stamp>> {
         let (upload, bounds) = match claims {
             Claims::New(upload) | Claims::Promoted(upload) => (Some(upload), None),
@@ -101,8 +96,7 @@ impl Objects {
             frees_room: matches!(claims, Claims::Kept | Claims::Promoted(_)),
             passes_fence: bucket.fence.is_some(),
             base: bounds.map(|it| it.latest_base).filter(|_| rule("completion_keeps_to_its_permit")),
-            least: bounds.map_or(least, |it| least.max(it.above)),
-            born,
+            least: bounds.map(|it| it.above).unwrap_or_default(),
             ..Swap::new(content, &test)
         };
         match self.swap_in_turn(bucket, key, swap, upload).await? {
@@ -111,7 +105,7 @@ impl Objects {
         }
     }
 
-    /// The same for any `swap`, once those of the same key through this gateway have ended.
+    /// The same for any `swap`.
     pub(crate) async fn swap_in_turn(
         &self,
         bucket: &Bucket,
@@ -131,8 +125,6 @@ impl Objects {
         upload: Option<&Upload>,
         sighted: Option<UploadId>,
     ) -> Result<Option<Stamp>> {
-        let (queue, arrived) = (self.queues.of(key), self.now());
-        let _turn = timeout(QUEUE_TIMEOUT, queue.lock()).await.map_err(|_| Error::Conflict)?;
         let (is_live, test) = (swap.content.is_some() || swap.remake.is_some(), swap.test);
         let (has_met_an_object, sighted, unsighted) = (AtomicBool::new(false), Mutex::new(sighted), Mutex::new(None));
         let test = |current: Option<(Stamp, &Bytes)>| {
@@ -142,7 +134,7 @@ impl Objects {
             unsighted.lock().clone_from(&met);
             met.is_none() && test(current)
         };
-        let mut swap = Swap { test: &test, born: swap.born.or(Some(arrived)), ..swap };
+        let mut swap = Swap { test: &test, ..swap };
         let mut progress = SwapProgress::default();
         loop {
             let (place, SwapOutcome { swapped, found, .. }) =

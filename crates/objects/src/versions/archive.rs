@@ -48,10 +48,6 @@ pub(crate) struct Seen<'a> {
     pub current: Option<(Version, History)>,
     /// Its bytes, with a date. No other head of the key has ever had the same.
     pub head: Option<Bytes>,
-    /// How far ahead of the clock the ballot of a step runs.
-    pub lead: Duration,
-    /// When the request began to wait for its turn.
-    pub born: Option<Date>,
     /// How long the request has been trying.
     pub age: Duration,
 }
@@ -149,8 +145,6 @@ impl Objects {
             stamp: entry.as_ref().map(|it| it.stamp),
             current: None,
             head: None,
-            lead: Duration::ZERO,
-            born: None,
             age: Duration::ZERO,
         };
         if let Some(Entry { stamp, content: Some(content) }) = entry {
@@ -300,8 +294,6 @@ impl Objects {
             let held = held.map(|(stamp, head)| dated_head(head, stamp)).transpose();
             held.is_ok_and(|held| held == seen.head) || !rule("step_follows_the_head_that_it_read")
         };
-        let least =
-            Watermark::at(if seen.lead.is_zero() { 0 } else { (self.cluster.stamp_time() + seen.lead).micros() });
         // Others may know already that the bucket has versioning.
         let may_have_versions =
             seen.bucket.versioning().is_some() || (seen.bucket.fence.is_some() && rule("fence_ends_the_upload_too"));
@@ -309,7 +301,7 @@ impl Objects {
             Box::pin(self.finish_upload_of(seen)).await?;
         }
         let key = seen.bucket.object_key(seen.key);
-        match self.swap_entry(&seen.bucket, &key, (content, claims), &is_seen, (least, seen.born)).await {
+        match self.swap_entry(&seen.bucket, &key, (content, claims), &is_seen).await {
             Err(Error::Conflict | Error::Cluster(Fenced)) => Ok(false),
             made => Ok(made?.is_some()),
         }

@@ -27,8 +27,6 @@ const REMOVALS_IN_STEP: Limit = Limit::new(64, 2);
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// It makes this many attempts even so, since one on a large object may take longer than that.
 const MIN_ATTEMPTS: u32 = 3;
-/// Enough for an attempt over the longest links. Other proposers do not wait for a ballot that is 2 s ahead.
-const MAX_LEAD: Duration = Duration::from_millis(1900);
 
 /// What became of a version that was to be deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,10 +56,8 @@ impl<T> Attempt<T> {
 }
 
 impl Objects {
-    /// Repeats `attempt` on the key's latest head until it is done. Requests through this gateway take turns.
-    ///
-    /// Those through different gateways go by age. One that has lost sets its ballots in the future, and others' swaps
-    /// wait for that time, as in any contest of proposers. Otherwise a near site could keep a far one out for ever.
+    /// Repeats `attempt` on the key's latest head until it is done. It keeps its place at the key's replicas meanwhile.
+    /// Requests through one gateway queue there, since each would archive the same version.
     pub(crate) async fn change_versions<'k, T, F: Future<Output = Result<Attempt<T>>>>(
         &self,
         bucket: &Bucket,
@@ -69,29 +65,31 @@ impl Objects {
         attempt: impl Fn(Seen<'k>) -> F,
     ) -> Result<T> {
         let queue = self.queues.of(&bucket.archived_key(key, Number::default()));
-        let (deadline, born) = (Instant::now() + CONTENTION_TIMEOUT, Some(self.now()));
-        let _turn = timeout(CONTENTION_TIMEOUT, queue.lock()).await.map_err(|_| Error::Contended)?;
-        let (mut bucket, began, mut lead) = (bucket.clone(), Instant::now(), Duration::ZERO);
-        for attempts in 1.. {
-            let seen = Seen { lead, born, age: began.elapsed(), ..self.read_head(&bucket, key).await? };
-            bucket = seen.bucket.clone();
-            let place = seen.place.clone();
-            let outcome = attempt(seen).await;
-            if let Some(newer) = self.after_fresh_start(&bucket, &place, &outcome) {
-                bucket = newer;
-                continue;
-            }
-            match outcome? {
-                Attempt::Done(outcome) => {
-                    note_progress();
-                    return Ok(outcome);
+        let deadline = Instant::now() + CONTENTION_TIMEOUT;
+        let attempts = async move {
+            let _turn = timeout(CONTENTION_TIMEOUT, queue.lock()).await.map_err(|_| Error::Contended)?;
+            let (mut bucket, began) = (bucket.clone(), Instant::now());
+            for attempts in 1.. {
+                let seen = Seen { age: began.elapsed(), ..self.read_head(&bucket, key).await? };
+                bucket = seen.bucket.clone();
+                let place = seen.place.clone();
+                let outcome = attempt(seen).await;
+                if let Some(newer) = self.after_fresh_start(&bucket, &place, &outcome) {
+                    bucket = newer;
+                    continue;
                 }
-                _ if Instant::now() > deadline && attempts > MIN_ATTEMPTS => break,
-                Attempt::Lost if rule("oldest_request_takes_the_next_step") => lead = MAX_LEAD.min(began.elapsed() / 2),
-                Attempt::Lost | Attempt::Again => {}
+                match outcome? {
+                    Attempt::Done(outcome) => {
+                        note_progress();
+                        return Ok(outcome);
+                    }
+                    _ if Instant::now() > deadline && attempts > MIN_ATTEMPTS => break,
+                    Attempt::Lost | Attempt::Again => {}
+                }
             }
-        }
-        Err(Error::Contended)
+            Err(Error::Contended)
+        };
+        self.cluster.keeping_its_place(attempts).await
     }
 
     pub(crate) fn token_after(&self, seen: &Seen<'_>) -> Token {

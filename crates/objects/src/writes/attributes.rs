@@ -87,7 +87,7 @@ impl Objects {
         seen: Object,
         change: impl Fn(&mut Attributes) + Sync,
     ) -> Result<ControlFlow<()>> {
-        let (entry_key, revision, born) = (bucket.object_key(key), self.cluster.random() as u32, Some(self.now()));
+        let (entry_key, revision) = (bucket.object_key(key), self.cluster.random() as u32);
         let (mut room, mut covered) = (self.reservation(bucket), self.changed(seen, revision, &change).1);
         loop {
             room.cover(Usage { metadata: covered, ..Usage::default() }).await?;
@@ -108,7 +108,6 @@ impl Objects {
                 keeps_blocks: true,
                 frees_room: covered == 0,
                 passes_fence: true,
-                born,
                 ..Swap::new(None, &test)
             };
             match room.spend(self.swap_in_turn(bucket, &entry_key, swap, None)).await {

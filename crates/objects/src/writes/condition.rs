@@ -7,7 +7,7 @@ use cobble_cluster::{
     Error::{Fenced, Late, Moved, MovedMeanwhile},
     Upload,
 };
-use cobble_model::{BlockRef, Content, Date, Entry, Key, Stamp, Watermark};
+use cobble_model::{BlockRef, Content, Date, Entry, Key, Stamp};
 use parking_lot::Mutex;
 
 use crate::{
@@ -318,7 +318,7 @@ impl Objects {
             *why_not = summary.and_then(|it| condition.check_version(it, is_deletion)).and_then(is_original).err();
             why_not.is_none()
         };
-        let made = self.swap_entry(bucket, key, new, &test, (Watermark::default(), None)).await?;
+        let made = self.swap_entry(bucket, key, new, &test).await?;
         made.ok_or_else(|| why_not.into_inner().unwrap_or(Error::PreconditionFailed))
     }
 }

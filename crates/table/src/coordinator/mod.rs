@@ -13,16 +13,21 @@ mod median;
 mod quorum;
 mod read;
 mod register;
+mod riders;
 mod shard_move;
 mod site_cache;
 mod source;
 mod stamp_clock;
 mod swap;
 mod tally;
+mod ticket;
 mod votes;
 mod write;
 
-use std::{collections::BTreeMap, sync::OnceLock};
+use std::{
+    collections::BTreeMap,
+    sync::{OnceLock, atomic::AtomicU64},
+};
 
 use cobble_model::{Entry, Key, NodeId};
 use cobble_peers::rpc::Router;
@@ -53,10 +58,11 @@ pub(crate) struct Coordinator {
     /// What each replica with a slow disk last said that it holds, in bytes.
     sizes: Mutex<BTreeMap<NodeId, f64>>,
     restamp: OnceLock<Restamp>,
+    last_ticket: AtomicU64,
     wide_rounds: tokio::sync::Semaphore,
     lookups: crowds::Crowds<lookup::Lookups>,
-    changes: crowds::Crowds<register::Queue>,
-    urgent_changes: crowds::Crowds<register::Queue>,
+    changes: crowds::Crowds<riders::Riders>,
+    urgent_changes: crowds::Crowds<riders::Riders>,
 }
 
 impl Coordinator {
@@ -67,6 +73,7 @@ impl Coordinator {
             acknowledged: Default::default(),
             sizes: Mutex::default(),
             restamp: OnceLock::new(),
+            last_ticket: AtomicU64::default(),
             wide_rounds: tokio::sync::Semaphore::new(list::WIDE_ROUNDS),
             lookups: Default::default(),
             changes: Default::default(),
@@ -94,5 +101,6 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     acknowledged::routes(router);
     site_cache::routes(router);
     fence::routes(router);
+    riders::routes(router);
     tally::routes(router);
 }

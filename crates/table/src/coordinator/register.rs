@@ -2,35 +2,33 @@
 //!
 //! They decide what two gateways must never both win, such as a bucket's name. [`lookup`](super::lookup) reads them.
 //!
-//! A node runs one ballot at a time for each register. The changes that wait for their turn **ride** in it: after the
-//! promises, each is handed the value that the one before it has made. Each runs in its own caller's task, so it is judged
-//! as that caller's, and any of them may be given up without harm to the others.
+//! A node runs one ballot at a time for each register. The changes that wait for their turn [ride](super::riders) in it.
 //!
 //! Urgent changes have a queue of their own, as if they were another node's, so no member's request can hold them up.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Ballot, Date, PartitionId, mutation::rule};
+use cobble_model::{Ballot, Date, Format, Key, Kind, NodeId, PartitionId, mutation::rule};
 use cobble_peers::{
     Error, Result,
-    paxos::{Decision, Phase, Stop, require_promises},
+    paxos::{Decision, LONGEST_TURN, Phase, Stop, require_promises},
     requester::{is_urgent, last_look},
 };
-use parking_lot::Mutex;
-use tokio::{
-    sync::{mpsc, oneshot},
-    time::timeout,
-};
+use tokio::sync::{Mutex, mpsc};
 
-use super::quorum::Fanout;
+use super::{
+    quorum::Fanout,
+    riders::{Message, Proposal, Riders},
+    ticket::{Precedence, Ticket},
+};
 use crate::{
     Table,
-    replica::calls::{Accept, Prepare, Register},
+    replica::{
+        calls::{Accept, Prepare},
+        registers,
+    },
 };
-
-/// How long a ballot waits for a rider's last look, which seldom waits for anything. A slower one gets a later ballot.
-const BOARDING: Duration = Duration::from_millis(100);
 
 /// A register's value, and the ballot that chose it. A later choice has a ballot of a later round.
 #[derive(Clone, Debug)]
@@ -54,44 +52,6 @@ pub struct Changed {
     pub agreed: Agreed,
 }
 
-/// This node's changes of one register.
-#[derive(Default)]
-pub(super) struct Queue {
-    turn: tokio::sync::Mutex<()>,
-    riders: Mutex<Vec<Rider>>,
-}
-
-/// It is sent one message at a time, and is closed once its change has ended or has got its own turn.
-type Rider = mpsc::UnboundedSender<Message>;
-
-enum Message {
-    Apply(Draft, oneshot::Sender<Draft>),
-    /// Of the ballot in which it was last applied.
-    Ended(Result<Agreed>),
-}
-
-/// A value on its way through the changes of one ballot.
-#[derive(Clone)]
-struct Draft {
-    value: Option<Bytes>,
-    unchanged_for: Duration,
-}
-
-impl Queue {
-    fn riders(&self) -> Vec<Rider> {
-        let mut riders = self.riders.lock();
-        riders.retain(|rider| !rider.is_closed());
-        riders.clone()
-    }
-}
-
-/// `None` if the rider has gone, or is slow.
-async fn apply_in(rider: &Rider, draft: Draft) -> Option<Draft> {
-    let (next, applied) = oneshot::channel();
-    rider.send(Message::Apply(draft, next)).ok()?;
-    timeout(BOARDING, applied).await.ok()?.ok()
-}
-
 impl Table {
     /// Replaces a register's value by what `change` makes of it, or leaves it if that is `None`. `change` may run several
     /// times, and may be shown its own earlier result.
@@ -113,74 +73,96 @@ impl Table {
         let name = &Bytes::copy_from_slice(name);
         let is_apart = is_urgent() && rule("urgent_changes_queue_apart");
         let queues = if is_apart { &self.coordinator.urgent_changes } else { &self.coordinator.changes };
-        let (queue, mut own) = (queues.enter(name), Own { change, value: Ok(None) });
-        let (rider, mut messages) = mpsc::unbounded_channel();
-        queue.riders.lock().push(rider);
-        let mut turn = pin!(queue.turn.lock());
-        let _turn = loop {
-            tokio::select! {
-                biased;
-                Some(message) = messages.recv() => match message {
-                    Message::Apply(mut draft, next) => {
-                        own.apply(&mut draft).await?;
-                        drop(next.send(draft));
-                    }
-                    Message::Ended(agreed) => return own.outcome(Some(agreed?)),
-                },
-                turn = &mut turn => break Some(turn),
-                () = async {}, if !rule("changes_share_a_ballot") => break None,
+        let (riders, id) = (&**queues.enter(name), self.peers.random());
+        let own = &Mutex::new(Own { change, known, ballot: Ballot::default(), value: Ok(None) });
+        let propose = async {
+            let _turn = if rule("changes_share_a_ballot") { Some(riders.turn.lock().await) } else { None };
+            let key = Key::new(PartitionId::of(name, self.partitions()), Kind::REGISTER, &[name]);
+            let goes_first = is_urgent() && rule("urgent_change_jumps");
+            let ticket = self.new_ticket(if goes_first { Precedence::Urgent } else { Precedence::Ordinary });
+            let (waiting, (has_lost, aboard, guests)) = (riders.ids(), Default::default());
+            let change = Change { table: self, name, key, ticket, riders, id, own, has_lost, aboard, guests };
+            let agreed = self.peers.propose(change, Ballot::default()).await;
+            // Those that have waited through all of this would fail in the same way, one after another.
+            if let Err(error @ (Error::NoQuorum { .. } | Error::Overloaded)) = &agreed {
+                riders.end(&waiting, &Err(error.clone()));
             }
+            agreed
         };
-        drop(messages);
-
-        let (waiting, partition) = (queue.riders(), PartitionId::of(name, self.partitions()));
-        let (riders, was_at_rest) = (Vec::new(), false);
-        let change = Change { table: self, name, known, partition, queue: &queue, own: &mut own, riders, was_at_rest };
-        let agreed = self.peers.propose(change, Ballot::default()).await;
-        // Those that have waited through all of this would fail in the same way, one after another.
-        if let Err(error @ (Error::NoQuorum { .. } | Error::Overloaded)) = &agreed {
-            waiting.iter().for_each(|rider| drop(rider.send(Message::Ended(Err(error.clone())))));
-        }
-        own.outcome(agreed?)
+        let agreed = tokio::select! {
+            biased;
+            Some(agreed) = async { ride(own, riders.join(id)).await }, if rule("changes_share_a_ballot") => Some(agreed?),
+            agreed = propose => agreed?,
+        };
+        Ok(own.lock().await.value.clone()?.zip(agreed).map(|(value, agreed)| Changed { value, agreed }))
     }
 }
 
 /// One caller's change.
 struct Own<F> {
     change: F,
-    /// What it last made, or why it has been withdrawn for good.
+    known: Option<Known>,
+    /// The ballot in which it was last applied. Only that one's outcome agrees with what `change` has last seen.
+    ballot: Ballot,
+    /// What it made there, or why it has been withdrawn for good.
     value: Result<Option<Bytes>>,
 }
 
 impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Own<F> {
-    /// Leaves the draft as it is if it fails.
-    async fn apply(&mut self, draft: &mut Draft) -> Result<()> {
+    /// The value that it must begin from, if the replicas have nothing as new.
+    fn knows_better(&self, proposal: &Proposal) -> Option<&Known> {
+        self.known.as_ref().filter(|known| Some(known.agreed.ballot.round) > proposal.base)
+    }
+
+    /// Leaves the proposal as it is if it fails.
+    async fn apply(&mut self, proposal: &mut Proposal) -> Result<()> {
+        self.ballot = proposal.ballot;
         self.value.clone()?;
-        let value = (self.change)(draft.value.as_ref()).or_else(|| draft.value.clone());
-        if value != draft.value {
-            last_look(draft.unchanged_for).await.inspect_err(|error| self.value = Err(error.clone()))?;
-            *draft = Draft { value: value.clone(), unchanged_for: Duration::ZERO };
+        let value = (self.change)(proposal.value.as_ref()).or_else(|| proposal.value.clone());
+        if value != proposal.value {
+            last_look(proposal.unchanged_for).await.inspect_err(|error| self.value = Err(error.clone()))?;
+            (proposal.value, proposal.unchanged_for) = (value.clone(), Duration::ZERO);
         }
         self.value = Ok(value);
         Ok(())
     }
+}
 
-    fn outcome(self, agreed: Option<Agreed>) -> Result<Option<Changed>> {
-        Ok(self.value?.zip(agreed).map(|(value, agreed)| Changed { value, agreed }))
+/// Takes part in other changes' ballots, until one of those has ended.
+async fn ride<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send>(
+    own: &Mutex<Own<F>>,
+    mut messages: mpsc::UnboundedReceiver<Message>,
+) -> Option<Result<Agreed>> {
+    loop {
+        let (message, mut own) = (messages.recv().await?, own.lock().await);
+        match message {
+            Message::Apply(mut proposal, next) => {
+                if !next.is_closed() && proposal.ballot > own.ballot && own.knows_better(&proposal).is_none() {
+                    match own.apply(&mut proposal).await {
+                        Ok(()) => drop(next.send(proposal)),
+                        Err(withdrawn) => return Some(Err(withdrawn)),
+                    }
+                }
+            }
+            Message::Ended(Ok(agreed)) if agreed.ballot != own.ballot && rule("rider_heeds_only_its_last_ballot") => {}
+            Message::Ended(outcome) => return Some(outcome),
+        }
     }
 }
 
+/// The ballots of one change, and of those that ride with it.
 struct Change<'a, F> {
     table: &'a Arc<Table>,
     name: &'a Bytes,
-    known: Option<Known>,
-    partition: PartitionId,
-    queue: &'a Queue,
-    own: &'a mut Own<F>,
-    /// Those that were applied in the latest ballot.
-    riders: Vec<Rider>,
-    /// Whether the latest promises showed no ballot under way.
-    was_at_rest: bool,
+    key: Key,
+    ticket: Arc<Ticket>,
+    riders: &'a Riders,
+    id: u64,
+    own: &'a Mutex<Own<F>>,
+    has_lost: bool,
+    /// The riders of the latest ballot, on this node and on others.
+    aboard: Vec<u64>,
+    guests: Vec<(NodeId, Vec<u64>)>,
 }
 
 impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F> {
@@ -188,54 +170,71 @@ impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F
     type Outcome = Option<Agreed>;
 
     async fn prepare(&mut self, ballot: Ballot) -> Phase<Bytes, Self> {
-        let name = self.name;
-        let prepare = || Prepare { name: name.clone(), ballot: Some(ballot) };
-        let promises = self.table.gather(self.partition, Fanout::All, prepare).await?;
-        let is_at_rest = |it: &Register| it.accepted.as_ref().is_some_and(|(accepted, _)| *accepted == it.promised);
-        self.was_at_rest = promises.answers().all(is_at_rest);
+        let (table, name, has_rivals) = (self.table, self.name, std::mem::replace(&mut self.has_lost, true));
+        let promises = if self.has_a_place() {
+            self.ticket.enter(&self.key);
+            let prepare = || registers::Prepare { name: name.clone(), ballot, ticket: self.ticket.number() };
+            table.gather(self.key.partition, Fanout::All, prepare).await?
+        } else {
+            table
+                .gather(self.key.partition, Fanout::All, || Prepare { name: name.clone(), ballot: Some(ballot) })
+                .await?
+        };
         require_promises(ballot, promises.answers().map(|register| register.promised))?;
-        let current = promises.answers().filter_map(|register| register.accepted.as_ref()).max();
-        let (mut changed_at, mut value) = current.map(|(ballot, value)| (ballot.round, value.clone())).unzip();
-        if let Some(known) = self.known.as_ref().filter(|known| Some(known.agreed.ballot.round) > changed_at) {
-            if known.is_in_doubt && value.is_none() {
+        let current = promises.answers().filter_map(|register| register.accepted.clone()).max();
+        let after = |current: Option<(Ballot, Bytes)>| {
+            let (base, value) = current.map(|(ballot, value)| (ballot.round, value)).unzip();
+            Proposal {
+                ballot,
+                base,
+                value,
+                unchanged_for: table.peers.date().since(Date::from_micros(base.unwrap_or(0))),
+            }
+        };
+        let (mut proposal, mut own) = (after(current), self.own.lock().await);
+        if own.ballot > ballot {
+            return Err(Stop::Outbid(own.ballot));
+        } else if let Some(Known { agreed, is_in_doubt }) = own.knows_better(&proposal) {
+            if *is_in_doubt && proposal.value.is_none() {
                 return Err(Error::NoQuorum { unreachable: Vec::new() }.into());
-            } else if known.agreed.ballot.round >= ballot.round {
-                return Err(Stop::Outbid(known.agreed.ballot));
+            } else if agreed.ballot.round >= ballot.round {
+                return Err(Stop::Outbid(agreed.ballot));
             }
-            (changed_at, value) = (Some(known.agreed.ballot.round), Some(known.agreed.value.clone()));
+            proposal = after(Some((agreed.ballot, agreed.value.clone())));
         }
-        let unchanged_for = self.table.peers.date().since(Date::from_micros(changed_at.unwrap_or(0)));
-        let mut draft = Draft { value, unchanged_for };
         // A change that is withdrawn still carries the riders, or a row of such would keep them waiting.
-        let is_wanted = self.own.apply(&mut draft).await.is_ok();
-        self.riders.clear();
-        for rider in self.queue.riders() {
-            if let Some(applied) = apply_in(&rider, draft.clone()).await {
-                draft = applied;
-                self.riders.push(rider);
-            }
-        }
-        draft.value.filter(|_| is_wanted || !self.riders.is_empty()).ok_or(Stop::Done(None))
+        let is_wanted = own.apply(&mut proposal).await.is_ok();
+        drop(own);
+        self.aboard = self.riders.board(&mut proposal, Some(self.id)).await;
+        let tours = has_rivals && self.has_a_place() && !is_urgent() && rule("site_shares_a_ballot");
+        self.guests = if tours { table.tour_site(name, &mut proposal).await } else { Vec::new() };
+        proposal
+            .value
+            .filter(|_| is_wanted || !self.aboard.is_empty() || !self.guests.is_empty())
+            .ok_or(Stop::Done(None))
     }
 
     async fn accept(&mut self, ballot: Ballot, value: &Bytes) -> Phase<(), Self> {
         let name = self.name;
         let accept = || Accept { name: name.clone(), ballot, value: value.clone() };
-        require_promises(ballot, self.table.gather(self.partition, Fanout::All, accept).await?.answers().copied())
+        self.ticket.use_turn();
+        require_promises(ballot, self.table.gather(self.key.partition, Fanout::All, accept).await?.answers().copied())
     }
 
     async fn commit(&mut self, ballot: Ballot, value: Bytes) -> Phase<Option<Agreed>, Self> {
         let agreed = Agreed { ballot, value };
-        self.riders.iter().for_each(|rider| drop(rider.send(Message::Ended(Ok(agreed.clone())))));
+        self.riders.end(&self.aboard, &Ok(agreed.clone()));
+        self.table.tell_guests(self.name, std::mem::take(&mut self.guests), &agreed);
+        // It may have boarded another node's ballot meanwhile.
+        require_promises(ballot, [self.own.lock().await.ballot].into_iter())?;
         Ok(Some(agreed))
     }
 
-    fn has_met_a_rival(&self, losses: u32) -> bool {
-        // A second ballot is above all that the first has met, so only a rival can make it lose.
-        !self.was_at_rest || losses > 0
+    fn has_a_place(&self) -> bool {
+        self.table.peers.formats.state().format >= Format::RELEASE_0_4
     }
 
-    fn is_urgent(&self) -> bool {
-        is_urgent()
+    fn lead(&self) -> Duration {
+        if is_urgent() && !self.has_a_place() { LONGEST_TURN } else { Duration::ZERO }
     }
 }

@@ -11,7 +11,7 @@ use cobble_model::{
     mutation::rule,
     shard_move::{refuses_plain_writes, turns_writes_away},
 };
-use cobble_peers::{Error, LateWrite, Result, paxos::LONGEST_TURN, requester};
+use cobble_peers::{Error, LateWrite, Result, requester};
 use futures::{FutureExt, future::join};
 use tokio::time::{Instant, sleep};
 
@@ -24,8 +24,8 @@ use crate::{
     },
 };
 
-/// How long a write waits for swaps to end, before it goes among them.
-const PATIENCE: Duration = Duration::from_millis(1500);
+/// That of release 0.3. Only wrong clocks put a ballot further ahead.
+const LONGEST_LEAD: Duration = Duration::from_millis(2800);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Written {
@@ -129,25 +129,15 @@ impl Table {
     }
 
     /// Does what [`Heard::cleared_above`] does, once no swap of the key has a ballot ahead of the clock. A write that was stamped
-    /// above one, and then given up, could beat a write that began later. If the swaps go on, it fails as a late write,
-    /// although nothing has been sent.
-    pub async fn wait_out_leads(self: &Arc<Self>, key: &Key, mut heard: Heard, least: Watermark) -> Result<Heard> {
-        let began = Instant::now();
-        loop {
-            heard = heard.cleared_above(key, least)?;
-            let ballot = heard.held.filter(|held| held.is_swapped()).map_or(0, |held| held.time).max(heard.promised);
-            let lead = Duration::from_micros(ballot.saturating_sub(self.peers.now().micros()));
-            let is_swapped = key.swap_promise().is_some();
-            // Only wrong clocks put a ballot further ahead.
-            if lead.is_zero() || lead > LONGEST_TURN || !is_swapped || !rule("write_waits_out_a_lead") {
-                return Ok(heard);
-            } else if began.elapsed() + lead > PATIENCE {
-                let stamp = heard.next_stamp(self.peers.now(), Stamp::writer(self.peers.random()));
-                return Err(Error::Late(LateWrite { stamp, has_passed_a_quorum: true }));
-            }
+    /// above one, and then given up, could beat a write that began later.
+    pub async fn wait_out_leads(&self, key: &Key, heard: Heard, least: Watermark) -> Result<Heard> {
+        let heard = heard.cleared_above(key, least)?;
+        let ballot = heard.held.filter(|held| held.is_swapped()).map_or(0, |held| held.time).max(heard.promised);
+        let lead = Duration::from_micros(ballot.saturating_sub(self.peers.now().micros()));
+        if !lead.is_zero() && lead <= LONGEST_LEAD && key.swap_promise().is_some() && rule("write_waits_out_a_lead") {
             sleep(lead).await;
-            heard = Box::pin(self.ask(key)).await?;
         }
+        Ok(heard)
     }
 
     /// A write's second trip, after a first that learned `heard`.

@@ -235,6 +235,7 @@ async fn fast_write(
             node.replica.fast_write_states.open(entry.stamp, joined);
             txn.merge(&key, &entry);
         } else if asked.held != Some(entry.stamp) {
+            node.replica.contests.expect_write(&key, gateway);
             return Ok(FastWriteVote::Refused(asked));
         } else if is_closed {
             return Err(Refusal::BelowWatermark);

@@ -18,8 +18,9 @@ pub(crate) mod positions;
 mod promise_filter;
 pub(crate) mod range;
 mod rebuild;
-mod registers;
+pub(crate) mod registers;
 mod relay;
+pub(crate) mod rivals;
 pub(crate) mod room;
 pub mod rows;
 pub(crate) mod serve;
@@ -70,6 +71,7 @@ pub struct Replica {
     jobs: jobs::Sender<writer::Job>,
     fast_write_states: fast_write::FastWriteStates,
     relayed: relay::Bodies,
+    contests: rivals::Contests,
 }
 
 impl Replica {
@@ -115,6 +117,7 @@ impl Replica {
             jobs,
             fast_write_states: fast_write::FastWriteStates::default(),
             relayed: Default::default(),
+            contests: Default::default(),
         })
     }
 
@@ -142,6 +145,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     serve::routes(router);
     stamp_clock::routes(router);
     swap::routes(router);
+    rivals::routes(router);
 }
 
 impl Table {

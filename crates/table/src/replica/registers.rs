@@ -8,15 +8,34 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_model::{Ballot, Content, Entry, Key, Kind, NodeId, PartitionId, mutation::rule};
 use cobble_peers::rpc::{Refusal, Router};
+use serde::{Deserialize, Serialize};
 
 use super::{
     State, SyncPriority, Txn,
-    calls::{Accept, At, PartitionEpoch, Prepare, Register, Voted},
+    calls::{self, Accept, At, PartitionEpoch, QuorumRequest, Register, Voted},
 };
 use crate::Table;
 
+/// A prepare that waits for its [turn](cobble_model::turns).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    pub name: Bytes,
+    pub ballot: Ballot,
+    pub ticket: u64,
+}
+
+impl QuorumRequest for Prepare {
+    const ID: u8 = 181;
+    type Answer = Register;
+}
+
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(prepare);
+    router.on(|table, from, At(partition_epoch, Prepare { name, ballot, ticket })| async move {
+        let [_, register] = keys(partition_epoch, &name);
+        let ballot = table.await_turn(&register, (ticket, from), ballot.round).await.then_some(ballot);
+        prepare(table, from, At(partition_epoch, calls::Prepare { name, ballot })).await
+    });
     router.on(accept);
 }
 
@@ -64,7 +83,7 @@ impl Table {
 async fn prepare(
     table: Arc<Table>,
     from: NodeId,
-    At(partition_epoch, call): At<Prepare>,
+    At(partition_epoch, call): At<calls::Prepare>,
 ) -> Result<Voted<Register>, Refusal> {
     let keys = keys(partition_epoch, &call.name);
     let used = keys.to_vec();
@@ -86,7 +105,7 @@ async fn accept(
     At(partition_epoch, call): At<Accept>,
 ) -> Result<Voted<Ballot>, Refusal> {
     let keys = keys(partition_epoch, &call.name);
-    let used = keys.to_vec();
+    let (used, register) = (keys.to_vec(), keys[1].clone());
     let change = move |txn: &mut Txn| {
         let [_, register] = &keys;
         if !rule("promises_are_kept") {
@@ -98,5 +117,7 @@ async fn accept(
         }
         Ok(promised(txn, &keys))
     };
-    table.vote_writing(from, (partition_epoch, SyncPriority::Now), used, change).await
+    let voted = table.vote_writing(from, (partition_epoch, SyncPriority::Now), used, change).await;
+    table.replica.contests.end_turn(&register, from, call.ballot.round);
+    voted
 }

@@ -203,6 +203,7 @@ async fn head_and_guards(rows: &dyn Rows, key: &Key) -> Result<[Option<Head>; 3]
 
 async fn ask(table: Arc<Table>, gateway: NodeId, At(partition_epoch, ask): At<Ask>) -> Result<Voted<Asked>, Refusal> {
     let (key, table) = (&partition_epoch.key(ask.name), &table);
+    table.replica.contests.expect_write(key, gateway);
     let look = |_: &PartitionState| async move {
         let [head, seal, promise] = head_and_guards(&*table.replica.store, key).await?;
         let state = table.replica.state();
@@ -226,13 +227,20 @@ async fn store(
     {
         fetch(&table, holder, partition_epoch, &key).await;
     }
+    let (contests, own_key, stamp) = (&table.replica.contests, key.clone(), entry.stamp);
+    let _arrival = contests.order_write(&key, stamp, (source == Source::Writer).then_some(gateway)).await;
     let (keys, node) = (key.with_guards(), table.clone());
     let change = move |txn: &mut Txn| {
         if source == Source::Writer && is_closed(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
             return Err(Refusal::BelowWatermark);
         }
-        if source != Source::Eraser {
-            txn.require_in_time(&key, entry.stamp)?;
+        if source != Source::Eraser
+            && let Err(late) = txn.require_in_time(&key, stamp)
+        {
+            let vote = (stamp, partition_epoch.since, txn.state().admit(partition_epoch)?);
+            let is_write_back = matches!(source, Source::Copy { .. }) && !stamp.is_tentative();
+            let repeats = is_write_back && node.replica.contests.has_voted(&key, &vote);
+            return repeats.then(|| Stored { seal: seal_of(txn, &key), kept: Kept::Superseded }).ok_or(late);
         }
         match source {
             // An acknowledgement would count on a greater entry that the copy of the shard may not have.
@@ -254,7 +262,9 @@ async fn store(
         Ok(Stored { seal, kept: if is_held { Kept::held(reports_confirmed(entry.stamp)) } else { Kept::Superseded } })
     };
     let priority = if source == Source::Spare { SyncPriority::Soon } else { SyncPriority::Now };
-    table.vote_writing(gateway, (partition_epoch, priority), keys, change).await
+    let voted = table.vote_writing(gateway, (partition_epoch, priority), keys, change).await?;
+    contests.note_vote(&own_key, || (stamp, partition_epoch.since, voted.incarnations.clone()));
+    Ok(voted)
 }
 
 /// Merges an entry from a gateway, unless the closed watermark keeps it out, and returns the seal.

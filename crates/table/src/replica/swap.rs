@@ -8,14 +8,11 @@ use bytes::Bytes;
 use cobble_model::{
     Content, Entry, Key, NodeId, Stamp, Watermark,
     fast_write::AbortAnswer,
-    mutation::{reached, rule},
+    mutation::reached,
     swap::{EarlyLineage, InTime, Lineage, Promised},
     verdict::{Holding, Version},
 };
-use cobble_peers::{
-    paxos::LONGEST_TURN,
-    rpc::{Call, Refusal, Router},
-};
+use cobble_peers::rpc::{Call, Refusal, Router};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -27,7 +24,7 @@ use super::{
 use crate::Table;
 
 cobble_model::record!(
-/// With the time at which the promised request began.
+/// With the ticket of the promised request, by which release 0.3 keeps the turns.
 const PROMISE: (Option<InTime>, u64) = "promise of a swap");
 cobble_model::record!(
 /// With the replica that accepted it, since repair may carry the row to others.
@@ -44,8 +41,8 @@ pub(crate) struct PrepareSwap {
     pub name: Bytes,
     /// The ballot's time.
     pub ballot: Option<u64>,
-    /// When the request began. Older ones go first.
-    pub born: u64,
+    #[serde(rename = "born")]
+    pub ticket: u64,
     pub want_content: bool,
     /// The request's own, which it gives up unless a reader may have returned it.
     pub fast_write: Option<Stamp>,
@@ -131,16 +128,6 @@ pub fn promised(row: Option<&Head>, own: NodeId, resolved: Watermark) -> Promise
     Promised::new(row.stamp.time, row.head.as_ref().and_then(|head| PROMISE.decode_or_pad(head).ok()?.0), own, resolved)
 }
 
-/// Whether an older request has a promise that is yet to be kept, and whose time has not come. Refusing a ballot is always
-/// safe, so wrong clocks only spoil the order.
-fn is_anothers_turn(row: Option<&Head>, held: Option<Stamp>, born: u64, now: u64) -> bool {
-    let Some(Head { stamp: Stamp { time, .. }, head: Some(head), .. }) = row else { return false };
-    (now..=now.saturating_add(LONGEST_TURN.as_micros() as u64)).contains(time)
-        && held.is_none_or(|held| held.time < *time)
-        && PROMISE.decode(head).is_ok_and(|(_, other)| other < born)
-        && rule("older_swap_keeps_its_turn")
-}
-
 impl Txn {
     pub(super) fn promised(&self, key: &Key) -> Promised {
         let row = key.swap_promise().and_then(|promise| self.held(&promise));
@@ -168,21 +155,26 @@ fn side_keys(key: &Key) -> Result<(Key, Key), Refusal> {
 async fn prepare(
     table: Arc<Table>,
     from: NodeId,
-    At(partition_epoch, PrepareSwap { name, ballot, born, want_content, fast_write }): At<PrepareSwap>,
+    At(partition_epoch, PrepareSwap { name, ballot, ticket, want_content, fast_write }): At<PrepareSwap>,
 ) -> Result<Voted<Prepared>, Refusal> {
     let (key, node) = (partition_epoch.key(name), table.clone());
     let (promise, lineage) = side_keys(&key)?;
+    let (ballot, _arrival) = match ballot {
+        Some(time) if table.await_turn(&key, (ticket, from), time).await => {
+            (ballot, table.order_promise(&key, time).await)
+        }
+        _ => (None, None),
+    };
     let (keys, own_key) = ([key.with_guards(), vec![lineage.clone()]].concat(), key.clone());
     let change = move |txn: &mut Txn| {
         let (key, own) = (&own_key, txn.state().id);
         let (held, promised) = (txn.held(key).cloned(), txn.promised(key));
         let (stamp, watermarks) = (held.as_ref().map(|it| it.stamp), txn.state().partition(key.partition).watermarks);
         let bound = promised.bound(stamp, &watermarks);
-        let must_wait = is_anothers_turn(txn.held(&promise), stamp, born, node.peers.now().micros());
-        let ballot = ballot.filter(|&time| time > bound && !is_frozen(txn, key) && !must_wait);
+        let ballot = ballot.filter(|&time| time > bound && !is_frozen(txn, key));
         if let Some(time) = ballot {
             let in_time = promised.after(time, stamp).in_time.map(|held| (own, held));
-            txn.merge(&promise, &entry(Stamp { time, writer: 0 }, PROMISE.encode(&(in_time, born))));
+            txn.merge(&promise, &entry(Stamp { time, writer: 0 }, PROMISE.encode(&(in_time, ticket))));
         }
         let is_confirmed = stamp.is_none_or(node.replica.fast_write_states.confirmation_check());
         let past = txn.state().partition(key.partition).past_of(held.as_ref());
@@ -223,9 +215,9 @@ async fn accept(
     let key = partition_epoch.key(call.name.clone());
     table.admit_ranked(&key, &call.entry, if call.needs_room { Rank::New } else { Rank::Deletion }).await?;
     let (_, lineage) = side_keys(&key)?;
-    let keys = [key.with_guards(), vec![lineage.clone()]].concat();
+    let (keys, own_key, stamp) = ([key.with_guards(), vec![lineage.clone()]].concat(), key.clone(), call.entry.stamp);
     let change = move |txn: &mut Txn| {
-        let (held, stamp) = (txn.held(&key).map(|held| held.stamp), call.entry.stamp);
+        let held = txn.held(&key).map(|held| held.stamp);
         let watermarks = &txn.state().partition(key.partition).watermarks;
         if is_frozen(txn, &key) {
             return Err(Refusal::BelowWatermark);
@@ -236,7 +228,10 @@ async fn accept(
         txn.merge(&lineage, &entry(stamp, LINEAGE.encode(&(txn.state().id, call.lineage))));
         Ok(seal_of(txn, &key))
     };
-    table.vote_writing(from, (partition_epoch, SyncPriority::Now), keys, change).await
+    let voted = table.vote_writing(from, (partition_epoch, SyncPriority::Now), keys, change).await;
+    let contests = &table.replica.contests;
+    contests.end_turn(&own_key, from, stamp.time);
+    voted.inspect(|voted| contests.note_vote(&own_key, || (stamp, partition_epoch.since, voted.incarnations.clone())))
 }
 
 #[test]

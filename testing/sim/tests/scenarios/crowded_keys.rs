@@ -4,13 +4,11 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use cobble_model::NodeId;
 use cobble_objects::{Bucket, Versioning};
-use cobble_sim::{Setup, World};
+use cobble_sim::{Setup, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
 use self::Work::*;
-
-const LENGTH: Duration = Duration::from_secs(60);
 
 /// What a client does, over and over.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -28,7 +26,7 @@ enum Work {
 
 #[derive(Clone, Copy, Debug)]
 struct Crowd {
-    seed: u64,
+    seconds: u64,
     /// In milliseconds: the round trip between two sites is drawn from this range.
     round_trips: (u64, u64),
     has_a_site_away: bool,
@@ -71,7 +69,7 @@ async fn request(w: &World, node: NodeId, bucket: &Arc<Bucket>, work: Work) -> R
 impl Crowd {
     /// Runs so many clients of each kind, spread over the sites.
     fn run(self, clients: &[(Work, usize)]) -> Vec<Seen> {
-        Setup { seed: self.seed, sites: 12, partitions: 1, fast_writes: true, ..Setup::default() }.run(async |w| {
+        Setup { sites: 12, partitions: 1, fast_writes: true, ..Setup::default() }.run(async |w| {
             w.use_small_bodies();
             let (all, replicas) = (Vec::from_iter((0..12).flat_map(|site| w.site(site))), w.replicas(""));
             let mut round_trips = [[Duration::ZERO; 12]; 12];
@@ -92,7 +90,7 @@ impl Crowd {
             w.wait(20).await;
 
             let site = |node| all.iter().position(|&it| it == node).unwrap();
-            let (nodes, end) = (w.nodes_except(away), w.elapsed() + LENGTH);
+            let (nodes, end) = (w.nodes_except(away), w.elapsed() + Duration::from_secs(self.seconds));
             let client = async |node, work| {
                 let mut distances =
                     replicas[away.len()..].iter().map(|&it| round_trips[site(node)][site(it)]).collect::<Vec<_>>();
@@ -122,9 +120,49 @@ impl Crowd {
     }
 }
 
+fn at_equal_distances(has_a_site_away: bool, clients: &[(Work, usize)]) -> Vec<Seen> {
+    let seen = Crowd { seconds: 30, round_trips: (200, 200), has_a_site_away }.run(clients);
+    assert!(seen.iter().all(|it| it.failed == 0), "{seen:?}");
+    seen
+}
+
+fn write_beside_swaps_and_tags(has_a_site_away: bool) {
+    let seen = at_equal_distances(has_a_site_away, &[(Put, 12), (Swap, 3), (Tag, 3)]);
+    assert!(seen[0].percentile(98) <= 2.5 && seen[2].made >= 30, "{seen:?}");
+}
+
+#[test]
+fn plain_writes_take_two_trips_beside_swaps_and_changes_of_tags() {
+    needs_rule("promise_waits_for_earlier_writes", || write_beside_swaps_and_tags(false));
+}
+
+#[test]
+fn so_they_do_with_a_site_away_and_starve_nobody() {
+    needs_rule("write_waits_for_an_earlier_promise", || write_beside_swaps_and_tags(true));
+}
+
+#[test]
+fn twelve_sites_that_swap_one_key_commit_every_five_trips_or_sooner() {
+    for (rule, has_a_site_away) in [("oldest_ticket_goes_first", false), ("refused_rival_leaves", true)] {
+        needs_rule(rule, || {
+            let seen = at_equal_distances(has_a_site_away, &[(Swap, 12)]);
+            assert!(seen[0].made >= 30, "{seen:?}");
+        });
+    }
+}
+
+#[test]
+fn reads_do_not_chase_the_changes_of_a_key() {
+    for has_a_site_away in [false, true] {
+        let seen = at_equal_distances(has_a_site_away, &[(Put, 12), (Tag, 12), (Get, 6)]);
+        assert!(seen[2].percentile(98) <= 2.5, "{seen:?}");
+    }
+}
+
 #[test]
 #[ignore = "it prints the figures of docs/benchmarks.md"]
 fn count_the_trips() {
+    let _without = std::env::var("COBBLE_WITHOUT").ok().map(|rule| cobble_model::mutation::without(&rule));
     let loads: [&[_]; 8] = [
         &[(Put, 12), (Get, 3)],
         &[(Put, 12), (Swap, 3), (Tag, 3), (Get, 3), (List, 2)],
@@ -140,7 +178,7 @@ fn count_the_trips() {
         for (round_trips, has_a_site_away) in
             [(200, 200), (40, 300)].into_iter().flat_map(|it| [(it, false), (it, true)])
         {
-            let seen = Crowd { seed: 0, round_trips, has_a_site_away }.run(clients);
+            let seen = Crowd { seconds: 60, round_trips, has_a_site_away }.run(clients);
             println!("  {round_trips:?} ms, away {has_a_site_away}: {seen:?}");
         }
     }

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use cobble_cluster::Tuning;
 use cobble_judge::Value;
-use cobble_model::NodeId;
-use cobble_sim::{Edits, Setup, Shows, Started, known_issue, known_issue_among, needs_rule};
+use cobble_model::{Format, NodeId};
+use cobble_sim::{Edits, Setup, Shows, Started, known_issue, needs_rule};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
@@ -31,6 +32,10 @@ impl Scene<'_> {
         stalled.catches(2).await;
         self.w.until("one replica has it", async || self.held(self.replicas[0]).await.is_some()).await;
         self.w.pause(x);
+        if call == "AcceptSwap" {
+            // Until its turn has lapsed, no rival gets a promise.
+            self.w.wait(2).await;
+        }
         meanwhile().await;
         stalled.release();
         self.w.resume(x);
@@ -162,37 +167,39 @@ fn changes_of_tags_all_succeed_beside_each_other_and_beside_overwrites() {
 #[test]
 fn a_write_that_was_given_up_just_after_a_contest_undoes_no_later_one() {
     needs_rule("write_waits_out_a_lead", || {
-        for seed in 0..8 {
-            scene(Setup { seed, ..Setup::default() }, async |s| {
-                let ([x, y], moment) = (s.gateways, || sleep(Duration::from_millis(40)));
-                s.set_round_trips(10).await;
-                let (stalled, late) = (s.hold("Store", x, &[]), s.put(x));
-                stalled.catches(3).await;
-                s.swap(y, None).await.unwrap().unwrap();
-                s.until_equal(&s.replicas).await;
-                stalled.release();
-                late.await.unwrap();
+        for (seed, newest_format) in (0..8).flat_map(|seed| [(seed, Format::NEWEST), (seed, Format::RELEASE_0_3)]) {
+            scene(
+                Setup { seed, tuning: Tuning { newest_format, ..Tuning::default() }, ..Setup::default() },
+                async |s| {
+                    let ([x, y], moment) = (s.gateways, || sleep(Duration::from_millis(40)));
+                    s.set_round_trips(10).await;
+                    let (stalled, late) = (s.hold("Store", x, &[]), s.put(x));
+                    stalled.catches(3).await;
+                    s.swap(y, None).await.unwrap().unwrap();
+                    s.until_equal(&s.replicas).await;
+                    stalled.release();
+                    late.await.unwrap();
 
-                let (on_its_way, _given_up) = (s.hold("Store", x, &[]), s.put(x));
-                on_its_way.catches(3).await;
-                s.w.pause(x);
-                moment().await;
-                let last = s.put(y).await.ok();
-                on_its_way.release();
-                moment().await;
-                assert_eq!(s.get(y).await.unwrap(), last);
-                s.w.crash(x);
-            });
+                    let (on_its_way, _given_up) = (s.hold("Store", x, &[]), s.put(x));
+                    on_its_way.catches(3).await;
+                    s.w.pause(x);
+                    moment().await;
+                    let last = s.put(y).await.ok();
+                    on_its_way.release();
+                    moment().await;
+                    assert_eq!(s.get(y).await.unwrap(), last);
+                    s.w.crash(x);
+                },
+            );
         }
     });
 }
 
 #[test]
 fn one_change_of_tags_does_not_hold_up_a_busy_key_for_good() {
-    known_issue_among(Shows::OnSomeDraws, "still slow", [40, 250], tag_a_busy_key);
+    [40, 250].into_iter().for_each(tag_a_busy_key);
 }
 
-/// Every PUT must succeed, also while the known issue lasts.
 fn tag_a_busy_key(round_trip: u64) {
     for seed in 0..2 {
         scene(fast_writing(seed), async |s| {
@@ -224,4 +231,40 @@ fn tag_a_busy_key(round_trip: u64) {
             );
         });
     }
+}
+
+#[test]
+fn a_gateway_that_dies_in_its_turn_holds_up_its_rivals_for_two_seconds() {
+    needs_rule("silent_rival_loses_its_place", || {
+        scene(Setup::default(), async |s| {
+            let [x, y] = s.gateways;
+            s.set_round_trips(100).await;
+            let (lost, _dying) = (s.lose("AcceptSwap", x, &[]), s.swap(x, None));
+            lost.catches(3).await;
+            s.w.crash(x);
+            let began = s.w.elapsed();
+            s.swap(y, None).await.unwrap().unwrap();
+            assert!(s.w.elapsed() - began < Duration::from_millis(2500));
+        })
+    });
+}
+
+#[test]
+fn a_read_ends_with_its_write_back_although_the_key_has_been_swapped_again() {
+    needs_rule("replica_repeats_its_vote", || {
+        scene(Setup::default(), async |s| {
+            let ([_, b, c], [x, y]) = (s.replicas, s.gateways);
+            s.set_round_trips(40).await;
+            let (_repair, slow) = (s.w.stop_repair(), s.hold("AcceptSwap", x, &[b]));
+            let first = s.swap(x, None).await.unwrap();
+            let (_unheard, write_back) = (s.lose("Read", y, &[c]), s.hold("Store", y, &[]));
+            let read = s.get(y);
+            write_back.catches(1).await;
+            slow.release();
+            s.swap(x, first).await.unwrap().unwrap();
+            s.until_equal(&s.replicas).await;
+            write_back.release();
+            assert_eq!(read.await.unwrap(), first);
+        })
+    });
 }

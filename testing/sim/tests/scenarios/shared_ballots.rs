@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_cluster::requester::{Requester, Withdrawn, on_behalf_of};
 use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, Shows, Started, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, Started, World, needs_rule};
 use futures::future::{BoxFuture, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -121,7 +121,7 @@ fn changes_that_wait_for_one_without_a_quorum_fail_with_it() {
 
 #[test]
 fn six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead() {
-    needs_rule("turns_follow_ballots_that_are_ahead", || {
+    needs_rule("oldest_ticket_goes_first", || {
         for seed in 0..4 {
             Setup { seed, sites: 6, partitions: 1, ..Setup::default() }.run(async |w| {
                 let set = |node| w.on(node, |cluster| async move { cluster.change(NAME, |_| Some("x".into())).await });
@@ -141,14 +141,42 @@ fn six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead() {
     });
 }
 
-/// Nodes do not share ballots with each other, and about 30 get their turns in the time that a change waits.
 #[test]
 fn changes_through_120_nodes_at_once_all_succeed() {
-    known_issue(Shows::Always, "Overloaded", || {
+    needs_rule("site_shares_a_ballot", || {
         Setup { sites: 12, nodes_per_site: 10, ..Setup::default() }.run(async |w| {
             for result in join_all((0..).zip(w.nodes()).map(|(mark, node)| append(w, node, mark))).await {
                 result.unwrap();
             }
+        })
+    });
+}
+
+#[test]
+fn a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_that_was_chosen() {
+    needs_rule("rider_heeds_only_its_last_ballot", || {
+        Setup { nodes_per_site: 3, ..Setup::default() }.run(async |w| {
+            let ([rider, first, second], far) = (w.site(0).try_into().unwrap(), w.site(1)[0]);
+            let behind_a_rival = async |node, mark| {
+                let (slow, _rival) = (w.net().hold(Calls::named("Accept").from(far)), append(w, far, mark + 10));
+                slow.catches(3).await;
+                drop(append(w, node, mark));
+                sleep(Duration::from_millis(200)).await;
+                slow.release();
+            };
+            let (stalled, news) =
+                (w.net().hold(Calls::named("Prepare").from(rider)), w.net().hold(Calls::named("Alight")));
+            let riding = append(w, rider, 0);
+            behind_a_rival(first, 1).await;
+            news.catches(1).await;
+            let lost = w.net().lose(Calls::named("Accept").from(second));
+            behind_a_rival(second, 2).await;
+            lost.catches(2).await;
+            w.crash(second);
+            news.release();
+            stalled.release();
+            let result = riding.await.unwrap().unwrap();
+            assert!(append(w, far, 3).await.unwrap().unwrap().starts_with(&result));
         })
     });
 }

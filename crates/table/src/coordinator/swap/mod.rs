@@ -13,7 +13,7 @@ use std::{future::ready, sync::Arc};
 
 use bytes::Bytes;
 use cobble_model::{
-    Content, Date, Entry, Key, Stamp, UploadId, Watermark,
+    Content, Entry, Key, Stamp, UploadId, Watermark,
     mutation::rule,
     swap::{FirstAttempt, Lineage},
 };
@@ -22,7 +22,7 @@ use futures::FutureExt;
 
 pub(crate) use self::proposer::HEAD_START;
 use self::proposer::Proposer;
-use super::Found;
+use super::{Found, ticket::Ticket};
 use crate::Table;
 
 /// A condition on the stamp and head of a key's live entry. It may be asked several times. Settling changes the stamp.
@@ -52,14 +52,12 @@ pub struct Swap<'a> {
     pub passes_fence: bool,
     /// What its stamp must pass.
     pub least: Watermark,
-    /// When the request began, if that was before its first ballot.
-    pub born: Option<Date>,
 }
 
 impl<'a> Swap<'a> {
     pub fn new(content: Option<Content>, test: Test<'a>) -> Self {
-        let (remake, base, keeps_blocks, frees_room, passes_fence, least, born) = Default::default();
-        Self { content, test, remake, base, keeps_blocks, frees_room, passes_fence, least, born }
+        let (remake, base, keeps_blocks, frees_room, passes_fence, least) = Default::default();
+        Self { content, test, remake, base, keeps_blocks, frees_room, passes_fence, least }
     }
 
     /// One that changes nothing, and so only finds out what the key holds.
@@ -100,7 +98,7 @@ pub struct Progress {
     /// The stamps under which the content may be out already.
     attempts: Vec<Stamp>,
     first: FirstAttempt,
-    born: Option<Date>,
+    ticket: Option<Arc<Ticket>>,
     has_met_fence: bool,
     is_outbid: bool,
 }
@@ -201,10 +199,8 @@ impl Table {
     }
 
     async fn read_by_ballot(self: &Arc<Self>, key: &Key, attempts: Vec<Stamp>, shard: ShardIs) -> Result<Outcome> {
-        // Readers wait for it, so no older request keeps it out.
-        let swap = Swap { born: Some(Date::UNIX_EPOCH), ..Swap::idle() };
         let mut progress = Progress { shard, purpose: Purpose::Read, attempts, ..Progress::default() };
         let upload = (UploadId::new(self.peers.random()), |_| ready(Ok(())));
-        Proposer::new(self, key, &swap, &mut progress, upload).run().await
+        Proposer::new(self, key, &Swap::idle(), &mut progress, upload).run().await
     }
 }

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Ballot, Content, Date, Entry, Key, Kind, NodeId, Stamp, UploadId, Watermark,
+    Ballot, Content, Entry, Key, Kind, NodeId, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
     shard_move::{Access, refuses_plain_writes, refuses_writes, turns_writes_away},
     swap::{Fate, FirstAttempt, Lineage, needs_a_second_look},
@@ -23,7 +23,10 @@ use super::{
 };
 use crate::{
     Table,
-    coordinator::{Fanout, Found, Votes},
+    coordinator::{
+        Fanout, Found, Votes,
+        ticket::{Precedence, Ticket},
+    },
     replica::{
         calls::{At, FAR_AHEAD},
         swap::{AcceptSwap, PrepareSwap, Prepared, PullSwap},
@@ -34,8 +37,8 @@ use crate::{
 pub(crate) const HEAD_START: u64 = 10_000_000;
 /// In microseconds.
 const LONGEST_REQUEST: u64 = 30_000_000;
-/// In microseconds: a plain write counts as this much older, and so goes before every conditional one.
-const PRECEDENCE: u64 = 10 * LONGEST_REQUEST;
+/// More than the longest link takes one way.
+const MAX_LEAD: Duration = Duration::from_millis(400);
 /// How long a proposer waits for a lineage beyond two round trips.
 const LEEWAY: Duration = Duration::from_secs(1);
 
@@ -45,10 +48,13 @@ pub(super) struct Proposer<'a, C> {
     key: &'a Key,
     swap: &'a Swap<'a>,
     progress: &'a mut Progress,
+    ticket: Arc<Ticket>,
     upload: UploadId,
     /// Makes the upload's references last until this time.
     cover: C,
     wants_body: bool,
+    /// Whether a plain write has outbid it.
+    is_overtaken: bool,
     /// Whether a ballot has ended without telling what became of the request.
     has_doubted: bool,
     /// Its swaps that are known to have failed. A busy key's lineage may not reach back to them for long.
@@ -74,9 +80,26 @@ impl<'a, C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> P
         (upload, cover): (UploadId, C),
     ) -> Self {
         let wants_body = swap.remake.is_some() || progress.purpose == Purpose::Read;
-        progress.born = progress.born.or(swap.born).or(Some(table.peers.date()));
-        let (has_doubted, ruled_out, seal) = Default::default();
-        Self { table, key, swap, progress, upload, cover, wants_body, has_doubted, ruled_out, seal }
+        let ticket = progress.ticket.get_or_insert_with(|| match progress.purpose {
+            Purpose::Change | Purpose::Explain => table.ticket_for(key),
+            Purpose::Finish => table.new_ticket(Precedence::Urgent),
+            Purpose::Read => table.new_ticket(Precedence::Reader),
+        });
+        let (ticket, (is_overtaken, has_doubted, ruled_out, seal)) = (ticket.clone(), Default::default());
+        Self {
+            table,
+            key,
+            swap,
+            progress,
+            ticket,
+            upload,
+            cover,
+            wants_body,
+            is_overtaken,
+            has_doubted,
+            ruled_out,
+            seal,
+        }
     }
 
     pub(super) async fn run(self) -> Result<Outcome> {
@@ -116,11 +139,7 @@ impl<C> Proposer<'_, C> {
         PrepareSwap {
             name: self.key.name.clone(),
             ballot,
-            born: self
-                .progress
-                .born
-                .map_or(0, Date::micros)
-                .saturating_sub(if self.progress.purpose == Purpose::Finish { PRECEDENCE } else { 0 }),
+            ticket: self.ticket.number(),
             want_content: self.wants_body,
             fast_write: self.fast_write(),
         }
@@ -248,6 +267,9 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             self.stop_if_overwritten().boxed().await?;
         }
         let (table, key, is_final) = (self.table, self.key, self.progress.shard == ShardIs::Final);
+        if !is_final {
+            self.ticket.enter(key);
+        }
         let mut votes = table.gather(key.partition, Fanout::All, || self.request((!is_final).then_some(time))).await?;
         let is_outbid = votes.answers().any(|answer| answer.outbid_by.is_some());
         let mut base = self.survey(&votes)?;
@@ -255,6 +277,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             self.hear_the_rest(&mut votes, &base).await;
             base = if votes.is_quorum() { self.survey(&votes)? } else { return Err(self.outbid(&votes)) };
         }
+        self.is_overtaken |= base.stamp().is_some_and(|stamp| stamp.is_plain() && stamp.time >= time);
         let has_promises = !is_outbid
             && votes.is_quorum_of(|vote| vote.answer.outbid_by.is_none())
             && base.stamp().is_none_or(|stamp| stamp.time < time);
@@ -335,6 +358,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             lineage: lineage.clone(),
             needs_room,
         };
+        self.ticket.use_turn();
         let mut seals = self.table.no_votes(self.key.partition)?;
         let accepted = self.table.complete_quorum(&mut seals, Fanout::All, &[], |_| accept()).await;
         if Access::of(base.seal) != Access::Open && rule("swap_in_a_move_reaches_every_replica") {
@@ -366,11 +390,22 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         Ok(self.end(swapped, Found { entry: Some(entry), seal: self.seal, ..Found::default() }, base))
     }
 
-    fn overtakes(&self) -> bool {
-        self.progress.purpose == Purpose::Finish
+    fn has_a_place(&self) -> bool {
+        let votes = self.table.no_votes::<()>(self.key.partition);
+        votes.is_ok_and(|it| it.placement().voters().all(|node| self.table.takes_turns_with(node)))
     }
 
-    fn may_be_overtaken(&self) -> bool {
-        true
+    /// Among plain writes a ballot has the time at which it will reach a quorum, so that none above it arrives first.
+    /// A late write that has no place needs a lead to go before its rivals.
+    fn lead(&self) -> Duration {
+        if self.progress.purpose == Purpose::Finish && !self.has_a_place() {
+            return 2 * MAX_LEAD;
+        }
+        let Some(votes) = self.table.no_votes::<()>(self.key.partition).ok().filter(|_| self.is_overtaken) else {
+            return Duration::ZERO;
+        };
+        let health = &self.table.peers.health;
+        let nearest = health.rank(votes.placement().voters()).into_iter().take(votes.placement().voters().count() - 1);
+        nearest.map(|(node, _)| health.round_trip(node) * 3 / 5).max().unwrap_or_default().min(MAX_LEAD)
     }
 }

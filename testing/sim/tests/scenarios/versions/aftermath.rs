@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cobble_cluster::Tuning;
 use cobble_objects::{VersionId, Versioning};
-use cobble_sim::{Calls, Setup, Shows, known_issue_among, needs_rule};
+use cobble_sim::{Calls, Setup, needs_rule};
 
 use super::{Scene, calm, unversioned};
 use crate::staging::{YEAR, set_clocks, without};
@@ -98,7 +98,7 @@ fn control_a_deleted_object_frees_its_blocks_although_the_clocks_were_once_ahead
 
 #[test]
 fn deletions_of_the_null_version_succeed_among_writers_who_keep_replacing_it() {
-    known_issue_among(Shows::Rarely, "Contended", 0..6, |seed| {
+    (0..6).for_each(|seed| {
         unversioned(Setup { seed, ..calm() }, async |s| {
             let (w, bucket) = (s.w, &s.set(Versioning::Suspended).await);
             let end = w.elapsed() + Duration::from_secs(40);
