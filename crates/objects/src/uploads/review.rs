@@ -97,7 +97,7 @@ impl Objects {
                     || !rule("upload_changes_as_it_was_read")
             };
             let new = (content, Claims::Kept);
-            let made = self.swap_entry(&upload.bucket, &upload.place, new, &is_as_read, Default::default()).await;
+            let made = self.swap_entry(&upload.bucket, &upload.place, new, &is_as_read).await;
             Ok(or_next_turn(made)?.is_some())
         });
         if is_abort { change.await } else { regardless(change).await }

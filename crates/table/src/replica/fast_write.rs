@@ -273,7 +273,7 @@ async fn abort(
 ) -> Result<Voted<Aborted>, Refusal> {
     let (key, node) = (partition_epoch.key(name), table.clone());
     table.admit_ranked(&key, &greater, super::Rank::Deletion).await?;
-    let keys = key.with_guards();
+    let keys = super::swap::keys_for_a_copy(&key, greater.stamp);
     let change = move |txn: &mut Txn| {
         let held = txn.held(&key).map(|held| held.stamp);
         let past = txn.state().partition(key.partition).past_of(txn.held(&key));
@@ -282,6 +282,7 @@ async fn abort(
             txn.require_in_time(&key, fast_write)?;
             txn.require_in_time(&key, greater.stamp)?;
         }
+        txn.require_lineage(&key, greater.stamp, node.peers.now())?;
         node.expect_copy(txn, &key, greater.stamp);
         let seal = take(txn, &key, &greater)?;
         let trace = node.give_up_fast_write(txn, &key, fast_write, (held, &past));

@@ -26,7 +26,7 @@ use super::{
     calls::{Ask, Asked, At, Held, Kept, PartitionEpoch, Read, Source, Store, Stored, Voted},
     rows::{self, Head},
     state::PartitionState,
-    swap::promised,
+    swap::{keys_for_a_copy, promised},
 };
 use crate::Table;
 
@@ -229,7 +229,7 @@ async fn store(
     }
     let (contests, own_key, stamp) = (&table.replica.contests, key.clone(), entry.stamp);
     let _arrival = contests.order_write(&key, stamp, (source == Source::Writer).then_some(gateway)).await;
-    let (keys, node) = (key.with_guards(), table.clone());
+    let (keys, node) = (keys_for_a_copy(&key, stamp), table.clone());
     let change = move |txn: &mut Txn| {
         if source == Source::Writer && is_closed(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {
             return Err(Refusal::BelowWatermark);
@@ -250,7 +250,10 @@ async fn store(
             }
             Source::Eraser if entry.content.is_none() && !is_closed(txn, &key, entry.stamp) => txn.merge(&key, &entry),
             Source::Eraser => return Err(Refusal::BelowWatermark),
-            Source::Copy { .. } | Source::Offer { .. } => node.expect_copy(txn, &key, entry.stamp),
+            Source::Copy { .. } | Source::Offer { .. } => {
+                txn.require_lineage(&key, stamp, node.peers.now())?;
+                node.expect_copy(txn, &key, stamp)
+            }
             // A writer that stores its fast write has decided to keep the stamp.
             Source::Writer | Source::Ranked(_) | Source::Spare => {
                 _ = node.replica.fast_write_states.settle(entry.stamp, FastWriteState::Confirmed)

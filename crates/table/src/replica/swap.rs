@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_model::{
-    Content, Entry, Key, NodeId, Stamp, Watermark,
+    Content, Date, Entry, Key, NodeId, Stamp, Watermark,
     fast_write::AbortAnswer,
-    mutation::reached,
+    mutation::{reached, rule},
     swap::{EarlyLineage, InTime, Lineage, Promised},
     verdict::{Holding, Version},
 };
@@ -19,7 +19,7 @@ use super::{
     Rank, SyncPriority, Txn,
     calls::{At, PartitionEpoch, QuorumRequest, Voted},
     rows::{self, Head},
-    serve::{fetch, is_frozen, seal_of},
+    serve::{fetch, is_closed, is_frozen, seal_of},
 };
 use crate::Table;
 
@@ -30,6 +30,9 @@ cobble_model::record!(
 /// With the replica that accepted it, since repair may carry the row to others.
 const LINEAGE: (NodeId, Lineage) = "lineage of a swap");
 cobble_model::record!(const EARLY_LINEAGE: (NodeId, EarlyLineage) = "early lineage of a swap");
+
+/// In microseconds. A lineage matters only to requests that are still under way.
+pub(crate) const LONGEST_REQUEST: u64 = 30_000_000;
 
 fn decode_lineage(head: &[u8]) -> Option<(NodeId, Lineage)> {
     LINEAGE.decode(head).or_else(|_| EARLY_LINEAGE.decode(head).map(|(node, early)| (node, early.into()))).ok()
@@ -142,6 +145,26 @@ impl Txn {
         reached("late_write_is_refused");
         Err(Refusal::Late)
     }
+
+    /// Refuses the copy of a recent swap whose lineage it lacks. Otherwise the one replica that knows what the swap has
+    /// replaced could fall silent, and leave its rivals in doubt. The gateway settles the key instead, which brings both.
+    pub(super) fn require_lineage(&self, key: &Key, stamp: Stamp, now: Date) -> Result<(), Refusal> {
+        let Some(lineage) = key.lineage().filter(|_| stamp.is_swapped() && stamp.edits() == 0) else { return Ok(()) };
+        let lacks = |key| self.held(key).is_none_or(|held| held.stamp < stamp);
+        let is_recent = now.micros().saturating_sub(stamp.time) < LONGEST_REQUEST && !is_closed(self, key, stamp);
+        if lacks(key) && lacks(&lineage) && is_recent && !is_frozen(self, key) && rule("swap_travels_with_its_lineage")
+        {
+            return Err(Refusal::Late);
+        }
+        Ok(())
+    }
+}
+
+/// The keys that decide whether a replica takes the copy of an entry with this stamp.
+pub(super) fn keys_for_a_copy(key: &Key, stamp: Stamp) -> Vec<Key> {
+    let mut keys = key.with_guards();
+    keys.extend(stamp.is_swapped().then(|| key.lineage()).flatten());
+    keys
 }
 
 fn entry(stamp: Stamp, head: Bytes) -> Entry {

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use cobble_cluster::Tuning;
 use cobble_judge::Value;
-use cobble_model::{Format, NodeId};
-use cobble_sim::{Edits, Setup, Shows, Started, known_issue, needs_rule};
+use cobble_model::{Format, NodeId, mutation};
+use cobble_sim::{Edits, Setup, Started, needs_rule};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
 
@@ -83,12 +83,14 @@ async fn lose_the_only_witness(s: &Scene<'_>) -> bool {
 
 #[test]
 fn a_swap_whose_only_witness_is_cut_off_is_not_said_to_be_refused() {
+    // The reader then does what repair can still do.
+    let _bare = mutation::without("swap_travels_with_its_lineage");
     needs_rule("remember_replaced_swaps", || scene(Setup::default(), async |s| _ = lose_the_only_witness(s).await));
 }
 
 #[test]
 fn a_swap_whose_only_witness_is_cut_off_gets_a_verdict() {
-    known_issue(Shows::Always, "no verdict", || {
+    needs_rule("swap_travels_with_its_lineage", || {
         scene(Setup::default(), async |s| assert!(lose_the_only_witness(s).await, "no verdict"));
     });
 }

@@ -29,14 +29,12 @@ use crate::{
     },
     replica::{
         calls::{At, FAR_AHEAD},
-        swap::{AcceptSwap, PrepareSwap, Prepared, PullSwap},
+        swap::{AcceptSwap, LONGEST_REQUEST, PrepareSwap, Prepared, PullSwap},
     },
 };
 
 /// In microseconds: more than the watermarks rise in the longest pause between two ballots.
 pub(crate) const HEAD_START: u64 = 10_000_000;
-/// In microseconds.
-const LONGEST_REQUEST: u64 = 30_000_000;
 /// More than the longest link takes one way.
 const MAX_LEAD: Duration = Duration::from_millis(400);
 /// How long a proposer waits for a lineage beyond two round trips.
