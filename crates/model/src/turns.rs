@@ -22,8 +22,8 @@ pub struct Turns<T, I>(BTreeMap<T, Place<I>>);
 struct Place<I> {
     /// The time of the request's latest ballot.
     ballot: u64,
-    /// Whether the request has been shown what the key holds now.
-    is_informed: bool,
+    /// Whether the request has been shown what the key holds now. `None` if it has had no answer yet.
+    is_informed: Option<bool>,
     lapses_at: I,
 }
 
@@ -47,7 +47,7 @@ impl<T, I> Default for Turns<T, I> {
 impl<T: Copy + Ord, I: Copy + Ord> Turns<T, I> {
     /// Gives the ticket a place, or renews that.
     pub fn enter(&mut self, ticket: T, ballot: u64, lapses_at: I) {
-        let place = self.0.entry(ticket).or_insert(Place { ballot, is_informed: false, lapses_at });
+        let place = self.0.entry(ticket).or_insert(Place { ballot, is_informed: None, lapses_at });
         (place.ballot, place.lapses_at) = (ballot.max(place.ballot), lapses_at);
         if self.0.len() > MAX_PLACES {
             self.0.pop_last();
@@ -59,21 +59,23 @@ impl<T: Copy + Ord, I: Copy + Ord> Turns<T, I> {
             _ if !rule("oldest_ticket_goes_first") => Standing::First,
             Some(_) if self.0.keys().next() == Some(&ticket) => Standing::First,
             // The first may be leaving already, and asking again would cost a trip.
-            Some(_) if self.0.keys().nth(1) == Some(&ticket) => Standing::Waiting,
-            Some(Place { is_informed: true, .. }) => Standing::Waiting,
+            Some(Place { is_informed: None, .. }) if self.0.keys().nth(1) == Some(&ticket) => Standing::Waiting,
+            Some(Place { is_informed: Some(true), .. }) => Standing::Waiting,
             _ => Standing::Behind,
         }
     }
 
     /// Notes that the prepare of this ballot is being answered.
     pub fn inform(&mut self, ticket: T, ballot: u64) {
-        self.0.entry(ticket).and_modify(|place| place.is_informed |= place.ballot == ballot);
+        if let Some(place) = self.0.get_mut(&ticket).filter(|place| place.ballot == ballot) {
+            place.is_informed = Some(true);
+        }
     }
 
     /// An accept ends its ballot's turn, whatever comes of it. If the request asks again, its ticket is as old as before.
     pub fn end_turn(&mut self, ballot: u64, is_sender: impl Fn(T) -> bool) {
         self.0.retain(|&ticket, place| place.ballot != ballot || !is_sender(ticket));
-        self.0.values_mut().for_each(|place| place.is_informed = false);
+        self.0.values_mut().for_each(|place| place.is_informed = Some(false));
     }
 
     pub fn leave(&mut self, ticket: T) {

@@ -34,6 +34,8 @@ use crate::Table;
 const LONGEST_HOLD: Duration = Duration::from_millis(500);
 /// For a gateway to stamp a write and send it.
 const LEEWAY: Duration = Duration::from_millis(5);
+/// After this many turns without an accept, plain writes wait for a promise however much that slows them.
+const MAX_VAIN_TURNS: u32 = 4;
 /// How long a key is remembered after its last rival has come.
 const MEMORY: Duration = Duration::from_secs(4);
 /// Under 10 MiB, with the longest names. At other keys rivals outbid each other until there is room.
@@ -70,6 +72,8 @@ struct Contest {
     writers: VecDeque<(NodeId, Instant)>,
     /// The times of the promises and writes that have arrived, and are yet to be answered. `true` marks a promise.
     arrived: Vec<(u64, bool)>,
+    /// How many prepares have had their turn since the last accept.
+    vain_turns: u32,
     votes: VecDeque<CastVote>,
 }
 
@@ -121,22 +125,11 @@ impl Contests {
         }
     }
 
-    /// Resolves once no promise below `stamp` is about to be made. `writer` is the gateway, if this is its second trip.
-    pub(super) async fn order_write(&self, key: &Key, stamp: Stamp, writer: Option<NodeId>) -> Option<Arrival> {
-        let contest = self.get(key)?;
-        let arrival = Arrival::new(&contest, (stamp.time, false));
-        contest.send_modify(|Contest { writers, .. }| {
-            writers.iter().position(|&(gateway, _)| Some(gateway) == writer).inspect(|&at| _ = writers.remove(at));
-        });
-        let is_free = |it: &Contest| !it.arrived.iter().any(|&(time, is_promise)| is_promise && time <= stamp.time);
-        if rule("write_waits_for_an_earlier_promise") {
-            wait_until(&contest, Instant::now() + LONGEST_HOLD, is_free).await;
-        }
-        Some(arrival)
-    }
-
     pub(super) fn end_turn(&self, key: &Key, gateway: NodeId, ballot: u64) {
-        self.change(key, |contest| contest.turns.end_turn(ballot, |(_, sender)| sender == gateway));
+        self.change(key, |contest| {
+            contest.turns.end_turn(ballot, |(_, sender)| sender == gateway);
+            contest.vain_turns = 0;
+        });
     }
 
     /// Call it only once the vote is synced.
@@ -196,6 +189,29 @@ impl Table {
         }
     }
 
+    /// Resolves once no promise below `stamp` is about to be made, or the write would be slowed by a fifth of a trip.
+    /// `writer` is its gateway, if this is its second trip.
+    pub(super) async fn order_write(&self, key: &Key, stamp: Stamp, writer: Option<NodeId>) -> Option<Arrival> {
+        let contest = self.replica.contests.get(key)?;
+        let (arrival, mut first_trip) = (Arrival::new(&contest, (stamp.time, false)), None);
+        contest.send_modify(|Contest { writers, .. }| {
+            first_trip =
+                writers.iter().position(|&(gateway, _)| Some(gateway) == writer).and_then(|at| writers.remove(at));
+        });
+        // Its two calls are one trip apart. It needs a vote that is as far away, so a nearer one has time to spare.
+        let hold = match first_trip.filter(|_| contest.borrow().vain_turns <= MAX_VAIN_TURNS) {
+            Some((gateway, asked_at)) => {
+                (asked_at.elapsed() * 6 / 5).saturating_sub(self.peers.health.round_trip(gateway))
+            }
+            None => LONGEST_HOLD,
+        };
+        let is_free = |it: &Contest| !it.arrived.iter().any(|&(time, is_promise)| is_promise && time <= stamp.time);
+        if rule("write_waits_for_an_earlier_promise") {
+            wait_until(&contest, Instant::now() + hold.min(LONGEST_HOLD), is_free).await;
+        }
+        Some(arrival)
+    }
+
     /// Resolves once the plain writes that are stamped below `ballot` have been stored, or should have been. Those above
     /// it wait for as long as the result lives.
     pub(super) async fn order_promise(&self, key: &Key, ballot: u64) -> Option<Arrival> {
@@ -204,6 +220,7 @@ impl Table {
         let distance = Some(Duration::from_micros(ballot.abs_diff(now))).filter(|&it| it < LONGEST_HOLD)?;
         let due = if ballot > now { Instant::now() + distance } else { Instant::now().checked_sub(distance)? };
         let (arrival, limit) = (Arrival::new(&contest, (ballot, true)), Instant::now() + LONGEST_HOLD);
+        contest.send_modify(|it| it.vain_turns = it.vain_turns.saturating_add(1));
         if !rule("promise_waits_for_earlier_writes") {
             return Some(arrival);
         }

@@ -228,7 +228,7 @@ async fn store(
         fetch(&table, holder, partition_epoch, &key).await;
     }
     let (contests, own_key, stamp) = (&table.replica.contests, key.clone(), entry.stamp);
-    let _arrival = contests.order_write(&key, stamp, (source == Source::Writer).then_some(gateway)).await;
+    let _arrival = table.order_write(&key, stamp, (source == Source::Writer).then_some(gateway)).await;
     let (keys, node) = (keys_for_a_copy(&key, stamp), table.clone());
     let change = move |txn: &mut Txn| {
         if source == Source::Writer && is_closed(txn, &key, entry.stamp) && rule("stalled_write_checks_for_edits") {

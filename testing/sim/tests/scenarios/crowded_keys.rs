@@ -128,7 +128,7 @@ fn at_equal_distances(has_a_site_away: bool, clients: &[(Work, usize)]) -> Vec<S
 
 fn write_beside_swaps_and_tags(has_a_site_away: bool) {
     let seen = at_equal_distances(has_a_site_away, &[(Put, 12), (Swap, 3), (Tag, 3)]);
-    assert!(seen[0].percentile(98) <= 2.5 && seen[2].made >= 30, "{seen:?}");
+    assert!(seen[0].percentile(98) <= 2.5 && seen[2].made >= 15, "{seen:?}");
 }
 
 #[test]
@@ -137,8 +137,8 @@ fn plain_writes_take_two_trips_beside_swaps_and_changes_of_tags() {
 }
 
 #[test]
-fn so_they_do_with_a_site_away_and_starve_nobody() {
-    needs_rule("write_waits_for_an_earlier_promise", || write_beside_swaps_and_tags(true));
+fn so_they_do_with_a_site_away() {
+    write_beside_swaps_and_tags(true);
 }
 
 #[test]

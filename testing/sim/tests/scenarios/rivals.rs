@@ -16,6 +16,12 @@ fn fast_writing(seed: u64) -> Setup {
 }
 
 impl Scene<'_> {
+    /// A PUT that is not recorded.
+    fn beat(&self, node: NodeId) -> impl Started<()> + use<> {
+        let bucket = self.bucket.clone();
+        self.w.as_member(node, |it| async move { it.put(&bucket, "busy", "beat".into()).await.map(drop) })
+    }
+
     /// Leaves a promise above all that has been written, by a swap that is refused.
     async fn promise(&self) {
         assert_eq!(self.swap(self.gateways[1], Some(Value::MAX)).await.unwrap(), None);
@@ -206,17 +212,13 @@ fn tag_a_busy_key(round_trip: u64) {
     for seed in 0..2 {
         scene(fast_writing(seed), async |s| {
             s.set_round_trips(round_trip).await;
-            let put = |node| {
-                let bucket = s.bucket.clone();
-                s.w.as_member(node, |it| async move { it.put(&bucket, "busy", "beat".into()).await })
-            };
-            put(s.gateways[0]).await.unwrap();
+            s.beat(s.gateways[0]).await.unwrap();
             let began = s.w.elapsed();
             let client = async |node| {
                 let mut last_wait = Duration::ZERO;
                 while s.w.elapsed() < began + Duration::from_secs(20) {
                     let sent = s.w.elapsed();
-                    put(node).await.unwrap();
+                    s.beat(node).await.unwrap();
                     last_wait = s.w.elapsed() - sent;
                 }
                 last_wait
@@ -267,6 +269,35 @@ fn a_read_ends_with_its_write_back_although_the_key_has_been_swapped_again() {
             s.until_equal(&s.replicas).await;
             write_back.release();
             assert_eq!(read.await.unwrap(), first);
+        })
+    });
+}
+
+#[test]
+fn a_far_change_of_tags_gets_its_turn_among_near_writers_who_never_pause() {
+    needs_rule("write_waits_for_an_earlier_promise", || {
+        scene(Setup::default(), async |s| {
+            let (far, is_over) = (s.gateways[0], std::cell::Cell::new(false));
+            s.set_round_trips(40).await;
+            for replica in s.replicas {
+                s.w.net().set_round_trip(&s.w.site_of(far), &s.w.site_of(replica), Duration::from_millis(300));
+            }
+            s.w.wait(60).await;
+            s.beat(far).await.unwrap();
+            let client = async |node| {
+                while !is_over.get() {
+                    s.beat(node).await.unwrap();
+                }
+            };
+            let rival = async {
+                for _ in 0..3 {
+                    let began = s.w.elapsed();
+                    s.w.tag_object(far, &s.bucket, "busy").await.unwrap();
+                    assert!(s.w.elapsed() - began < Duration::from_secs(6));
+                }
+                is_over.set(true);
+            };
+            join(join_all(s.replicas.repeat(6).into_iter().map(client)), rival).await;
         })
     });
 }
