@@ -50,13 +50,20 @@ impl Scene<'_> {
 
     /// The second gateway reads what the first replica holds, and writes it back to the second.
     async fn read_from_the_first(&self) {
-        let _unheard = ["Read", "Store"].map(|call| self.lose(call, self.gateways[1], &self.replicas[2..]));
+        let _unheard =
+            ["Read", "Store", "PrepareSwap"].map(|call| self.lose(call, self.gateways[1], &self.replicas[2..]));
         self.get(self.gateways[1]).await.unwrap().unwrap();
     }
 }
 
+/// They then stand in for repair, which can bring a swap without its lineage.
+pub fn readers_spread_bare_swaps() -> impl Sized {
+    mutation::without("swap_travels_with_its_lineage")
+}
+
 #[test]
 fn a_swap_that_reached_one_replica_and_was_overwritten_gets_a_verdict() {
+    let _bare = readers_spread_bare_swaps();
     for was_read in [false, true] {
         needs_rule("lineage_bridges_a_plain_write", || {
             scene(Setup::default(), async |s| {
@@ -89,8 +96,7 @@ async fn lose_the_only_witness(s: &Scene<'_>) -> bool {
 
 #[test]
 fn a_swap_whose_only_witness_is_cut_off_is_not_said_to_be_refused() {
-    // The reader then does what repair can still do.
-    let _bare = mutation::without("swap_travels_with_its_lineage");
+    let _bare = readers_spread_bare_swaps();
     needs_rule("remember_replaced_swaps", || scene(Setup::default(), async |s| _ = lose_the_only_witness(s).await));
 }
 

@@ -161,7 +161,7 @@ fn a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_t
                 let (slow, _rival) = (w.net().hold(Calls::named("Accept").from(far)), append(w, far, mark + 10));
                 slow.catches(3).await;
                 drop(append(w, node, mark));
-                sleep(Duration::from_millis(200)).await;
+                sleep(Duration::from_millis(900)).await;
                 slow.release();
             };
             let (stalled, news) =

@@ -154,8 +154,9 @@ async fn race(s: &Scene<'_>, away: &[NodeId]) {
 /// The rival has its promises, and one replica has accepted its swap, which repair will spread.
 async fn accept_comes_after_a_rivals_promise(s: &Scene<'_>) {
     let ([a, b, c], [x, y], repair) = (s.replicas, s.gateways, s.w.stop_repair());
-    let (overtaken, first) = (s.hold("AcceptSwap", x, &[]), s.swap(x, None));
-    overtaken.catches(3).await;
+    let _unheard = s.lose("AcceptSwap", x, &[b]);
+    let (overtaken, first) = (s.hold("AcceptSwap", x, &[a, c]), s.swap(x, None));
+    overtaken.catches(2).await;
     let (stalled, second) = (s.hold("AcceptSwap", y, &[a, c]), s.swap(y, None));
     stalled.catches(2).await;
     s.w.pause(y);
@@ -347,6 +348,7 @@ fn a_swap_learns_that_it_lost_although_a_plain_write_has_replaced_the_winner() {
 
 #[test]
 fn a_swap_that_was_read_and_then_overwritten_is_not_said_to_be_refused() {
+    let _bare = crate::rivals::readers_spread_bare_swaps();
     needs_rule("plain_write_leaves_a_gap", || {
         scene(Setup::default(), async |s| {
             let ([_, b, c], [x, y]) = (s.replicas, s.gateways);

@@ -38,6 +38,8 @@ fn race_for_the_last_version(is_cut_off: bool) {
 
 #[test]
 fn a_deletion_of_the_last_version_succeeds_beside_a_rival_while_a_site_goes_away() {
+    race_for_the_last_version(true);
+    let _bare = crate::rivals::readers_spread_bare_swaps();
     needs_rule("removal_in_doubt_looks_again", || race_for_the_last_version(true));
 }
 
