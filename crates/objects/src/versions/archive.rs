@@ -195,7 +195,7 @@ impl Objects {
 
     /// Makes the writes that this head dictates, and with `with_copy` archives its version too. Where its token is no
     /// longer good for that, the head is renewed instead. The result says whether the writes are done.
-    pub(crate) async fn settle(&self, seen: &Seen<'_>, with_copy: bool) -> Result<bool> {
+    pub(crate) async fn update_archive(&self, seen: &Seen<'_>, with_copy: bool) -> Result<bool> {
         let Some((current, history)) = &seen.current else { return Ok(true) };
         let mut writes = history.writes(with_copy);
         if with_copy && !rule("step_completes_pending_writes") {
@@ -321,7 +321,7 @@ impl Objects {
         let began = Instant::now();
         for _ in 0..3 {
             let seen = Seen { age: began.elapsed(), ..self.read_head(bucket, key).await? };
-            if self.settle(&seen, false).await? {
+            if self.update_archive(&seen, false).await? {
                 let is_long = |history: &History| history.removed.len() > 2 || history.amended.is_some();
                 let is_due = |history: &History| is_long(history) || (drops_them && !history.removed.is_empty());
                 if let Some((current, history)) = seen.current.as_ref().filter(|(_, history)| is_due(history)) {

@@ -1,4 +1,4 @@
-//! Adding and deleting versions. Each request reads the key's head, [settles](Objects::settle) it, and takes
+//! Adding and deleting versions. Each request reads the key's head, [updates its archive](Objects::update_archive), and takes
 //! effect at one [step](Objects::step). If another request's step comes first, it begins again.
 
 use std::time::Duration;
@@ -133,7 +133,7 @@ impl Objects {
             return Ok(Attempt::done_if(self.replace_head(seen, plain.map(Version::content), claims).await?, outcome));
         }
         let is_null = settings.versioning != Some(Versioning::Enabled);
-        if !self.settle(seen, seen.history().is_some_and(|history| history.keeps_current(is_null))).await? {
+        if !self.update_archive(seen, seen.history().is_some_and(|history| history.keeps_current(is_null))).await? {
             return Ok(Attempt::Again);
         }
         let (token, random) = (self.token_after(seen), self.cluster.random());
@@ -276,7 +276,7 @@ impl Objects {
                 false => self.unless_moved(seen, outcomes).await,
             };
         }
-        if !self.settle(seen, false).await? {
+        if !self.update_archive(seen, false).await? {
             return Ok(Attempt::Again);
         }
         let token = self.token_after(seen);

@@ -145,7 +145,7 @@ impl Objects {
             let amended = version.amended(&to)?;
             let metadata = amended.head.metadata.saturating_sub(version.head.metadata);
             let mut room = self.reserve(bucket, Usage { metadata, ..Usage::default() }).await?;
-            if !self.settle(&seen, false).await? {
+            if !self.update_archive(&seen, false).await? {
                 return Ok(Attempt::Again);
             }
             let (token, is_old) = (self.token_after(&seen), number != history.current);

@@ -18,7 +18,7 @@ use futures::{FutureExt, channel::mpsc};
 use tokio::time::sleep;
 
 use super::{
-    Votes,
+    ShardIs, Votes,
     decide::{Decision, Winner, decide},
     median::ThirdReply,
     quorum::Fanout,
@@ -117,7 +117,7 @@ impl<'a> Reader<'a> {
         };
         tokio::select! {
             biased;
-            settled = table.settle(key, Vec::new()).boxed() => Ok(settled?.1),
+            settled = table.settle(key, ShardIs::Owner).boxed() => settled,
             found = read_on => Ok(found),
         }
     }
@@ -204,7 +204,7 @@ impl<'a> Reader<'a> {
         if winner.needs_write_back() {
             tokio::select! {
                 biased;
-                Some((entry, seal)) = median => return Ok(Some(self.settle(entry, seal))),
+                Some((entry, seal)) = median => return Ok(Some(self.remember(entry, seal))),
                 stored = Box::pin(self.table.store_beyond(&mut winner.holders, self.key, &winner.entry)) => match stored {
                     Err(Error::Expired) => {
                         // The holder that was named may be out of the others' reach.
@@ -229,11 +229,11 @@ impl<'a> Reader<'a> {
         }
         // A replica that answered before it heard of the deletion may have taken the write-back afterwards.
         let seal = if rule("write_back_reports_seal") { seal.max(holders.seal()) } else { seal };
-        Ok(Some(self.settle(winner.entry, seal)))
+        Ok(Some(self.remember(winner.entry, seal)))
     }
 
     /// Remembers an entry that is known to have reached a quorum.
-    fn settle(&self, entry: Entry, seal: u64) -> Found {
+    fn remember(&self, entry: Entry, seal: u64) -> Found {
         self.table.coordinator.settled.insert(self.key.clone(), entry.clone());
         Found { entry: Some(entry), seal, resolved: Watermark::default() }
     }

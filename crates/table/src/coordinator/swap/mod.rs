@@ -183,24 +183,18 @@ impl Table {
         Proposer::new(self, key, swap, progress, upload).run().await
     }
 
-    /// Reads a key that is late at too many replicas, and says what has become of `attempts`.
-    pub(super) async fn settle(self: &Arc<Self>, key: &Key, attempts: Vec<Stamp>) -> Result<(Swapped, Found)> {
-        self.read_by_ballot(key, attempts, ShardIs::Owner).await.map(|it| (it.swapped, it.found))
+    /// Reads a key that is late at too many replicas.
+    pub(super) async fn settle(self: &Arc<Self>, key: &Key, shard: ShardIs) -> Result<Found> {
+        let mut progress = Progress { shard, purpose: Purpose::Read, ..Progress::default() };
+        let upload = (UploadId::new(self.peers.random()), |_| ready(Ok(())));
+        Ok(Proposer::new(self, key, &Swap::idle(), &mut progress, upload).run().await?.found)
     }
 
     /// Reads a key in a shard that will never change again, where no promise can be kept or broken any more.
     pub async fn read_final(self: &Arc<Self>, key: &Key) -> Result<Found> {
         match self.read(key).await {
-            Err(Error::Moved) if rule("final_shard_heeds_no_promise") => {
-                Ok(self.read_by_ballot(key, Vec::new(), ShardIs::Final).boxed().await?.found)
-            }
+            Err(Error::Moved) if rule("final_shard_heeds_no_promise") => self.settle(key, ShardIs::Final).boxed().await,
             found => found,
         }
-    }
-
-    async fn read_by_ballot(self: &Arc<Self>, key: &Key, attempts: Vec<Stamp>, shard: ShardIs) -> Result<Outcome> {
-        let mut progress = Progress { shard, purpose: Purpose::Read, attempts, ..Progress::default() };
-        let upload = (UploadId::new(self.peers.random()), |_| ready(Ok(())));
-        Proposer::new(self, key, &Swap::idle(), &mut progress, upload).run().await
     }
 }
