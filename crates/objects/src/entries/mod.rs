@@ -107,7 +107,7 @@ impl Objects {
         bucket: &'a Bucket,
         key: &Key,
     ) -> Result<(Cow<'a, Bucket>, u64, Key, Option<Entry>)> {
-        let (mut bucket, mut sighted) = (Cow::Borrowed(bucket), None);
+        let (mut bucket, mut sighted, mut first_met) = (Cow::Borrowed(bucket), None, None);
         loop {
             let key = bucket.current_place(key);
             let read = match bucket.overlay() {
@@ -123,7 +123,7 @@ impl Objects {
                 bucket = Cow::Owned(Box::pin(self.record_after_freezing(&bucket, &key)).await?);
                 continue;
             }
-            let (key, entry, signs) = read?;
+            let (mut key, mut entry, signs) = read?;
             if let Some(newer) = self.superseding(&bucket, signs).await? {
                 bucket = Cow::Owned(*newer);
                 continue;
@@ -131,12 +131,19 @@ impl Objects {
             let provisional = entry.as_ref().and_then(|entry| Provisional::of(&key, entry.head()?));
             if let Some(it) = provisional.filter(|it| sighted != Some(it.permit) && rule("read_records_a_sighting")) {
                 reached("read_met_a_provisional_object");
-                // Mostly its own gateway has recorded one, and readers who all write that key get in each other's way.
-                if Box::pin(self.sighting(&bucket, it.permit)).await?.is_none() {
-                    Box::pin(self.record_sighting(&bucket, &key, &it)).await?;
+                // While uploads keep being completed, every read would meet another.
+                let (first, place, found) = &*first_met.get_or_insert_with(|| (it.clone(), key.clone(), entry.clone()));
+                let is_replaced = first.permit != it.permit && rule("read_does_not_chase_completions");
+                if is_replaced && Box::pin(self.has_its_receipt(&bucket, place, first)).await? {
+                    (key, entry) = (place.clone(), found.clone());
+                } else {
+                    // Mostly its own gateway has recorded one, and readers who all write that key get in each other's way.
+                    if Box::pin(self.sighting(&bucket, it.permit)).await?.is_none() {
+                        Box::pin(self.record_sighting(&bucket, &key, &it)).await?;
+                    }
+                    sighted = Some(it.permit);
+                    continue;
                 }
-                sighted = Some(it.permit);
-                continue;
             }
             let is_live = entry.as_ref().is_some_and(|entry| entry.content.is_some());
             let confirmed = self.confirm(&bucket, signs.step(), shows(&key, is_live)).await;

@@ -10,10 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Bucket, DAY, Error, MultipartId, Objects, Result,
-    schema::{
-        receipt::{RECEIPT, Receipt},
-        upload::Progress,
-    },
+    schema::{receipt::Receipt, upload::Progress},
 };
 
 const REMOVALS_AT_ONCE: usize = 16;
@@ -39,11 +36,6 @@ impl Objects {
             self.clear_parts(bucket, id).await;
         }
         Ok(receipt)
-    }
-
-    pub(crate) async fn read_receipt(&self, bucket: &Bucket, key: &str, id: MultipartId) -> Result<Option<Receipt>> {
-        let entry = self.cluster.read(&bucket.receipt_key(key, id, self.cluster.partitions())).await?.entry;
-        Ok(entry.and_then(|entry| entry.content).map(|content| RECEIPT.decode(&content.head)).transpose()?)
     }
 
     /// Removes the receipts in one of this node's partitions that are over a day old.

@@ -22,6 +22,8 @@ enum Work {
     Get,
     List,
     PutVersion,
+    /// A whole upload in two parts.
+    Complete,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -62,6 +64,7 @@ async fn request(w: &World, node: NodeId, bucket: &Arc<Bucket>, work: Work) -> R
         Tag => w.tag_object(node, bucket, "k").await.map(|()| true),
         Get => w.get_object(node, bucket, "k").await.map(|_| true),
         List => w.list_objects(node, bucket).await.map(|_| true),
+        Complete => w.put_object_in_parts(node, bucket, "k").await.map(|()| true),
         PutVersion => w.put_version(node, bucket, "k").await.map(|_| true),
     }
 }
@@ -160,10 +163,16 @@ fn reads_do_not_chase_the_changes_of_a_key() {
 }
 
 #[test]
+fn nor_its_completions() {
+    let seen = at_equal_distances(false, &[(Complete, 6), (Get, 6)]);
+    assert!(seen[1].percentile(100) <= 15.0, "{seen:?}");
+}
+
+#[test]
 #[ignore = "it prints the figures of docs/benchmarks.md"]
 fn count_the_trips() {
     let _without = std::env::var("COBBLE_WITHOUT").ok().map(|rule| cobble_model::mutation::without(&rule));
-    let loads: [&[_]; 8] = [
+    let loads: [&[_]; 10] = [
         &[(Put, 12), (Get, 3)],
         &[(Put, 12), (Swap, 3), (Tag, 3), (Get, 3), (List, 2)],
         &[(Put, 12), (Tag, 1)],
@@ -172,6 +181,8 @@ fn count_the_trips() {
         &[(Swap, 1)],
         &[(Tag, 12), (Get, 3)],
         &[(PutVersion, 12)],
+        &[(Complete, 12), (Get, 3), (List, 2)],
+        &[(Put, 12), (Complete, 3), (Get, 3)],
     ];
     for clients in loads {
         println!("{clients:?}");
