@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
-    Attributes, Bucket, Error, Object, Objects, Result, Usage, VersionId,
+    Attributes, Bucket, Error, Object, Objects, Result, Tag, Usage, VersionId,
     entries::swap::Claims,
     schema::{body, object::Head, versioning::Amendment},
     versions::{archive::Seen, changes::Attempt},
@@ -29,7 +29,27 @@ enum Obstacle {
     Failure(Error),
 }
 
+/// Giving up at any point is as safe as dying there.
+async fn in_time<T>(swap: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(CONTENTION_TIMEOUT, Box::pin(swap)).await.unwrap_or(Err(Error::Contended))
+}
+
 impl Objects {
+    /// Replaces the tags of an object without versions in two trips, since it does not read that first. If it returns
+    /// false, nothing has changed: the key has versions or no object, or only a read can tell whether the tags fit.
+    pub async fn try_to_tag(self: &Arc<Self>, bucket: &Bucket, key: &str, tags: &[Tag]) -> Result<bool> {
+        let with_tags = Attributes { tags: tags.to_vec(), ..Attributes::default() };
+        let metadata = encoded_len(&with_tags) - encoded_len(&Attributes::default());
+        if bucket.fence.is_some() || self.reserve(bucket, Usage { metadata, ..Usage::default() }).await.is_err() {
+            return Ok(false);
+        }
+        self.note_request(bucket);
+        match self.admit(in_time(self.swap_attributes(bucket, key, metadata, |it| it.tags = tags.to_vec()))).await {
+            Err(Error::NoSuchKey | Error::BucketReplaced) => Ok(false),
+            swapped => Ok(swapped?.is_break()),
+        }
+    }
+
     /// Changes some attributes of `object`, which this request has read. If it has been replaced since, `change` is
     /// made to whatever has taken its place.
     pub async fn edit(
@@ -51,9 +71,8 @@ impl Objects {
         change: impl Fn(&mut Attributes) + Sync,
     ) -> Result<VersionId> {
         if !object.is_versioned {
-            // Giving up at any point is as safe as dying there.
-            let swap = timeout(CONTENTION_TIMEOUT, Box::pin(self.swap_attributes(bucket, key, object, &change)));
-            if swap.await.unwrap_or(Err(Error::Contended))?.is_break() {
+            let growth = self.changed(object, 0, &change).1;
+            if in_time(self.swap_attributes(bucket, key, growth, &change)).await?.is_break() {
                 return Ok(VersionId::Null);
             }
         }
@@ -79,16 +98,16 @@ impl Objects {
     }
 
     /// Changes whatever object the key holds when the swap has its turn, so that overwrites cannot starve it. It continues
-    /// if the key turns out to have versions, before anything has changed.
+    /// if the key turns out to have versions, before anything has changed. `covered` is the growth to reserve room for.
     async fn swap_attributes(
         self: &Arc<Self>,
         bucket: &Bucket,
         key: &str,
-        seen: Object,
+        mut covered: u64,
         change: impl Fn(&mut Attributes) + Sync,
     ) -> Result<ControlFlow<()>> {
         let (entry_key, revision) = (bucket.object_key(key), self.cluster.random() as u32);
-        let (mut room, mut covered) = (self.reservation(bucket), self.changed(seen, revision, &change).1);
+        let mut room = self.reservation(bucket);
         loop {
             room.cover(Usage { metadata: covered, ..Usage::default() }).await?;
             let obstacle = Mutex::new(Obstacle::Versions);

@@ -22,6 +22,13 @@ async fn replace(
     tags: Vec<Tag>,
 ) -> Result<Option<String>> {
     let tags = tags_from_xml(tags, MAX_OBJECT_TAGS)?;
+    // Every refusal comes the longer way, which knows what the caller may learn of the key.
+    if call.version()?.is_none()
+        && let Ok(bucket) = call.bucket(bucket, action, Some(key)).await
+        && call.objects().try_to_tag(&bucket, key, &tags).await?
+    {
+        return Ok(None);
+    }
     let (bucket, object) = call.object(bucket, action, key).await?;
     let edit = call.objects().edit_version(&bucket, (key, call.version()?), object, |it| it.tags = tags.clone());
     Ok(versions::shown(&bucket, edit.await?))

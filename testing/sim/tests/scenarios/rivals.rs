@@ -307,3 +307,23 @@ fn a_far_change_of_tags_gets_its_turn_among_near_writers_who_never_pause() {
         })
     });
 }
+
+#[test]
+fn a_change_of_tags_takes_two_trips_and_finds_an_absent_key_in_one() {
+    scene(Setup::default(), async |s| {
+        s.set_round_trips(200).await;
+        s.beat(s.gateways[0]).await.unwrap();
+        s.w.wait(1).await;
+        for (key, expected) in [("busy", (true, 2)), ("absent", (false, 1))] {
+            let (bucket, tags) =
+                (s.bucket.clone(), vec![cobble_objects::Tag { key: "year".into(), value: "2027".into() }]);
+            let tagged = s.w.as_member(s.gateways[1], move |objects| async move {
+                let began = tokio::time::Instant::now();
+                let outcome = (objects.try_to_tag(&bucket, key, &tags).await?, began.elapsed().as_millis() / 200);
+                assert_eq!(objects.get(&bucket, key).await?.map(|it| it.attributes.tags), outcome.0.then_some(tags));
+                Ok(outcome)
+            });
+            assert_eq!(tagged.await.unwrap(), expected);
+        }
+    });
+}

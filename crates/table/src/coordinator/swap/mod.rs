@@ -46,7 +46,7 @@ pub struct Swap<'a> {
     pub base: Option<Stamp>,
     /// Whether the content names the blocks of the entry that it replaces, and no others.
     pub keeps_blocks: bool,
-    /// Whether a full disk takes it too.
+    /// Whether a full disk takes it too, as it does any remade entry whose body has not grown.
     pub frees_room: bool,
     /// Whether it knows of its bucket's versions. Otherwise a [fence](cobble_model::shard_move::SWAPS_ONLY) turns it away.
     pub passes_fence: bool,
