@@ -292,18 +292,19 @@ fn a_far_change_of_tags_gets_its_turn_among_near_writers_who_never_pause() {
             s.beat(far).await.unwrap();
             let client = async |node| {
                 while !is_over.get() {
+                    sleep(s.w.dice().millis(0..=20)).await;
                     s.beat(node).await.unwrap();
                 }
             };
             let rival = async {
-                for _ in 0..3 {
+                for _ in 0..8 {
                     let began = s.w.elapsed();
                     s.w.tag_object(far, &s.bucket, "busy").await.unwrap();
                     assert!(s.w.elapsed() - began < Duration::from_secs(6));
                 }
                 is_over.set(true);
             };
-            join(join_all(s.replicas.repeat(6).into_iter().map(client)), rival).await;
+            join(join_all(s.replicas.repeat(10).into_iter().map(client)), rival).await;
         })
     });
 }
