@@ -209,6 +209,7 @@ impl<C> Proposer<'_, C> {
     }
 
     /// Ends a late write that has taken effect by now, without a ballot. Each promise makes other writes late in turn.
+    /// One that has a place must not spend this trip: it would hold its turn with a ballot that writes have passed since.
     async fn stop_if_overwritten(&mut self) -> Result<(), Stop<Outcome>> {
         let votes = self.table.gather(self.key.partition, Fanout::All, || self.request(None)).await?;
         let base = self.survey(&votes)?;
@@ -260,6 +261,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
     async fn prepare(&mut self, Ballot { round: time, .. }: Ballot) -> Phase<Proposed, Self> {
         if self.progress.purpose == Purpose::Finish
             && self.progress.is_outbid
+            && !self.has_a_place()
             && rule("late_write_looks_before_it_bids_again")
         {
             self.stop_if_overwritten().boxed().await?;
