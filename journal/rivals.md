@@ -16,7 +16,7 @@ Changes of one register through 120 nodes starved (61), and so did changes of a 
 | **Each replica orders what arrives** | Chosen. It needs no new step of Paxos, nothing on disk, and no node that could fail |
 
 Only the last was built; the others' trips are counted on paper. [The swap's page](../docs/protocols/swap.md#rivals) has its rules. They only delay, refuse or repeat messages, which the models of swaps and registers allow already.
-`testing/proofs/src/turns.rs` is about progress: of two proposers, the older wins within three ballots.
+`testing/proofs/src/turns.rs` is about progress: of two proposers, the older has its promises within three ballots.
 
 Registers need more, since 120 turns do not fit into 20 s. A proposer that has had to wait passes its value through the other nodes of its site, a call on the LAN each. So changes stay closures, and keep their own last looks.
 
@@ -46,6 +46,8 @@ We wanted twice the commits, and 102 is 1.92 times. Each commit needs a read of 
 - **That whoever is not first should be told at once.** A swap right after a refused one met that one's place, and took three trips.
 - **That the second should then always wait.** Its ballot grew stale, and 12 taggers fell from 232 commits to 168. Only a request's first prepare waits so.
 - **That a change of versions may draw its ticket after its gateway's queue.** A second client on one node waited for two rounds, 94 trips in place of 54.
+- **That the older request also wins within three ballots.** The model, which was first run after the code, showed otherwise: an accept ends its turn at one replica, and a rival can get two promises before it reaches the next.
+- **That a late write should still look before it bids again.** Its ballot was then a trip old, so other writes outbid it for seconds while it held the turn.
 
 ## The lineage
 
@@ -57,6 +59,11 @@ Repair can still bring the two rows apart, so a proposer still asks the third re
 
 A read that met a provisional object sighted it and read again, and could meet the next upload's. It now returns the first once that upload has ended with its receipt.
 A change of tags read the object only to judge rights and quota. Where the bucket's rights suffice and the tags fit whatever they replace, it begins with its prepare, and takes two trips in place of three.
+
+## What is left of known issue 56
+
+Completions of uploads in parts do not keep their place: each renews its permit with a lead of up to 1.9 s, and so makes plain writes late. Of 12 clients that kept completing one key, up to 3 of 57 uploads failed, and GET p99 was 10 to 11 trips.
+Beside three such clients, the p99 of plain writes was 7 to 17 trips. Untried: to run a completion in `keeping_its_place`, and to drop the lead.
 
 ## What it costs
 

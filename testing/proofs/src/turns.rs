@@ -1,7 +1,8 @@
 //! Two proposers who take turns at three replicas. No message is lost, and they arrive in any order.
 //!
 //! Turns only delay and refuse prepares, and the models of swaps and registers allow both. This one is about progress:
-//! the older request wins within three ballots, however often the younger bids.
+//! the older request has its promises within three ballots, however the younger bids. Its accept can still lose, if that
+//! reaches one replica two trips before the next.
 
 use std::collections::BTreeSet;
 
@@ -109,7 +110,7 @@ impl Model for Contest {
     }
 
     fn actions(&self, state: &State, messages: &mut Vec<Message>) {
-        messages.extend(state.under_way.iter().filter(|_| !state.proposers[OLDER].has_won));
+        messages.extend(state.under_way.iter().filter(|_| !state.proposers[OLDER].is_accepting));
     }
 
     fn next_state(&self, before: &State, message: Message) -> Option<State> {
@@ -124,15 +125,17 @@ impl Model for Contest {
             Property::always("the older is not stuck", |contest: &Self, state: &State| {
                 let moves_on =
                     |&it: &Message| it.from == OLDER && contest.next_state(state, it).as_ref() != Some(state);
-                state.proposers[OLDER].has_won || state.under_way.iter().any(moves_on)
+                state.proposers[OLDER].is_accepting || state.under_way.iter().any(moves_on)
             }),
-            Property::sometimes("both win", |_, state: &State| state.proposers.iter().all(|it| it.has_won)),
+            Property::sometimes("both get promises", |_, state: &State| {
+                state.proposers.iter().all(|it| it.is_accepting)
+            }),
         ]
     }
 }
 
 #[test]
-fn the_older_of_two_rivals_wins_within_three_ballots() {
+fn the_older_of_two_rivals_has_its_promises_within_three_ballots() {
     let check = |without| Contest { without }.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     let sound = check(None);
     println!("{} states", sound.unique_state_count());
