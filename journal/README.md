@@ -24,6 +24,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [moving-shards.md](moving-shards.md): moving and splitting a bucket while it is in use
 - [objects.md](objects.md): buckets and objects in terms of entries
 - [conditional-writes.md](conditional-writes.md): compare-and-set from absence, in two trips, among plain writes
+- [rivals.md](rivals.md): rivals for a key or a register meet at its replicas
 - [edits.md](edits.md): changing tags, and expiring an object, without a wrong answer
 - [gossip.md](gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones
 - [versions.md](versions.md): versions of objects, behind a head that dictates every write to the archive

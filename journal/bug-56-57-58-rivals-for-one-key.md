@@ -1,5 +1,7 @@
 # Rivals for one key got 503, with every site up
 
+The ways of taking turns that this page describes have since been [replaced](rivals.md).
+
 **How it showed.** About 1% of plain PUTs beside a conditional one got 503 (bug 56). So did 2% of attempts to take a lock file that a plain DELETE releases (57), and up to 10% of changes of tags
 beside overwrites or each other (58). A reading of 6f2fd36 found them.
 

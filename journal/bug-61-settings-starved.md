@@ -1,5 +1,7 @@
 # Changes of one bucket's settings starved
 
+The ways of taking turns that this page describes have since been [replaced](rivals.md).
+
 **How it showed.** Of 30 changes of one bucket's tags, five at each of six sites, 17 got no answer in 20 s. And for as long as a register's ballot was ahead of the clock, one change in twenty
 failed even with one client at each site. Release 0.2 has the bug.
 

@@ -1,5 +1,7 @@
 # Racing deletions of a key's last version got 503
 
+The ways of taking turns that this page describes have since been [replaced](rivals.md).
+
 **How it showed.** Two clients deleted one version while a site went away, and one got 503. A reading of 6f2fd36 found it.
 
 **Cause.** The rival's swap had reached the quorum without its lineage, so the request could not tell whether its own step had been made.

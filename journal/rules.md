@@ -74,9 +74,11 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | It shows nothing past the lowest cut of any reply | `list_stops_at_lowest_cut` | `a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page` |
 | It shows a common prefix only for a live key | `list_merges_tombstones` | `a_common_prefix_is_not_shown_for_a_deleted_key` |
 | And always, even if the key of the same name is deleted | `tombstone_is_no_common_prefix`, `prefix_outlasts_the_tombstone_of_its_name` | `every_listing_shows_a_folder_whose_own_key_is_deleted`, `every_listing_shows_every_folder_while_its_bucket_moves` |
-| A proposer that keeps losing goes before younger ones | `oldest_proposer_goes_first` | `six_gateways_that_change_one_register_without_a_pause_all_get_their_turns` |
-| Also where ballots are ahead of the clock | `turns_follow_ballots_that_are_ahead` | `six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead` |
+| A proposer that keeps losing goes before younger ones | `oldest_proposer_goes_first` | `so_they_do_before_an_upgrade_has_ended` |
+| Replicas let the oldest request go first, also where ballots are ahead of the clock | `oldest_ticket_goes_first` | `six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead` |
 | A node's changes of one register share a ballot | `changes_share_a_ballot` | `twenty_changes_through_each_of_twelve_sites_all_take_effect_in_one_order` |
+| So do a site's | `site_shares_a_ballot` | `changes_through_120_nodes_at_once_all_succeed` |
+| A rider's result is that of a chosen ballot | `rider_heeds_only_its_last_ballot` | `a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_that_was_chosen` |
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
 | An operator's change goes before any number of members' | `urgent_change_jumps` | `a_thief_who_changes_keys_through_sixty_nodes_keeps_no_key_from_being_revoked` |
 | Also before those of its own node | `urgent_changes_queue_apart` | `a_revocation_does_not_wait_for_a_thiefs_slow_changes_through_its_own_node` |
@@ -142,7 +144,10 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | A late fast write takes effect, and once | `late_fast_write_is_traced`, `fast_write_that_was_read_is_made` | `a_fast_write_that_a_plain_write_and_a_promise_overtake_takes_effect_once`, and the model |
 | A failed write undoes no later change | `idle_change_buries_failed_writes`, `creation_settles_a_deletion` | those in `failed_writes.rs` |
 | A deletion in doubt looks again | `removal_in_doubt_looks_again` | `a_deletion_of_the_last_version_succeeds_beside_a_rival_while_a_site_goes_away` |
-| The oldest request goes first | `older_swap_keeps_its_turn` | `deletions_of_the_null_version_succeed_among_writers_who_keep_replacing_it`, in half of its draws |
+| A turn ends | `refused_rival_leaves`, `silent_rival_loses_its_place` | `twelve_sites_that_swap_one_key_commit_every_five_trips_or_sooner`, `a_gateway_that_dies_in_its_turn_holds_up_its_rivals_for_two_seconds` |
+| Promises and plain writes are taken in the order of their times | `promise_waits_for_earlier_writes`, `write_waits_for_an_earlier_promise` | `plain_writes_take_two_trips_beside_swaps_and_changes_of_tags`, `a_far_change_of_tags_gets_its_turn_among_near_writers_who_never_pause` |
+| A read does not chase swaps | `replica_repeats_its_vote` | `a_read_ends_with_its_write_back_although_the_key_has_been_swapped_again` |
+| No gateway spreads a recent swap without its lineage | `swap_travels_with_its_lineage` | `a_swap_whose_only_witness_is_cut_off_gets_a_verdict` |
 | No plain write is stamped ahead of right clocks | `write_waits_out_a_lead` | `a_write_that_was_given_up_just_after_a_contest_undoes_no_later_one` |
 | Settling changes nothing | `settling_keeps_the_date`, `claim_covers_a_settled_entry` | `an_object_that_is_settled_keeps_its_date_and_its_blocks` |
 | Blocks stay while a swap may name them | `swap_within_deadline`, `late_entry_frees_nothing` | `a_swap_that_arrives_very_late_under_a_stamp_in_the_future_still_has_its_blocks`, `a_write_that_is_late_proves_no_block_dead` |
