@@ -22,7 +22,7 @@ Registers need more, since 120 turns do not fit into 20 s. A proposer that has h
 
 ## The figures
 
-`count_the_trips` in `testing/sim/tests/scenarios/crowded_keys.rs`: 12 sites, one key, 60 simulated seconds, one seed. Each cell has every site up, and then one replica's site away. Jitter makes one trip count as about 1.07.
+`count_the_trips` in `testing/sim/tests/scenarios/crowded_keys.rs`: 12 sites, one key, 60 simulated seconds, one seed. Each cell has every site up, and then one replica's site away. Jitter makes one trip count as about 1.07. They were counted before uploads had permits, and before the last of the wrong guesses below was mended.
 
 | | Before, 200 ms | After | Before, 40 to 300 ms | After |
 |---|---|---|---|---|
@@ -74,3 +74,10 @@ Beside three such clients, the p99 of plain writes was 7 to 17 trips. Untried: t
 - Versions are still made one at a time, in about four trips each. So some 16 clients at 300 ms reach the 20 s after which a request gives up.
 - Until an upgrade from 0.3 has ended, registers keep their turns by leads, without the jump and the shifted clock. An operator's change gets the greatest lead instead.
 - `table` has grown: the queue and the riders are more code than the leads were.
+
+## Not run yet
+
+- The fix of the last wrong guess. Without it, `a_far_change_of_tags_gets_its_turn_among_near_writers_who_never_pause` fails under the shifts 2000 and 3000, and two plain writes failed beside completions.
+- The model of turns, with its corrected claim.
+- Any test with real processes, so neither the S3 path of tags in two trips nor an upgrade from 0.3.
+- `read_does_not_chase_completions` has no test that is known to fail without it. The random runs and the outside checker still have their excuses for waits among swaps.
