@@ -55,7 +55,7 @@ A domain needs a TXT record with the account's id. A CNAME proves nothing, since
 | The tests' provider | `oidc-provider`, from its maker's package | Debian's Glewlwyd, which was not tried |
 | Thumbnails | `exifr`, on the first 68 KiB of a JPEG | Making them on a node would have it decode members' pictures |
 
-A stored passkey is in `webauthn_rp`'s own encoding, so check that a new release of it reads the old one.
+A stored passkey is in `webauthn_rp`'s own encoding, which a unit test pins.
 
 ## Large folders
 
@@ -74,5 +74,4 @@ A tile of the grid costs 68 KiB if its photo has a thumbnail. Three load at once
 - A sign-in, link or invitation that was made while most clocks were ahead is refused after `confirm-time`, but works for its span when that time really comes.
 - Passkeys work at one host, and not at `SITE.site.DOMAIN`. With the whole domain as their party, members' websites could overwrite them.
 - Signature counters are not followed, so a cloned security key is not noticed.
-- Invitations have scenarios, but are not in the random runs.
 - Only Chromium is tested, with its virtual authenticator.

@@ -180,3 +180,35 @@ impl<'a> Passkeys<'a> {
 fn id_of(passkey: &[u8]) -> [u8; 16] {
     short_hash(&[b"passkey\0", passkey].concat())
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Members' records hold these bytes, so a release of the library must go on reading them.
+    #[test]
+    fn a_stored_passkey_is_read_as_it_was_written() {
+        use webauthn_rp::response::register::CompressedPubKey::{Ed25519, P256, Rsa};
+        let read = |parts: &[&[u8]]| StaticState::decode(&parts.concat()).unwrap().credential_public_key;
+        assert!(matches!(read(&[&[0], &[7; 32], &[0, 0]]), Ed25519(key) if key.into_inner() == [7; 32]));
+        assert!(matches!(read(&[&[1], &[7; 32], &[1, 0, 0]]), P256(key) if key.into_parts() == ([7; 32], true)));
+        assert!(matches!(read(&[&[3, 0, 1], &[255; 256], &[1, 0, 1, 0, 0, 0]]), Rsa(key) if key.e() == 65537));
+        let flags = DynamicState::decode([1, 2, 5, 0, 0, 0, 1]).unwrap();
+        assert_eq!((flags.user_verified, flags.sign_count), (true, 5));
+    }
+
+    #[test]
+    fn a_ticket_opens_only_unchanged_in_time_and_for_its_purpose() {
+        let seal = Seal { key: [1; 32], now: Date::from_seconds(1 << 30) };
+        let ticket = seal.close("ada", b"state");
+        assert_eq!(Seal { now: seal.now + CHALLENGE_LASTS / 2, ..seal }.open("ada", &ticket).unwrap(), b"state");
+        assert!(Seal { now: seal.now + CHALLENGE_LASTS, ..seal }.open("ada", &ticket).is_err());
+        assert!(Seal { key: [2; 32], ..seal }.open("ada", &ticket).is_err());
+        assert!(seal.open("bob", &ticket).is_err());
+        for (place, letter) in ticket.char_indices() {
+            let (before, after) = (&ticket[..place], &ticket[place + 1..]);
+            let changed = format!("{before}{}{after}", if letter == 'A' { 'B' } else { 'A' });
+            assert!(seal.open("ada", &changed).is_err() && seal.open("ada", before).is_err());
+        }
+    }
+}

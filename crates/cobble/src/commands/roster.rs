@@ -107,3 +107,46 @@ impl Roster {
 fn is_a_remark(cell: &str) -> bool {
     cell.starts_with('#') || cell.contains(':') || matches!(&*plain(cell), "total" | "")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn names(bytes: &[u8]) -> Result<Vec<String>> {
+        Roster::read(bytes, None).map(|roster| roster.rows.iter().map(|row| row[roster.column].clone()).collect())
+    }
+
+    #[test]
+    fn one_list_is_read_alike_however_it_was_saved() {
+        let utf16 = "\u{feff}Name\tE-mail\r\nZoé Müller\tz@example.org\r\nLee, Bo\t\r\n".encode_utf16();
+        let files: [Vec<u8>; 5] = [
+            "name,email\nZoé Müller,z@example.org\n\"Lee, Bo\"".into(),
+            "\u{feff}Members, 2027;;\r\n;;\r\nE-Mail; NAME ;\r\nz@example.org;Zoé\u{a0}Müller ;\r\n;;\r\n;Lee, Bo;\r\n"
+                .into(),
+            b"sep=;\rName;Ort\rZo\xe9 M\xfcller;\"K\xf6ln\rS\xfcd\"\rName;Ort\rLee, Bo;Gen\xe8ve\r".into(),
+            "Name\nZoé Müller\n\"Lee, Bo\"\n".into(),
+            utf16.flat_map(u16::to_le_bytes).collect(),
+        ];
+        for file in files {
+            assert_eq!(names(&file).unwrap(), ["Zoé Müller", "Lee, Bo"], "{}", String::from_utf8_lossy(&file));
+        }
+    }
+
+    #[test]
+    fn a_doubtful_file_is_refused_with_its_line() {
+        for (file, advice) in [
+            ("ada,a@example.org\n", "no column is headed"),
+            ("name,email\r\nada,a\r\nbob,b\r\nAda,c\r\n", "lines 2 and 4"),
+            ("name,email\nada,a\n,b\n", "line 3 has nothing"),
+            ("name,email\nLee, Bo,b\n", "line 2 has more cells"),
+            ("name,email\nada,\"a\nbob,b\n", "line 2 has a quote"),
+            ("name,email\nada,a\nTotal: 1\n", "line 3 looks like"),
+            ("name,Name\nada,bob\n", "2 columns"),
+            ("name,email\n", "no members"),
+            ("PK\x03\x04", "save it as CSV"),
+        ] {
+            let refusal = names(file.as_bytes()).unwrap_err().to_string();
+            assert!(refusal.contains(advice), "{file}: {refusal}");
+        }
+    }
+}

@@ -19,6 +19,7 @@ mod deaths;
 mod editors;
 mod expirers;
 mod faults;
+mod invitations;
 mod known;
 mod load;
 mod lockers;
@@ -166,7 +167,8 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let completing = OptionFuture::from(completers.as_ref().map(|completers| completers.run(&load, &weather)));
     let expirers = OptionFuture::from(mix.has_interruptions.then(|| Expirers::new(world))).await;
     let expiring = OptionFuture::from(expirers.as_ref().map(|expirers| expirers.run(world, &weather)));
-    let rights = rights::keep_changing(world, &weather);
+    let inviting = OptionFuture::from(mix.has_interruptions.then(|| invitations::keep_inviting(world, &weather)));
+    let rights = async { join!(rights::keep_changing(world, &weather), inviting) };
     join!(weather.run(), load.run(), rights, changes.run(), editing, swapping, versioning, completing, expiring);
     world.settle().await;
     world.recover_while(mix.moves_buckets).await;
