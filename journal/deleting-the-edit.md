@@ -24,9 +24,6 @@ So the usual completion changes nothing before its swap, and lists of attempts, 
 
 ## Overlapping the steps
 
-**This part is on the branch `edit-four-trips`, and not yet in the product.** It passed the scenarios and the real-process tests of uploads, but has not run together with requests' priorities or the later changes to blocks.
-The trips under "What it costs" are that branch's too.
-
 | Trip | The key | The upload's entry | Parts and blocks |
 |---|---|---|---|
 | 1 | read | read | listed |
@@ -42,15 +39,14 @@ A part's head now repeats its block list, so parts are listed in runs of 512, al
 In the simulator, 300 ms from all replicas (`uploads/trips.rs`), a completion takes 4.3 trips where a read takes 1.1, with or without a site away. With versioning it takes 5.4, or 6.4 if it replaces a version.
 One of 10,000 parts with a block each takes 6.6, and by the code every further 4,096 blocks add a trip. One run of `cobble-lab bench operations --on wide` gave 4.2.
 
-- **A read just after the answer took 4.4 trips,** because the object stays provisional for two more. That swap could prepare in trip 4 as well, which is not built.
-- **Under a quota the answer still waits for the clearing up,** for 2 s at most, since parts count until they are gone ([bug 62](bug-62-orphan-parts.md)). Without one, usage shows the parts for a few trips after the answer.
-- A part's block list is stored twice, 40 bytes for each MiB and 2.5 kB at most, and ListParts carries it between nodes.
-
 ## What it costs
 
 - **An abort writes to the key.** It cannot know that no completion is under way, so it spends the permit: a tombstone for a new key, or the same object under a new stamp. It took 11.5 trips in the lab. Before, the code came to about 7.
 - Another upload of that key then has a spent permit, and takes about 8 trips. If the abort left a tombstone, or the bucket has versioning, that upload's date counts as ambiguous, as after a deletion.
 - An upload to a new key that lasts longer than tombstones do, an hour or two, takes about 14.
+- **A read just after the answer took 4.4 trips,** because the object stays provisional for two more. That swap could prepare in trip 4 as well, which is not built.
+- **Under a quota the answer still waits for the clearing up,** for 2 s at most, since parts count until they are gone ([bug 62](bug-62-orphan-parts.md)). Without one, usage shows the parts for a few trips after the answer.
+- A part's block list is stored twice, 40 bytes for each MiB and 2.5 kB at most, and ListParts carries it between nodes.
 - Housekeeping reads one entry from the local disk for each open upload, every 20 minutes. That also ends the uploads that 0.2 or 6f2fd36 left open behind their objects, so it runs just after a start too.
 
 ## The rolling upgrade

@@ -447,6 +447,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Also across a move | `permit_holds_in_one_set` | `nor_does_it_take_a_tombstone_that_a_move_has_left_behind_for_that_absence` |
 | An answer and an abort exclude each other | `upload_changes_as_it_was_read` | `a_completion_whose_object_was_deleted_unseen_and_an_abort_do_not_both_succeed` |
 | A busy key keeps no completion out | `permit_runs_ahead_of_a_busy_key`, `attempt_counts_as_overwritten` | `a_completion_succeeds_although_its_key_is_overwritten_all_the_time` |
+| Blocks are claimed before their entry leaves | `entry_waits_for_its_adoption` | `no_object_shows_before_its_blocks_are_claimed` |
 | An attempt of format 7 stays listed while it may have been made | `attempt_leaves_only_on_proof` | `an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended` |
 | So does a step that replaces its object | `step_ends_the_upload_first` | `a_repetition_undoes_no_write_that_replaced_the_object` |
 | Also just as versioning begins | `fence_ends_the_upload_too` | `a_gateway_that_knows_of_the_fence_and_not_yet_of_versioning_ends_the_upload_whose_object_it_replaces` |

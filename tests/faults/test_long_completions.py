@@ -5,13 +5,12 @@ import time
 import boto3
 from botocore.config import Config
 from botocore.exceptions import ReadTimeoutError
-from harness import each, eventually, known_issue, need, slow
+from harness import each, eventually, need, slow
 
 PARTS, PART = 7000, bytes(5 << 20)
 
 
 @slow
-@known_issue(83, "six attempts timed out")
 def test_a_long_upload_can_be_completed_with_the_timeout_that_the_guide_recommends(new_cluster):
     """The control comes last: the same request from a client that waits for longer."""
     cluster = new_cluster()

@@ -9,7 +9,11 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::mutation::rule;
-use futures::future::BoxFuture;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use tokio::sync::oneshot;
 
 use crate::Result;
 
@@ -56,6 +60,26 @@ pub fn on_behalf_of<F: Future>(requester: Arc<dyn Requester>, request: F) -> imp
 /// has been decided.
 pub fn regardless<F: Future>(work: F) -> impl Future<Output = F::Output> {
     REQUESTER.scope(None, work)
+}
+
+/// Runs a swap that depends on another step, and takes its first trip beside that step. Its content leaves once `go` is
+/// given, and it fails if that is dropped. It takes no other last look.
+pub fn once_told<F: Future>(go: oneshot::Receiver<()>, swap: F) -> impl Future<Output = F::Output> {
+    on_behalf_of(Arc::new(Told(go.shared())), swap)
+}
+
+struct Told(Shared<oneshot::Receiver<()>>);
+
+impl Requester for Told {
+    fn passes_at_once(&self) -> bool {
+        matches!(self.0.peek(), Some(Ok(())))
+    }
+
+    fn look(&self, _: Duration) -> BoxFuture<'_, Result<()>> {
+        self.0.clone().map(|told| told.map_err(|_| Withdrawn::Forbidden.into())).boxed()
+    }
+
+    fn note_progress(&self) {}
 }
 
 /// Runs an operator's change of a register, which goes before the others however many they are. A member must have no

@@ -101,7 +101,9 @@ pub(crate) async fn store_parts(
 }
 
 pub(crate) async fn complete_parts(objects: &Arc<Objects>, upload: Multipart, value: Value) -> Result<(), Error> {
-    let parts = objects.parts(&upload, vec![1, 2]).await?.into_iter().collect::<Option<_>>();
+    let (upload, parts) =
+        objects.multipart_to_complete(&upload.bucket, (&upload.key, upload.summary.id), &[1, 2]).await?;
+    let parts = parts.into_iter().collect::<Option<_>>();
     objects.complete(upload, parts.expect("both parts were acknowledged"), etag(value)).await.map(drop)
 }
 

@@ -6,6 +6,7 @@
 use std::{
     collections::BTreeMap,
     ops::{ControlFlow, RangeInclusive},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -64,6 +65,8 @@ struct UploadClaims {
     placed: Mutex<BTreeMap<BlockRef, Placed>>,
     /// What becomes of a block that is claimed again.
     home: BlockHome,
+    /// Held while blocks are adopted that an entry names already.
+    adopting: tokio::sync::Mutex<()>,
     moves: Mutex<Moves>,
 }
 
@@ -102,6 +105,7 @@ impl Blocks {
             deadline: Mutex::new(0),
             placed: Mutex::default(),
             home,
+            adopting: Default::default(),
             moves: Mutex::default(),
         });
         let (stops_renewing, stopped) = oneshot::channel();
@@ -275,6 +279,23 @@ impl Upload {
         Ok(adopted.blocks)
     }
 
+    /// Adopts blocks beside a `commit` whose entry names them where they are, and which sends that only afterwards. If one
+    /// of them has to move, the commit is dropped, and the caller continues with their new places.
+    pub async fn adopt_beside<T>(
+        &self,
+        blocks: &[BlockRef],
+        commit: impl Future<Output = T>,
+    ) -> Result<ControlFlow<T, Vec<BlockRef>>> {
+        let (adopting, mut commit) = (self.claims.adopting.lock().await, pin!(commit));
+        let adopted = tokio::select! {
+            biased;
+            adopted = self.adopt(blocks) => adopted?,
+            outcome = &mut commit => return Ok(ControlFlow::Break(outcome)),
+        };
+        drop(adopting);
+        Ok(if adopted == blocks { ControlFlow::Break(commit.await) } else { ControlFlow::Continue(adopted) })
+    }
+
     pub fn id(&self) -> UploadId {
         self.claims.id
     }
@@ -285,6 +306,7 @@ impl Upload {
 
     /// An upload to another key, which keeps all of this one's blocks where they are.
     pub async fn redirect(&self, key: Key) -> Result<Self> {
+        drop(self.claims.adopting.lock().await);
         if self.claims.moves.lock().are_allowed() {
             self.claims.cover(0).await?;
         }
@@ -375,6 +397,9 @@ impl UploadClaims {
 
     /// Sees to it that an entry which is stamped at `time` may be sent now.
     async fn cover(&self, time: u64) -> Result<()> {
+        if mutation::rule("entry_waits_for_its_adoption") {
+            drop(self.adopting.lock().await);
+        }
         self.renew_through(time).await?;
         self.count_copies().await?;
         if self.moves.lock().end() { Ok(()) } else { Err(Error::Overloaded) }

@@ -80,6 +80,10 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
+    pub(crate) fn has_quota(&self) -> bool {
+        !self.limits.is_empty()
+    }
+
     /// Makes it cover `usage`, if it does not yet.
     pub(crate) async fn cover(&mut self, usage: Usage) -> Result<()> {
         let more = Charge::from(usage).minus(self.charge);

@@ -43,33 +43,56 @@ pub(crate) struct Counted<T> {
 }
 
 cobble_model::record!(pub(crate) const BLOCKS: Table<BlockRef> = "body of a part");
-cobble_model::record!(const PART_HEAD: Counted<(Segment, Etag, Option<Date>)> = "head of a part");
+
+type Description = Counted<(Segment, Etag, Option<Date>)>;
+
+#[derive(Serialize, Deserialize)]
+enum PartHead {
+    V1(Description),
+    /// Since [`Format::RELEASE_0_4`](cobble_model::Format::RELEASE_0_4). It repeats the body, so that a completion lists its
+    /// parts, and needs neither a call nor a seek for each.
+    WithBlocks(Description, Table<BlockRef>),
+}
+
+cobble_model::record!(const PART_HEAD: enum PartHead = "head of a part");
 
 #[derive(Clone, Debug)]
 pub struct Part {
     pub segment: Segment,
     pub etag: Etag,
     pub modified: Date,
-    /// Absent from a listing.
+    /// Absent from a listing, if it was stored in format 7.
     pub(crate) blocks: Option<Table<BlockRef>>,
 }
 
 impl Part {
     pub(crate) fn decode_head(head: &[u8], stamp: Stamp) -> Result<Self> {
-        let (segment, etag, modified) = PART_HEAD.decode(head)?.head;
-        Ok(Self { segment, etag, modified: modified.unwrap_or(stamp.date()), blocks: None })
+        let ((segment, etag, modified), blocks) = match PART_HEAD.decode(head)? {
+            PartHead::V1(counted) => (counted.head, None),
+            PartHead::WithBlocks(counted, blocks) => (counted.head, Some(blocks)),
+        };
+        Ok(Self { segment, etag, modified: modified.unwrap_or(stamp.date()), blocks })
     }
 }
 
 /// Without a time of its own, the part was modified at that of the entry's stamp.
-pub(crate) fn head_of_part(segment: &Segment, etag: Etag, modified: Option<Date>) -> Bytes {
-    PART_HEAD.encode(&Counted { size: segment.size, metadata: 0, head: (segment.clone(), etag, modified) })
+pub(crate) fn head_of_part(
+    segment: &Segment,
+    etag: Etag,
+    modified: Option<Date>,
+    blocks: Option<Table<BlockRef>>,
+) -> Bytes {
+    let counted = Counted { size: segment.size, metadata: 0, head: (segment.clone(), etag, modified) };
+    PART_HEAD.encode(&match blocks {
+        Some(blocks) => PartHead::WithBlocks(counted, blocks),
+        None => PartHead::V1(counted),
+    })
 }
 
 /// The head for a copy of a part's entry under another stamp.
 pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
-    let Part { segment, etag, modified, .. } = Part::decode_head(head, stamp)?;
-    Ok(head_of_part(&segment, etag, Some(modified)))
+    let Part { segment, etag, modified, blocks } = Part::decode_head(head, stamp)?;
+    Ok(head_of_part(&segment, etag, Some(modified), blocks))
 }
 
 pub(crate) fn table_of_part(body: &[u8]) -> Result<Table<BlockRef>> {

@@ -102,14 +102,14 @@ pub(crate) async fn store<T: Paged>(upload: &Upload, rows: Vec<T>) -> Result<Tab
     if rows.len() <= ROWS_IN_ENTRY.get() {
         return Ok(Table::Rows(rows));
     }
-    let mut pages = Vec::new();
-    for rows in rows.chunks(ROWS_IN_PAGE.get()) {
-        pages.push(Page {
-            block: upload.put(T::PAGE.encode(&rows.to_vec())).await?,
+    let put = |rows: Vec<T>| async move {
+        Result::<_>::Ok(Page {
+            block: upload.put(T::PAGE.encode(&rows)).await?,
             span: rows.iter().map(Row::span).sum(),
-        });
-    }
-    Ok(Table::Pages(pages))
+        })
+    };
+    let pages: Vec<_> = rows.chunks(ROWS_IN_PAGE.get()).map(<[T]>::to_vec).collect();
+    stream::iter(pages).map(put).buffered(PAGES_AT_ONCE).try_collect().await.map(Table::Pages)
 }
 
 impl Objects {

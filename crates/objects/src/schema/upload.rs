@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Content, Date, Key, Stamp, UploadId, completion::Permit};
+use cobble_model::{BucketId, Content, Date, Entry, Key, Stamp, UploadId, completion::Permit};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -61,6 +61,8 @@ pub struct Multipart {
     pub(crate) body: Bytes,
     /// What it counts toward a quota.
     pub(crate) metadata: u64,
+    /// What its key held, if that was read together with it.
+    pub(crate) glimpse: Option<Box<(Bucket, Key, Option<Entry>)>>,
 }
 
 impl Multipart {

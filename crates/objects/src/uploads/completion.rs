@@ -4,20 +4,20 @@
 //! Invariant: a completion succeeds only once its answer is stored. Whichever step a gateway dies at, the next request
 //! [finds out](crate::uploads::review) how far it came, and goes on from there.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use cobble_cluster::{
     Error::{DiskFull, MissingBlock, Withdrawn},
     Upload,
-    requester::{last_look, regardless},
+    requester::{last_look, once_told, regardless},
 };
 use cobble_model::{
     BlockRef, Date, Format, Stamp, Watermark,
     completion::Permit,
     mutation::{reached, rule},
 };
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::Instant;
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Condition, Error, Etag, Multipart, Object, Objects, Part, Receipt, Result, Segment, Summary,
@@ -42,7 +42,7 @@ struct Completion<'a> {
     upload: Multipart,
     head: Head,
     data: Data,
-    references: Upload,
+    references: Arc<Upload>,
     condition: &'a Condition,
     /// The last under which its swap has failed.
     failed_permit: Option<Permit>,
@@ -68,29 +68,27 @@ impl Objects {
         etag: Etag,
         condition: &Condition,
     ) -> Result<Summary> {
-        let (key, mut own) = (upload.bucket.object_key(&upload.key), OwnAttempts::default());
-        own.began = self.cluster.time_past_failed_writes(&key).await?.micros();
-        let references = self.cluster.begin_upload(key, upload.bucket.salt());
+        let references =
+            Arc::new(self.cluster.begin_upload(upload.bucket.object_key(&upload.key), upload.bucket.salt()));
         let head = Head::new(parts.iter().map(|part| part.segment.size).sum(), etag, &upload.attributes);
-        let data = match self.assemble(&upload, parts, &references).await {
-            Err(Error::Cluster(MissingBlock)) => self.confirm_under_way(&upload).await.and(Err(MissingBlock.into()))?,
-            data => data?,
+        let complete = async {
+            let (blocks, segments) = self.lay_out(parts).await?;
+            let commit = |blocks| {
+                let assembly =
+                    Completion::assemble(self, (&upload, condition), &head, (blocks, &segments), &references);
+                Box::pin(assembly.and_then(Completion::run))
+            };
+            match references.adopt_beside(&blocks, commit(blocks.clone())).await? {
+                ControlFlow::Break(outcome) => outcome,
+                ControlFlow::Continue(moved) => commit(moved).await,
+            }
         };
-        let (failed_permit, lead, has_restamped) = Default::default();
-        let completion = Completion {
-            objects: self,
-            upload,
-            head,
-            data,
-            references,
-            condition,
-            failed_permit,
-            lead,
-            has_restamped,
-            own,
-        };
+        let outcome = complete.await;
+        if let Err(Error::Cluster(MissingBlock)) = outcome {
+            self.confirm_under_way(&upload.bucket, (&upload.key, upload.summary.id)).await?;
+        }
         // Otherwise it has been completed with other parts.
-        Some(Box::pin(completion.run()).await?.summary()).filter(|it| it.etag == etag).ok_or(Error::NoSuchUpload)
+        Some(outcome?.summary()).filter(|it| it.etag == etag).ok_or(Error::NoSuchUpload)
     }
 
     /// What these parts would make, only to be read. Nothing is stored.
@@ -114,22 +112,35 @@ impl Objects {
         let load = |part: Part| async move { self.load(&part.blocks.ok_or(Error::NoSuchUpload)?).await };
         Ok((stream::iter(parts).map(load).buffered(PARTS_AT_ONCE).try_concat().await?, segments))
     }
-
-    async fn assemble(&self, upload: &Multipart, parts: Vec<Part>, references: &Upload) -> Result<Data> {
-        let (blocks, segments) = self.lay_out(parts).await?;
-        let blocks = references.adopt(&blocks).await?;
-        let (blocks, segments) =
-            futures::try_join!(table::store(references, blocks), table::store(references, segments))?;
-        Ok(Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) })))
-    }
 }
 
-impl Completion<'_> {
+impl<'a> Completion<'a> {
+    async fn assemble(
+        objects: &'a Arc<Objects>,
+        (upload, condition): (&Multipart, &'a Condition),
+        head: &Head,
+        (blocks, segments): (Vec<BlockRef>, &[Segment]),
+        references: &Arc<Upload>,
+    ) -> Result<Self> {
+        let (failed_permit, lead, has_restamped, mut own): (_, _, _, OwnAttempts) = Default::default();
+        own.began = objects.cluster.time_past_failed_writes(references.key()).await?.micros();
+        let (blocks, segments) =
+            futures::try_join!(table::store(references, blocks), table::store(references, segments.to_vec()))?;
+        let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) }));
+        let (upload, head, references) = (upload.clone(), head.clone(), references.clone());
+        Ok(Self { objects, upload, head, data, references, condition, failed_permit, lead, has_restamped, own })
+    }
+
     async fn run(mut self) -> Result<Receipt> {
         let (objects, began) = (self.objects, Instant::now());
         let (bucket, key, id) = (self.upload.bucket.clone(), self.upload.key.clone(), self.upload.summary.id);
         for _ in (0..).take_while(|&turns| turns < MIN_TURNS || began.elapsed() < CONTENTION_TIMEOUT) {
-            let seen = objects.read_head(&bucket, &key).await?;
+            // A read that did not follow the upload's is good only as a base, which the swap tests again.
+            let glimpse = self.upload.glimpse.take().and_then(|it| Objects::decode_head(it.0, &key, it.1, it.2).ok());
+            let seen = match glimpse.filter(|seen| self.has_permit_for(seen)) {
+                Some(seen) => seen,
+                None => objects.read_head(&bucket, &key).await?,
+            };
             if let Some(receipt) = or_next_turn(self.take_turn(&seen).await)? {
                 return Ok(receipt);
             } else if !objects.read_again(&mut self.upload).await? {
@@ -139,6 +150,10 @@ impl Completion<'_> {
             }
         }
         Err(Error::Contended)
+    }
+
+    fn has_permit_for(&self, seen: &Seen<'_>) -> bool {
+        self.upload.permit().is_some_and(|it| it.may_cover(seen.set(), seen.stamp)) && !seen.is_frozen()
     }
 
     /// With `None` the upload and the key have to be read again.
@@ -162,12 +177,11 @@ impl Completion<'_> {
             changed.is_some_and(|changed| changed.seconds() >= date.seconds());
         self.head.modified = Some(objects.times().await?.latest());
         if *self.references.key() != seen.place {
-            self.references = Box::pin(self.references.redirect(seen.place.clone())).await?;
+            self.references = Box::pin(self.references.redirect(seen.place.clone())).await?.into();
         }
-        let is_usable = |it: Permit| it.may_cover(seen.set(), seen.stamp) && !seen.is_frozen();
         // The key's tombstone may have been purged since the permit's time.
         let has_run_out = seen.stamp.is_none() && self.failed_permit.is_some();
-        if has_run_out || !self.upload.permit().is_some_and(is_usable) {
+        if has_run_out || !self.has_permit_for(seen) {
             // A request that is refused changes neither the upload's entry nor the key's stamp.
             last_look(seen.stamp.map_or(Duration::ZERO, |stamp| objects.cluster.age_of(stamp))).await?;
             let Some(renewed) = self.renewed(seen, is_pending) else {
@@ -230,10 +244,22 @@ impl Completion<'_> {
         });
         let head = Head { provisional: provisional.clone(), ..self.head.clone() };
         let new =
-            (Some(self.data.content(&head, &upload.attributes, objects.cluster.format())), Some(&self.references));
+            (Some(self.data.content(&head, &upload.attributes, objects.cluster.format())), Some(&*self.references));
         let condition = Condition { bounds: Some(self.bounds(seen)), ..self.condition.clone() };
-        let made = match objects.replace(&seen.bucket, &seen.place, new, &condition).await {
-            Ok(replaced) => replaced.version(),
+        let (is_made, go) = oneshot::channel();
+        let swap = async {
+            let made = objects.replace(&seen.bucket, &seen.place, new, &condition).await.map(|it| it.version());
+            _ = made.as_ref().is_ok_and(Option::is_none).then(move || is_made.send(()));
+            made
+        };
+        // A version's answer is not known beforehand.
+        let answer = async {
+            let answer = objects.swap_upload(upload, Some(Progress::Answered(self.receipt(None))));
+            permit.is_some() && seen.bucket.fence.is_none() && once_told(go, answer).await.unwrap_or(false)
+        };
+        let (made, is_answered) = futures::join!(Box::pin(swap), Box::pin(answer));
+        let made = match made {
+            Ok(made) => made,
             Err(error @ Error::Cluster(DiskFull | Withdrawn(_))) if permit.is_none() => {
                 // If the attempt stayed listed, the key's next plain write could leave the upload in doubt.
                 regardless(objects.resolve_upload(&seen.bucket, &upload.place)).await;
@@ -247,28 +273,38 @@ impl Completion<'_> {
                 return if is_refusal { Ok(None) } else { Err(error) };
             }
         };
-        let (receipt, (bucket, key, id)) =
-            (self.receipt(made), (upload.bucket.clone(), upload.key.clone(), upload.summary.id));
+        let (receipt, is_versioned) = (self.receipt(made), seen.bucket.versioning().is_some());
+        let answered = Progress::Answered(receipt.clone());
         if permit.is_none() {
-            objects.finish(&bucket, (&key, id), &receipt).await?;
-            objects.clear_parts(&bucket, id).await;
-            return Ok(Some(receipt));
-        } else if !objects.change_upload(upload, Some(Progress::Answered(receipt.clone()))).await? {
+            objects.finish(&seen.bucket, (seen.key, upload.summary.id), &receipt).await?;
+            objects.clear_parts(&upload.bucket, upload.summary.id).await;
+        } else if is_versioned {
+            // A version counts as soon as it is made, so no rival can have decided otherwise.
+            regardless(objects.write_entry(&seen.bucket, &upload.place, Some(upload.content_with(answered, 0))))
+                .await?;
+            self.wind_up(receipt.clone(), None).await;
+        } else if is_answered || objects.change_upload(upload, Some(answered)).await? {
+            self.wind_up(receipt.clone(), provisional).await;
+        } else {
             return Ok(None);
         }
-        let (gateway, answer) = (objects.clone(), receipt.clone());
-        let provisional = provisional.filter(|_| seen.bucket.versioning().is_none());
-        let wind_up = async move {
+        Ok(Some(receipt))
+    }
+
+    /// Clears away an upload that has its answer.
+    async fn wind_up(&self, receipt: Receipt, provisional: Option<Arc<Provisional>>) {
+        let (objects, Multipart { bucket, key, summary, .. }) = (self.objects.clone(), self.upload.clone());
+        let has_quota = objects.reservation(&bucket).has_quota();
+        let work = async move {
             let end = async {
                 if provisional.is_some() {
-                    gateway.renew_object(&bucket, &key, provisional).await?;
+                    objects.renew_object(&bucket, &key, provisional).await?;
                 }
-                gateway.finish(&bucket, (&key, id), &receipt).await
+                objects.finish(&bucket, (&key, summary.id), &receipt).await
             };
-            let (ended, removed) = futures::join!(end, gateway.remove_parts(&bucket, id));
+            let (ended, removed) = futures::join!(end, objects.remove_parts(&bucket, summary.id));
             ended.and(removed)
         };
-        objects.clear_up(wind_up).await;
-        Ok(Some(answer))
+        self.objects.clear_up(has_quota, work).await;
     }
 }

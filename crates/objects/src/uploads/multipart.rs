@@ -4,24 +4,21 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_cluster::requester::note_progress;
 use cobble_model::{
     BucketId, Content, Date, Entry, Format, Stamp, UploadId, Watermark, completion::Permit, format::encoded_len,
     mutation::rule,
 };
-use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Attributes, Bucket, Checksum, Draft, Error, Etag, ListRequest, Multipart, Nonce, Objects, Page, Result, Segment,
     Usage,
-    entries::{scan::Scan, seals::Shows},
+    entries::seals::Shows,
     reads::listing::spell,
     schema::{
-        names::{self, AFTER_ALL_TEXT, MULTIPART, PART},
+        names::{self, AFTER_ALL_TEXT, MULTIPART},
         part::{BLOCKS, Counted, MultipartId, Part, head_of_part},
         upload::{ChecksumPlan, Progress, UploadSummary, decode_body, decode_head, encode_body, encode_head},
     },
-    uploads::parts::PARTS_AT_ONCE,
 };
 
 pub const MAX_PARTS: u16 = 10_000;
@@ -49,7 +46,8 @@ impl PartDraft {
         let segment = &Segment { size: body.size, number, checksum, nonce };
         body.flush(|upload, blocks| async move {
             let modified = objects.times().await?.date_beside_stamp();
-            let content = Content { head: head_of_part(segment, etag, modified), body: BLOCKS.encode(&blocks) };
+            let listed = objects.cluster.has_format(Format::RELEASE_0_4).then(|| blocks.clone());
+            let content = Content { head: head_of_part(segment, etag, modified, listed), body: BLOCKS.encode(&blocks) };
             let stamp = objects.commit_entry(bucket, &upload, content).await?;
             Ok(Part {
                 segment: segment.clone(),
@@ -115,44 +113,6 @@ impl Objects {
         PartDraft { body: Draft::new(self, &upload.bucket, upload.part_key(number)), number }
     }
 
-    fn scan_parts(&self, upload: &Multipart) -> Scan<'_> {
-        self.scan_bucket(&upload.bucket, PART, &upload.summary.id.0)
-    }
-
-    /// Up to `limit` parts, from number `first` on.
-    pub async fn list_parts(&self, upload: &Multipart, first: u16, limit: usize) -> Result<Vec<Part>> {
-        let mut scan = self.scan_parts(upload);
-        scan.skip_to(upload.part_key(first).name.into());
-        let rows = scan.rows(limit).await?;
-        self.confirm_under_way(upload).await?;
-        rows.iter().map(|row| Part::decode_head(&row.head, row.stamp)).collect()
-    }
-
-    /// Parts are removed only after their upload has ended, so if it is still under way, none has been.
-    pub(crate) async fn confirm_under_way(&self, upload: &Multipart) -> Result<()> {
-        if rule("missing_parts_need_their_upload") {
-            self.multipart(&upload.bucket, &upload.key, upload.summary.id).await?;
-        }
-        Ok(())
-    }
-
-    /// The parts with these numbers, ready to be assembled. `None` stands for one that was never stored.
-    pub async fn parts(&self, upload: &Multipart, numbers: Vec<u16>) -> Result<Vec<Option<Part>>> {
-        let read = |number| async move {
-            let (_, entry) = self.read_entry(&upload.bucket, &upload.part_key(number)).await?;
-            note_progress();
-            let Some((stamp, Some(content))) = entry.map(|entry| (entry.stamp, entry.content)) else {
-                return Result::<_>::Ok(None);
-            };
-            Ok(Some(Part { blocks: Some(BLOCKS.decode(&content.body)?), ..Part::decode_head(&content.head, stamp)? }))
-        };
-        let parts: Vec<_> = stream::iter(numbers).map(read).buffered(PARTS_AT_ONCE).try_collect().await?;
-        if parts.iter().any(Option::is_none) {
-            self.confirm_under_way(upload).await?;
-        }
-        Ok(parts)
-    }
-
     /// The uploads under way, by key and then by age. With `after_id`, the later uploads of the key `request.after`
     /// are listed too.
     pub async fn list_multiparts(
@@ -206,6 +166,23 @@ impl Objects {
         self.find_multipart(bucket, key, id).await?.filter(|it| !it.progress.is_answered()).ok_or(Error::NoSuchUpload)
     }
 
+    /// The upload and its [parts](Self::parts) with these ascending numbers. In the same trip it reads the key, for the
+    /// completion that is to follow.
+    pub async fn multipart_to_complete(
+        &self,
+        bucket: &Arc<Bucket>,
+        (key, id): (&str, MultipartId),
+        numbers: &[u16],
+    ) -> Result<(Multipart, Vec<Option<Part>>)> {
+        let object = bucket.object_key(key);
+        let (upload, parts, glimpse) = futures::try_join!(
+            self.multipart(bucket, key, id),
+            self.read_parts(bucket, (key, id), numbers),
+            self.read_to_change(bucket, &object)
+        )?;
+        Ok((Multipart { glimpse: Some(glimpse.into()), ..upload }, parts))
+    }
+
     /// It also finds one that has its answer, and only remains to be cleared away.
     pub(crate) async fn find_multipart(
         &self,
@@ -217,6 +194,6 @@ impl Objects {
         let Some(Entry { stamp, content: Some(Content { head, body }) }) = entry else { return Ok(None) };
         let (Counted { metadata, head: summary, .. }, progress) = decode_head(&head)?;
         let (bucket, key, attributes) = (bucket.clone(), key.to_owned(), decode_body(&body)?);
-        Ok(Some(Multipart { bucket, key, summary, attributes, progress, place, stamp, body, metadata }))
+        Ok(Some(Multipart { bucket, key, summary, attributes, progress, place, stamp, body, metadata, glimpse: None }))
     }
 }

@@ -86,21 +86,23 @@ impl Objects {
     /// Replaces the upload's progress, if that is still as it was read. `None` aborts it, and only that takes a last
     /// look. Unless it returns true, the entry must be read again.
     pub(crate) async fn change_upload(&self, upload: &Multipart, progress: Option<Progress>) -> Result<bool> {
-        let content = progress.map(|progress| upload.content_with(progress, self.cluster.random()));
-        let is_abort = content.is_none();
-        let change = Box::pin(async {
-            if !self.cluster.has_format(Format::RELEASE_0_4) {
-                return self.edit_upload(upload, content).await;
-            }
-            let is_as_read = |held: Option<(Stamp, &Bytes)>| {
-                held.is_some_and(|(_, head)| decode_head(head).is_ok_and(|(_, held)| held == upload.progress))
-                    || !rule("upload_changes_as_it_was_read")
-            };
-            let new = (content, Claims::Kept);
-            let made = self.swap_entry(&upload.bucket, &upload.place, new, &is_as_read).await;
-            Ok(or_next_turn(made)?.is_some())
-        });
+        let (is_abort, change) = (progress.is_none(), Box::pin(self.swap_upload(upload, progress)));
         if is_abort { change.await } else { regardless(change).await }
+    }
+
+    /// The same, with the last look of whoever calls it.
+    pub(super) async fn swap_upload(&self, upload: &Multipart, progress: Option<Progress>) -> Result<bool> {
+        let content = progress.map(|progress| upload.content_with(progress, self.cluster.random()));
+        if !self.cluster.has_format(Format::RELEASE_0_4) {
+            return self.edit_upload(upload, content).await;
+        }
+        let is_as_read = |held: Option<(Stamp, &Bytes)>| {
+            held.is_some_and(|(_, head)| decode_head(head).is_ok_and(|(_, held)| held == upload.progress))
+                || !rule("upload_changes_as_it_was_read")
+        };
+        let new = (content, Claims::Kept);
+        let made = self.swap_entry(&upload.bucket, &upload.place, new, &is_as_read).await;
+        Ok(or_next_turn(made)?.is_some())
     }
 
     /// Says whether the upload's entry is still there.

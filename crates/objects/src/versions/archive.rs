@@ -137,7 +137,7 @@ impl Objects {
         Self::decode_head(bucket, key, place, entry)
     }
 
-    fn decode_head(bucket: Bucket, key: &str, place: Key, entry: Option<Entry>) -> Result<Seen<'_>> {
+    pub(crate) fn decode_head(bucket: Bucket, key: &str, place: Key, entry: Option<Entry>) -> Result<Seen<'_>> {
         let mut seen = Seen {
             bucket,
             key,

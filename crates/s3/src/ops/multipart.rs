@@ -47,12 +47,12 @@ pub(super) fn checksum_names(plan: Option<ChecksumPlan>) -> (Option<dto::Checksu
 
 async fn find(call: &Call<'_>, action: Action, (bucket, key): (&str, &str), id: &str) -> Result<Multipart> {
     let bucket = call.bucket(bucket, action, Some(key)).await?;
-    open(call, &bucket, key, id.parse()?).await
+    permitted(call, call.objects().multipart(&bucket, key, id.parse()?).await?)
 }
 
 /// An add-only key can touch no upload but its own, or it could spoil those of its account's other keys.
-async fn open(call: &Call<'_>, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
-    let upload = call.objects().multipart(bucket, key, id).await?;
+fn permitted(call: &Call<'_>, upload: Multipart) -> Result<Multipart> {
+    let Multipart { bucket, key, .. } = &upload;
     call.context.check_still_in_service(bucket)?;
     let asked = call.asked_lock()?;
     require!(
@@ -246,20 +246,28 @@ fn whole_checksum(call: &Call<'_>, plan: Option<ChecksumPlan>, parts: &[Part]) -
     Ok(whole)
 }
 
+fn numbers_of(listed: &[CompletedPart]) -> Result<Vec<u16>> {
+    let numbers = listed.iter().map(|part| part_number(part.part_number.unwrap_or_default()));
+    let numbers = numbers.collect::<Result<Vec<_>>>()?;
+    require!(numbers.is_sorted_by(|a, b| a < b), InvalidPartOrder, "Parts must be listed in ascending order.");
+    Ok(numbers)
+}
+
 async fn assemble(
     call: &Call<'_>,
-    mut upload: Multipart,
+    (bucket, key, id): (&Arc<Bucket>, &str, MultipartId),
     listed: &[CompletedPart],
     claimed_size: Option<i64>,
     terms: &Terms,
 ) -> Result<(Summary, Attributes)> {
+    let numbers = numbers_of(listed);
+    let (upload, stored) =
+        call.objects().multipart_to_complete(bucket, (key, id), numbers.as_deref().unwrap_or_default()).await?;
+    let mut upload = permitted(call, upload)?;
     if encryption::OF_OBJECT.read(&call.headers)?.is_some() {
         encryption::OF_OBJECT.unlock(&call.headers, upload.attributes.encryption)?;
     }
-    let numbers = listed.iter().map(|part| part_number(part.part_number.unwrap_or_default()));
-    let numbers = numbers.collect::<Result<Vec<_>>>()?;
-    require!(numbers.is_sorted_by(|a, b| a < b), InvalidPartOrder, "Parts must be listed in ascending order.");
-    let parts = check_parts(listed.to_vec(), call.objects().parts(&upload, numbers).await?)?;
+    let parts = check_parts(listed.to_vec(), numbers.map(|_| stored)?)?;
     let total: u64 = parts.iter().map(|part| part.segment.size).sum();
     require!(total <= MAX_OBJECT_SIZE, EntityTooLarge, "An object may have {MAX_OBJECT_SIZE} bytes.");
     require!(claimed_size.is_none() || claimed_size == size(total), InvalidRequest, "The parts have {total} bytes.");
@@ -315,8 +323,7 @@ pub(crate) async fn complete_multipart_upload(
     let id: MultipartId = input.upload_id.parse()?;
     let condition = call.condition(&bucket, key, crate::conditions::of_change(&call.headers)?)?;
     let terms = Terms::new(call, &bucket, key, condition)?;
-    let assembled =
-        async { assemble(call, open(call, &bucket, key, id).await?, &listed, input.mpu_object_size, &terms).await };
+    let assembled = assemble(call, (&bucket, key, id), &listed, input.mpu_object_size, &terms);
     let (summary, attributes) = match assembled.await {
         // If the answer to an earlier request was lost, this one gets it again, also if that was still under way.
         Err(refusal) if [S3ErrorCode::NoSuchUpload, S3ErrorCode::PreconditionFailed].contains(refusal.0.code()) => {

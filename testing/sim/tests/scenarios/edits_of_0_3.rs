@@ -3,7 +3,10 @@
 use std::{cell::Cell, time::Duration};
 
 use cobble_cluster::{Cluster, Error, Tuning};
-use cobble_model::{BucketId, Content, Key, Kind, NodeId, PartitionId, Stamp, shard_move::Access};
+use cobble_model::{
+    BucketId, Content, Key, Kind, NodeId, PartitionId, Stamp, Watermark, Watermarks,
+    edits_of_0_3::tombstone_for_expiry, shard_move::Access,
+};
 use cobble_sim::{Calls, Failure, Setup, Started, World, fake::Trap, needs_rule};
 
 use crate::{
@@ -509,4 +512,18 @@ fn an_edit_that_comes_late_does_not_displace_the_proposal_for_a_later_version() 
             assert!(!w.cluster(y).edit(&key(), first, None).await.unwrap() && proposals.caught() == 0);
         })
     });
+}
+
+#[test]
+fn a_marker_is_converted_only_where_the_resolved_watermark_has_reached_the_closed_one() {
+    for rule in ["conversion_above_a_resolved_watermark", "conversion_above_the_closed_watermark"] {
+        needs_rule(rule, || {
+            let (marker, closed) = (Stamp { time: 2, writer: Stamp::writer(1) }.edited(), Watermark::at(20));
+            let converted = [10, 20].map(|resolved| {
+                let watermarks = Watermarks { closed, resolved: Watermark::at(resolved), ..Watermarks::default() };
+                tombstone_for_expiry(marker, &watermarks, false)
+            });
+            assert_eq!(converted, [None, Some(Stamp::just_above(closed))]);
+        });
+    }
 }

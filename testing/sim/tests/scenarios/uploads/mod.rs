@@ -5,6 +5,7 @@ mod deaths;
 mod races;
 mod sightings;
 mod switch;
+mod trips;
 
 use std::{sync::Arc, time::Duration};
 
@@ -66,9 +67,8 @@ fn scene(setup: Setup, versioning: Option<Versioning>, scenario: impl AsyncFnOnc
 /// As the S3 front does it.
 async fn complete(objects: Arc<Objects>, bucket: Arc<Bucket>, it: Upload, on: Condition) -> Result<Summary, Error> {
     let completed = async {
-        let upload = objects.multipart(&bucket, &it.key, it.id).await?;
-        let parts = objects.parts(&upload, vec![1]).await?.into_iter().flatten().collect();
-        objects.complete_if(upload, parts, UPLOADED, &on).await
+        let (upload, parts) = objects.multipart_to_complete(&bucket, (&it.key, it.id), &[1]).await?;
+        objects.complete_if(upload, parts.into_iter().flatten().collect(), UPLOADED, &on).await
     };
     match completed.await {
         Err(Error::NoSuchUpload) => {

@@ -1,0 +1,101 @@
+//! What a completion costs, and that its overlapping steps keep their order.
+
+use cobble_objects::MAX_PARTS;
+use cobble_sim::Calls;
+use futures::{StreamExt, stream};
+
+use super::*;
+
+const TRIP: Duration = Duration::from_millis(300);
+
+impl Scene<'_> {
+    async fn move_apart(&self) {
+        for replica in self.w.replicas("") {
+            self.w.net().set_round_trip(&self.w.site_of(self.far), &self.w.site_of(replica), TRIP);
+        }
+        self.w.wait(60).await;
+    }
+
+    async fn trips(&self, request: impl Started<Summary>) -> f64 {
+        let began = self.w.elapsed();
+        assert_eq!(request.await.unwrap().etag, UPLOADED);
+        (self.w.elapsed() - began).div_duration_f64(TRIP)
+    }
+}
+
+#[test]
+fn a_completion_takes_four_trips_with_or_without_a_site_away() {
+    for (mode, case) in MODES.into_iter().take(2).flat_map(|mode| (0..4).map(move |case| (mode, case))) {
+        scene(Setup { fast_writes: true, ..calm() }, mode, async |s| {
+            let [replaces, lacks_one] = [1, 2].map(|bit| case & bit != 0);
+            if replaces {
+                s.put(&s.uploads("k", 1).await[0], "earlier").await;
+                s.w.wait(1).await;
+            }
+            let upload = &s.uploads("k", 1).await[0];
+            s.move_apart().await;
+            s.w.isolate(&s.w.replicas("")[3 - usize::from(lacks_one)..]);
+            s.w.wait(30).await;
+            let (key, completion) = (upload.key.clone(), s.trips(s.complete(s.far, upload)).await);
+            let read =
+                s.at(s.far, |objects, bucket| async move { Ok(objects.get(&bucket, &key).await?.unwrap().summary) });
+            let read = s.trips(read).await;
+            println!("{mode:?}, replaces: {replaces}, a site away: {lacks_one}: {completion:.2} and {read:.2} trips");
+            // A read that follows at once still meets the provisional object.
+            let most = if mode.is_none() { [4, 4] } else { [7, 1] };
+            assert!(completion as u32 <= most[0] && read as u32 <= most[1]);
+        });
+    }
+}
+
+#[test]
+fn the_most_parts_take_no_call_each() {
+    scene(Setup { fast_writes: true, ..calm() }, None, async |s| {
+        let Upload { key, id } = s.uploads("k", 1).await.remove(0);
+        let upload = s.w.objects(s.near).multipart(&s.bucket, &key, id).await.unwrap();
+        let store = |number: u16| {
+            let upload = upload.clone();
+            s.at(s.near, move |objects, _| async move {
+                let mut part = objects.draft_part(&upload, number);
+                part.body.write(&number.to_be_bytes()).await?;
+                part.commit(Etag::default(), None, None).await.map(drop)
+            })
+        };
+        stream::iter(1..=MAX_PARTS).map(store).buffered(64).try_collect::<()>().await.unwrap();
+        s.move_apart().await;
+        let reads = || s.w.net().traffic(|_, _, name| name == "Read").messages;
+        let before = reads();
+        let completion = s.at(s.far, move |objects, bucket| async move {
+            let (upload, parts) =
+                objects.multipart_to_complete(&bucket, (&key, id), &Vec::from_iter(1..=MAX_PARTS)).await?;
+            objects.complete(upload, parts.into_iter().flatten().collect(), UPLOADED).await
+        });
+        let trips = s.trips(completion).await;
+        println!("{trips:.1} trips");
+        assert!(trips < 25.0 && reads() - before < 200);
+        let key = upload.key;
+        let tail = s.at(s.near, |objects, bucket| async move {
+            let object = objects.get(&bucket, &key).await?.unwrap();
+            objects.body(&object, 16_380..16_388).try_collect::<Vec<Bytes>>().await
+        });
+        assert_eq!(tail.await.unwrap().concat(), [8191u16, 8192, 8193, 8194].map(u16::to_be_bytes).concat());
+    });
+}
+
+#[test]
+fn no_object_shows_before_its_blocks_are_claimed() {
+    needs_rule("entry_waits_for_its_adoption", || {
+        for (setup, mode) in cases() {
+            scene(setup, mode, async |s| {
+                let upload = &s.uploads("k", 1).await[0];
+                let unclaimed = s.w.net().hold(Calls::named("AdoptBlocks").from(s.far));
+                let completion = s.complete(s.far, upload);
+                s.w.wait(2).await;
+                assert_eq!(s.held(upload).await, "");
+                drop(unclaimed);
+                completion.await.unwrap();
+                assert_eq!(s.held(upload).await, "uploaded");
+            });
+        }
+    });
+}
