@@ -13,7 +13,11 @@ taken effect, and a repeated completion brought the object back: one to four of 
 
 The write then ends the upload as a versioned write always does, so the protocol has no new step (`objects/src/writes/inherited_uploads.rs`).
 
-**The cost,** by count and not timed. On a node that has started before the switch, the first write to each partition takes a trip more, and so does each write of a key that then had an open upload,
-of a moving bucket, or in a partition with 256 open uploads. It lasts until the node's first start in format 8. A new cluster pays nothing.
+**A wrong guess.** At first only a node that had started in format 7 did this, and the others relied on the replicas' pass. But where nodes started 25 s apart, that pass found no quorum and came back in 20 minutes.
+A gateway with an empty disk, a new one, or one that was restarted after `upgrade finish` then undid 25 to 34 of some 295 writes. Now every node does it for as long as the format is 7. And a node answers the
+question that precedes the switch only once it has read, by quorum, the key of each upload on its disk.
 
-**What is left.** A node that starts after the switch relies on the replicas' pass. To beat that, an operator would have to force the switch and restart a node before the pass has once succeeded.
+**The cost,** by count and not timed. Until the switch, a node's first write to each partition takes a trip more, and so does each write of a key that then had an open upload,
+of a moving bucket, or in a partition with 256 open uploads. Each start reads one key for each open upload that the node holds. A new cluster pays nothing.
+
+**What is left,** by reasoning: an object that nobody has read, and that lay only on a node which had missed its upload, or which a forced switch passed over. It is left to housekeeping when it comes to light.

@@ -12,7 +12,7 @@ For a large one there is a hint, that its blocks are missing, and [where referen
 |---|---|---|
 | Delete it | Right | Destroys an object that a late disk would have saved. That was [bug 100](bug-100-late-disks.md) |
 | Hide it while blocks are missing | Right | 404 for an acknowledged object. A tool that syncs then deletes the member's own copy too |
-| **List it, answer 503, and name it in `status`** | Shows the state before the lost deletion, as for any accepted loss, and no wrong byte | Right |
+| **List it, answer 503, and report it in `doctor`** | Shows the state before the lost deletion, as for any accepted loss, and no wrong byte | Right |
 
 So the case is now an assumption in the README, and the product is unchanged.
 

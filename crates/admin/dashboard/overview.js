@@ -88,7 +88,7 @@ function verdict({ status: { safety, summary, partitions, late_copies } }) {
 function describeLateCopies({ entries, blocks, seconds }) {
   const late = [[entries, "change"], [blocks, "block"]].filter(([number]) => number > 0);
   const what = late.map(([number, noun]) => `${count(number)} ${noun}${number === 1 ? "" : "s"}`).join(" and ");
-  return `There are only two copies of ${what}. The oldest has waited about ${duration(seconds)} for its third.`;
+  return `There are at most two copies of ${what}. The oldest has waited about ${duration(seconds)} for its third.`;
 }
 
 function figures({ status, vitals, links }) {

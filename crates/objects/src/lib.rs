@@ -80,7 +80,7 @@ pub struct Objects {
     prompt_passes: Arc<Semaphore>,
     account_lookups: Semaphore,
     uses: accounts::Uses,
-    open_uploads: Option<writes::inherited_uploads::OpenUploads>,
+    open_uploads: writes::inherited_uploads::OpenUploads,
 }
 
 impl Objects {
@@ -88,7 +88,6 @@ impl Objects {
     pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
         cluster.restamp_with(|head, stamp| schema::object::dated_head(head, stamp).ok());
         let objects = Arc::new(Self {
-            open_uploads: writes::inherited_uploads::OpenUploads::at_start_of(&cluster),
             cluster,
             transfers: Default::default(),
             queues: Default::default(),
@@ -102,6 +101,7 @@ impl Objects {
             prompt_passes: Arc::new(Semaphore::new(upkeep::housekeeping::PROMPT_PASSES)),
             account_lookups: Semaphore::new(accounts::MAX_LOOKUPS),
             uses: Default::default(),
+            open_uploads: Default::default(),
         });
         objects.cluster.gossip().watch(upkeep::moving::is_moving);
         objects.cluster.spawn(upkeep::housekeeping::run(objects.clone()));
@@ -110,6 +110,7 @@ impl Objects {
         objects.cluster.spawn(upkeep::revival::run(objects.clone()));
         objects.cluster.spawn(upkeep::fitting::run(objects.clone()));
         objects.cluster.spawn(upkeep::forced_deletion::run(objects.clone()));
+        objects.cluster.spawn(writes::inherited_uploads::end_all_before_the_switch(objects.clone()));
         objects
     }
 

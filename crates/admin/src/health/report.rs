@@ -152,6 +152,6 @@ fn late_copies_travel_behind_the_report_and_are_summed_into_a_sentence() {
     let late = [(700, 0, 30), (50, 1, 250)].map(|(entries, blocks, seconds)| LateCopies { entries, blocks, seconds });
     assert_eq!(
         late.map(Some).into_iter().chain([None]).filter_map(sent).reduce(LateCopies::and).unwrap().sentence(),
-        "There are only two copies of 750 changes and 1 block. The oldest has waited about 4 minutes for its third."
+        "There are at most two copies of 750 changes and 1 block. The oldest has waited about 4 minutes for its third."
     );
 }

@@ -40,6 +40,8 @@ const POLL_PAUSE: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(crate) struct Layouts {
     voting: Mutex<()>,
+    /// Each receiver is one.
+    holds_on_the_switch: tokio::sync::watch::Sender<()>,
 }
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {

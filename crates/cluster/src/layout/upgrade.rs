@@ -1,8 +1,8 @@
 //! Deciding when the cluster switches to a newer format.
 //!
-//! Nothing here is needed for safety: a node that cannot read the format in force is shut out by [`cobble_peers`],
-//! whenever and by whomever it was raised. This module only avoids shutting anybody out, and leaves a day for going
-//! back.
+//! A node that cannot read the format in force is shut out by [`cobble_peers`],
+//! whenever and by whomever it was raised. This module avoids shutting anybody out, leaves a day for going
+//! back, and waits for [work](Cluster::hold_switch) that must be done in the old format.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -34,6 +34,7 @@ impl Call for AskRelease {
 
 pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskRelease| async move {
+        cluster.layouts.holds_on_the_switch.closed().await;
         Ok(Readiness { newest: cluster.newest_format(), has_finished_trial: cluster.has_finished_trial() })
     });
 }
@@ -85,10 +86,9 @@ impl Cluster {
         self.format() >= format
     }
 
-    /// The format in force, unless this node has yet to hear of one or to choose one.
-    pub fn confirmed_format(&self) -> Option<Format> {
-        let state = self.peers.formats.state();
-        state.is_confirmed.then_some(state.format)
+    /// Until the result is dropped, this node does not say that it is ready for a newer format.
+    pub fn hold_switch(&self) -> impl Send + use<> {
+        self.layouts.holds_on_the_switch.subscribe()
     }
 
     /// The format that this node's store is known to have.

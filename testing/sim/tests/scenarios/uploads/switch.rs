@@ -80,36 +80,56 @@ fn a_completion_that_stands_still_across_the_switch_follows_neither_an_abort_nor
     }
 }
 
+impl Scene<'_> {
+    /// Uploads whose objects are there, with no other trace of their completion.
+    async fn left_open_by_an_earlier_program(&self) -> Vec<Upload> {
+        let (w, uploads) = (self.w, self.uploads("k", 3).await);
+        let open = w.entries(self.near, PartitionId(0)).await;
+        for upload in &uploads {
+            self.complete(self.near, upload).await.unwrap();
+        }
+        w.wait(3).await;
+        for (key, now) in w.entries(self.near, PartitionId(0)).await {
+            if key.kind() == Kind::RECEIPT || now.content.is_none() {
+                let before = open.iter().find(|it| *it.0.name == *key.name).and_then(|it| it.1.content.clone());
+                w.on(self.near, |cluster| async move { cluster.write(&key, before).await }).await.unwrap();
+            }
+        }
+        uploads
+    }
+
+    async fn replace_and_repeat(&self, uploads: &[Upload]) {
+        for (upload, later) in uploads.iter().zip(["", "later", "block".repeat(20_000).leak()]) {
+            match later {
+                "" => self.delete(upload).await,
+                _ => self.put(upload, later).await,
+            }
+            self.complete(self.near, upload).await.unwrap();
+            assert!(self.held(upload).await == later, "{upload:?} was made again");
+        }
+    }
+}
+
 #[test]
-fn an_upload_that_an_earlier_program_completed_and_left_open_is_not_made_again() {
+fn an_upload_that_an_earlier_program_left_open_is_not_made_again_before_the_switch() {
     needs_rule("write_ends_an_inherited_upload", || {
+        before_the_switch(None, async |s| s.replace_and_repeat(&s.left_open_by_an_earlier_program().await).await);
+    });
+}
+
+#[test]
+fn an_upload_that_an_earlier_program_left_open_is_not_made_again_after_the_switch() {
+    needs_rule("switch_waits_for_inherited_uploads", || {
         before_the_switch(None, async |s| {
-            let uploads = s.uploads("k", 3).await;
-            let open = s.w.entries(s.near, PartitionId(0)).await;
-            for upload in &uploads {
-                s.complete(s.near, upload).await.unwrap();
+            let uploads = s.left_open_by_an_earlier_program().await;
+            s.w.nodes().into_iter().for_each(|node| s.w.crash(node));
+            // The partition's housekeeper comes first, and finds no quorum.
+            for node in [s.near].into_iter().chain(s.w.nodes_except(&[s.near])) {
+                s.w.restart(node).await;
+                s.w.wait(25).await;
             }
-            s.w.wait(3).await;
-            // All that the completions did is undone, except for their objects.
-            for (key, now) in s.w.entries(s.near, PartitionId(0)).await {
-                if key.kind() == Kind::RECEIPT || now.content.is_none() {
-                    let before = open.iter().find(|it| *it.0.name == *key.name).and_then(|it| it.1.content.clone());
-                    s.w.on(s.near, |cluster| async move { cluster.write(&key, before).await }).await.unwrap();
-                }
-            }
-            // It holds no replica, so its housekeeping finds nothing.
-            let s = Scene { near: s.far, ..s };
-            s.w.crash(s.near);
-            s.w.restart(s.near).await;
-            s.w.until("it serves", async || s.w.is_ready(s.near)).await;
-            for (upload, later) in uploads.iter().zip(["", "later", "block".repeat(20_000).leak()]) {
-                match later {
-                    "" => s.delete(upload).await,
-                    _ => s.put(upload, later).await,
-                }
-                s.complete(s.near, upload).await.unwrap();
-                assert!(s.held(upload).await == later, "{upload:?} was made again");
-            }
+            s.switch().await;
+            s.replace_and_repeat(&uploads).await;
         });
     });
 }
