@@ -45,6 +45,8 @@ const BUSY_CHECKED_EVERY: Duration = Duration::from_millis(250);
 /// The sockets are over a quarter of the work, so the first thread could keep no more than these busy.
 const MOST_EXTRA_THREADS: usize = 3;
 const SHUTDOWN_TIME: Duration = Duration::from_secs(1);
+/// As much as the first thread usually has, so that a request which fits there fits on any.
+const STACK_SIZE: usize = 8 << 20;
 /// Threads that wait for disks take their jobs in turn, so with a longer life all that one burst has started would stay
 /// for ever. Each keeps megabytes that only it can allocate from.
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(50);
@@ -109,7 +111,7 @@ pub fn run<T>(threads: Option<NonZeroUsize>, nap: Nap, node: impl Future<Output 
 }
 
 fn build(builder: &mut Builder) -> io::Result<Runtime> {
-    builder.thread_keep_alive(IDLE_THREAD_LIFE).enable_all().build()
+    builder.thread_stack_size(STACK_SIZE).thread_keep_alive(IDLE_THREAD_LIFE).enable_all().build()
 }
 
 struct ExtraThreads {

@@ -30,8 +30,9 @@ enum Obstacle {
 }
 
 /// Giving up at any point is as safe as dying there.
-async fn in_time<T>(swap: impl Future<Output = Result<T>>) -> Result<T> {
-    timeout(CONTENTION_TIMEOUT, Box::pin(swap)).await.unwrap_or(Err(Error::Contended))
+fn in_time<T>(swap: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+    let swap = timeout(CONTENTION_TIMEOUT, Box::pin(swap));
+    async { swap.await.unwrap_or(Err(Error::Contended)) }
 }
 
 impl Objects {
