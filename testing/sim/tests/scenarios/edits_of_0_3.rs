@@ -8,6 +8,7 @@ use cobble_model::{
     edits_of_0_3::tombstone_for_expiry, shard_move::Access,
 };
 use cobble_sim::{Calls, Failure, Setup, Started, World, fake::Trap, needs_rule};
+use futures::future::join_all;
 
 use crate::{
     moves::old_and_new,
@@ -128,6 +129,56 @@ fn an_object_that_expires_just_as_it_is_edited_does_not_come_back() {
             assert!(edits.get(x).await.unwrap().is_empty());
         })
     });
+}
+
+#[test]
+fn an_edit_that_outbids_another_finishes_it_first() {
+    needs_rule("edit_finishes_a_pending_one", || {
+        Setup { sites: 5, partitions: 1, ..Setup::default() }.run(async |w| {
+            let (edits, [x, y]) = (Edits::new(w), [0, 1].map(|index| w.nodes_except(&w.replicas(""))[index]));
+            edits.put(x).await.unwrap();
+            w.wait(5).await;
+            let [lower, higher] = [x, y].map(|node| hold(w, "CommitEdit", node));
+            let first = edits.edit(x);
+            lower.catches(3).await;
+            let second = edits.edit(y);
+            higher.catches(3).await;
+
+            lower.release();
+            first.await.unwrap();
+            higher.release();
+            second.await.unwrap();
+            assert_eq!(edits.get(x).await.unwrap(), [0, 1, 2]);
+        })
+    });
+}
+
+#[test]
+fn edits_lose_nothing_while_nodes_crash_and_sites_are_cut_off() {
+    let count_edits = |seed| {
+        Setup { seed, sites: 5, fast_writes: true, ..collecting() }.run(async |w| {
+            let (edits, nodes, mut under_way) = (Edits::new(w), w.nodes(), Vec::new());
+            let any_node = || nodes[w.dice().within(0..=nodes.len() - 1)];
+            edits.put(nodes[0]).await.unwrap();
+            w.wait(5).await;
+            for turn in 0..12 {
+                under_way.push(edits.edit(any_node()));
+                tokio::time::sleep(Duration::from_millis(w.dice().within(0..=1500))).await;
+                match turn % 4 {
+                    1 if w.dice().within(0..=1) == 0 => w.crash(any_node()),
+                    1 => w.isolate(&[any_node()]),
+                    3 => w.heal().await,
+                    _ => {}
+                }
+            }
+            let acknowledged: Vec<_> = join_all(under_way).await.into_iter().flatten().map(Option::unwrap).collect();
+            w.wait(60).await;
+            let history = edits.get(nodes[0]).await.unwrap();
+            assert!(acknowledged.iter().all(|it| history.contains(it)), "seed {seed} lost one of {acknowledged:?}");
+            acknowledged.len()
+        })
+    };
+    needs_rule("edit_finishes_a_pending_one", || assert!((0..40).map(count_edits).sum::<usize>() > 200));
 }
 
 #[test]

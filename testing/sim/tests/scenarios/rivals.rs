@@ -63,9 +63,8 @@ pub fn readers_spread_bare_swaps() -> impl Sized {
 
 #[test]
 fn a_swap_that_reached_one_replica_and_was_overwritten_gets_a_verdict() {
-    let _bare = readers_spread_bare_swaps();
     for was_read in [false, true] {
-        needs_rule("lineage_bridges_a_plain_write", || {
+        let scenario = || {
             scene(Setup::default(), async |s| {
                 let [x, y] = s.gateways;
                 let swap = s.overtaken(("AcceptSwap", || s.swap(x, None)), async || {
@@ -77,7 +76,10 @@ fn a_swap_that_reached_one_replica_and_was_overwritten_gets_a_verdict() {
                 });
                 assert!(swap.await.await.unwrap().is_some() || !was_read);
             })
-        });
+        };
+        scenario();
+        let _bare = readers_spread_bare_swaps();
+        needs_rule("lineage_bridges_a_plain_write", scenario);
     }
 }
 

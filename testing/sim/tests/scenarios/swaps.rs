@@ -348,8 +348,7 @@ fn a_swap_learns_that_it_lost_although_a_plain_write_has_replaced_the_winner() {
 
 #[test]
 fn a_swap_that_was_read_and_then_overwritten_is_not_said_to_be_refused() {
-    let _bare = crate::rivals::readers_spread_bare_swaps();
-    needs_rule("plain_write_leaves_a_gap", || {
+    let scenario = || {
         scene(Setup::default(), async |s| {
             let ([_, b, c], [x, y]) = (s.replicas, s.gateways);
             let (_repair, from) = (s.w.stop_repair(), s.swap(y, None).await.unwrap());
@@ -365,7 +364,10 @@ fn a_swap_that_was_read_and_then_overwritten_is_not_said_to_be_refused() {
             s.w.resume(x);
             drop(swap.await);
         })
-    });
+    };
+    scenario();
+    let _bare = crate::rivals::readers_spread_bare_swaps();
+    needs_rule("plain_write_leaves_a_gap", scenario);
 }
 
 #[test]
