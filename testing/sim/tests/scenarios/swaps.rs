@@ -357,7 +357,9 @@ fn a_swap_that_was_read_and_then_overwritten_is_not_said_to_be_refused() {
             s.w.pause(x);
             s.w.wait(1).await;
             let _unheard = s.lose("Read", y, &[c]);
+            let unasked = s.lose("PrepareSwap", y, &[c]);
             assert_ne!(s.get(y).await.unwrap(), from);
+            drop(unasked);
             let (_also_unheard, last) = (s.lose("PrepareSwap", y, &s.replicas[..1]), s.put(y).await.ok());
             s.swap(y, last).await.unwrap().unwrap();
             stalled.release();
