@@ -39,6 +39,8 @@ Delete markers are not locked, as in S3. So a thief can bring pruned files back,
   and another replaces it. So a null write now reads the version that it replaces. That costs a suspended bucket one trip, where the null version is an old one.
 - I took the proven time for exact. On real nodes it lay 0.02 to 0.4 s behind, since each takes it from a heartbeat. Ceph's suite deletes a version at the very end of its retention, and two of its tests failed for that.
   Allowing a second of slack would let wrong clocks end a lock early, so the deletion waits instead.
+- Signature version 2 covers neither `?retention` nor `?legal-hold`. So whoever had a presigned URL for an upload could add one, and lift a hold or lock the object for a century. Both now need version 4, and a unit test
+  demands the same of every parameter that a later operation brings.
 
 ## What is left
 

@@ -40,6 +40,7 @@ def test_rights_and_versions_hold_at_every_step_of_a_rolling_upgrade(new_cluster
     lyon.cli("key", "quota", ada["access_key_id"], "--objects", 1)
     bucket = set_versioning(cluster.s3(), cluster.new_bucket())
     written = []
+    lock = {"Bucket": bucket, "ObjectLockConfiguration": {"ObjectLockEnabled": "Enabled"}}
 
     def check():
         for node in cluster.nodes:
@@ -63,11 +64,20 @@ def test_rights_and_versions_hold_at_every_step_of_a_rolling_upgrade(new_cluster
         check()
         with refused("NotImplemented"):
             put(cluster.s3(node), bucket, "cold", StorageClass="STANDARD_IA")
+        with refused("NotImplemented"):
+            cluster.s3(node).put_object_lock_configuration(**lock)
+        with refused("NotImplemented"):
+            cluster.s3(node).create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True)
 
     switch_format(cluster)
     check()
     put(cluster.s3(), bucket, "cold", StorageClass="STANDARD_IA")
     assert cluster.s3(porto).head_object(Bucket=bucket, Key="cold")["StorageClass"] == "STANDARD_IA"
+    cluster.s3().put_object_lock_configuration(**lock)
+    oldest = {"Bucket": bucket, "Key": "k", "VersionId": written[-1][1]}
+    cluster.s3(porto).put_object_legal_hold(**oldest, LegalHold={"Status": "ON"})
+    with refused("AccessDenied"):
+        cluster.s3().delete_object(**oldest)
 
 
 def race_for_an_upload(bucket, key, gateways, aborts, head_start):

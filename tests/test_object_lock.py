@@ -170,6 +170,21 @@ def test_only_the_owner_locks_and_bypasses_unless_a_policy_says_otherwise(cluste
     assert allows("Allow", key, "s3:DeleteObjectVersion", "s3:BypassGovernanceRetention")
 
 
+@pytest.mark.parametrize("signature", ["s3", "s3v4"])
+def test_a_link_for_uploading_can_neither_lock_nor_unlock(cluster, s3, at, signature):
+    by_put(s3, at, {"ObjectLockLegalHoldStatus": "ON"})
+    link = cluster.s3(signature_version=signature).generate_presigned_url("put_object", at)
+    retention = f"<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>{FAR.isoformat()}</RetainUntilDate></Retention>"
+    for more, headers, body in [
+        ("&legal-hold", {}, b"<LegalHold><Status>OFF</Status></LegalHold>"),
+        ("&retention", {}, retention.encode()),
+        ("&x-amz-object-lock-legal-hold=ON", {}, b""),
+        ("", {"x-amz-object-lock-legal-hold": "ON"}, b""),
+    ]:
+        assert send("PUT", link + more, headers, body).status == 403, more
+    assert send("PUT", link).status == 200
+
+
 def test_a_lock_that_is_not_understood_stores_nothing(cluster, s3, at):
     url, far = f"{cluster.nodes[0].s3_url}/{at['Bucket']}/k", FAR.isoformat()
     for lock in [

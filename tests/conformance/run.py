@@ -23,6 +23,8 @@ from harness import Cluster, run
 SCOPE = [line for line in Path(__file__).with_name("scope.txt").read_text().splitlines() if not line.startswith("#")]
 # In these Cobble follows Amazon, as docs/s3.md says.
 AMAZON_DIFFERS = {
+    "test_bucket_recreate_overwrite_acl",
+    "test_bucket_recreate_new_acl",
     "test_object_raw_get_x_amz_expires_out_max_range",
     "test_object_raw_get_x_amz_expires_out_positive_range",
     "test_object_raw_put_authenticated_expired",

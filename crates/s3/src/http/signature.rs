@@ -317,6 +317,9 @@ async fn v4_url(keys: &impl Keys, request: &Parts, query: &Query) -> Result<Stri
     parts.verify(keys, request, query).await
 }
 
+/// Each names an operation, so whoever holds a presigned URL could make it into another by adding one.
+const UNSIGNED_IN_V2: [&str; 5] = ["attributes", "legal-hold", "policyStatus", "publicAccessBlock", "retention"];
+
 fn is_signed_in_v2(parameter: &str) -> bool {
     let query = [(parameter.to_owned(), String::new())];
     s3s_sigv2::create_string_to_sign(Mode::PresignedUrl, "GET", "/", Some(&query[..]), &[], None).contains('?')
@@ -327,7 +330,7 @@ async fn v2(keys: &impl Keys, request: &Parts, query: &Query, mode: Mode) -> Res
     // The signature covers a fixed list of parameters, and of those only the ones that appear once.
     let mut names = HashSet::new();
     require!(query.pairs().all(|(name, _)| names.insert(name)), InvalidArgument, "A parameter appears twice.");
-    for name in ["attributes", "policyStatus", "publicAccessBlock"] {
+    for name in UNSIGNED_IN_V2 {
         require!(!query.has(name), AccessDenied, "Signature version 2 does not cover ?{name}; use version 4.");
     }
     // Values are signed as they are, so `partNumber=1%26uploadId%3D..` would turn a part's upload into a plain PUT, and a
@@ -374,4 +377,11 @@ async fn v2(keys: &impl Keys, request: &Parts, query: &Query, mode: Mode) -> Res
     let names_bucket = bucket.is_none() && path.len() > 1 && path.rfind('/') == Some(0);
     check(path).or_else(|refusal| if names_bucket { check(&format!("{path}/")) } else { Err(refusal) })?;
     Ok(id.to_owned())
+}
+
+#[test]
+fn version_2_signs_or_refuses_every_parameter_that_names_a_change() {
+    for name in crate::strict::operations::CHANGES.iter().flat_map(|operation| operation.parameters) {
+        assert!(is_signed_in_v2(name) || UNSIGNED_IN_V2.contains(name), "{name}");
+    }
 }

@@ -23,7 +23,7 @@ pub(crate) struct Operation {
     method: &'static str,
     target: Target,
     /// It has all of these and no others, in this order once they are sorted.
-    parameters: &'static [&'static str],
+    pub parameters: &'static [&'static str],
     headers: &'static [Headers],
     pub payload: Payload,
 }
