@@ -51,6 +51,9 @@ pub struct Options {
     /// Ends with the load, for a quick try. Nothing checks that the replicas converge, or reads every key again.
     #[arg(long)]
     pub load_only: bool,
+    /// Also saves every request, and each second of every line and node, as tables with tabs.
+    #[arg(long)]
+    pub trace: bool,
 }
 
 /// The means to run scenarios, one after another.
@@ -97,6 +100,9 @@ impl Lab {
             self.with_cluster(scenario, |cluster, plan| self.gather(cluster, plan, &self.folder(scenario)))?;
         let report = Report::new(&evidence)?;
         report.save(&self.folder(scenario))?;
+        if self.options.trace {
+            evidence.save_trace(&self.folder(scenario))?;
+        }
         Ok(report)
     }
 
@@ -115,7 +121,8 @@ impl Lab {
         let (records, mut samples, mut absences) = (Mutex::default(), Vec::new(), Vec::new());
         run_stage(cluster, &plan, "traffic", &records, |clients| {
             let (over, moving_partitions) = Default::default();
-            let director = Director { cluster, plan: &plan, start: plan.start_instant(), over, moving_partitions };
+            let (start, traces) = (plan.start_instant(), self.options.trace);
+            let director = Director { cluster, plan: &plan, start, traces, over, moving_partitions };
             (samples, absences) = director.direct(&records, clients, attackers.as_ref())?;
             Ok(())
         })?;
@@ -219,6 +226,7 @@ struct Director<'a> {
     cluster: &'a Cluster<'a>,
     plan: &'a Plan,
     start: Instant,
+    traces: bool,
     over: AtomicBool,
     moving_partitions: Mutex<Option<f64>>,
 }
@@ -271,7 +279,7 @@ impl Director<'_> {
         Ok((samples, absences))
     }
 
-    /// Asks all nodes at the end of each phase, where lines are the limit.
+    /// Asks all nodes at the end of each phase, or in a trace every second, where lines are the limit.
     fn count_calls(&self) -> BTreeMap<Micros, BTreeMap<(usize, usize), LineMetrics>> {
         let ask = |node: &Node| {
             let metrics = node.ask_admin(self.cluster.rig, "/metrics/line").ok()?;
@@ -285,7 +293,8 @@ impl Director<'_> {
             })
         };
         let has_lines = self.plan.topology.lines.iter().any(|line| line.mbit.is_some());
-        let ends = self.plan.scenario.spans().map(|(_, span)| span.end);
+        let is_due = |time: &Micros| self.traces || self.plan.scenario.spans().any(|(_, span)| span.end == *time);
+        let ends = (0..=self.plan.scenario.end()).step_by(SECOND as usize).filter(is_due);
         ends.take_while(|&end| has_lines && self.sleep_until(end)).map(|end| (end, ask_all())).collect()
     }
 

@@ -19,7 +19,7 @@ const AWAITED: usize = 4;
 
 /// One node's metrics of its line, by their names with their labels.
 #[derive(Clone, Default)]
-pub struct LineMetrics(BTreeMap<String, f64>);
+pub struct LineMetrics(pub(super) BTreeMap<String, f64>);
 
 impl LineMetrics {
     pub fn from_metrics(metrics: &str) -> Self {

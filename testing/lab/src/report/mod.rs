@@ -10,6 +10,7 @@ mod disks;
 mod page;
 mod sites;
 mod text;
+mod trace;
 mod waits;
 
 use std::collections::BTreeMap;
@@ -45,7 +46,7 @@ pub struct Sample {
     pub wan: Counts,
     /// At the end of a phase: the ends of connections that sent anything over the WAN in it.
     pub flows: usize,
-    /// At the end of a phase: what each node that answered has put on its line, by its site and number.
+    /// At the end of a phase, or in a trace: what each node that answered has put on its line, by its site and number.
     pub calls: BTreeMap<(usize, usize), LineMetrics>,
     pub nodes: usize,
     pub nodes_cpu_s: f64,
