@@ -502,6 +502,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Also while sites join | `new_sites_are_announced` | `sites_that_have_missed_the_joining_of_others_do_not_take_themselves_for_most` |
 | A change reaches a site that only others hear | `other_sites_pass_a_change_on` | `a_site_that_is_reached_only_through_others_obeys_no_revoked_key` |
 | A change of rights may be slow to come | `rights_need_a_lease`, `lease_needs_the_grantors_changes` | `a_node_to_which_a_revocation_is_slow_to_come_does_not_obey_the_key` |
+| A node that returns judges by leases before it has caught up | `returned_node_takes_leases_at_once` | `a_site_that_returns_soon_judges_rights_without_a_trip_and_knows_what_it_missed` |
 | Nodes that lack it do not keep each other going | `leases_of_most_sites` | `nor_do_two_that_have_leases_of_each_other` |
 | It outlasts the leases of those whom it has missed | `change_outlasts_leases` | `nor_does_a_node_that_only_some_nodes_of_other_sites_reach` |
 | Many changes end no lease | `lease_lists_the_latest_changes` | `nodes_keep_their_leases_while_rights_keep_changing_and_a_site_goes_away` |

@@ -5,7 +5,8 @@
 //! it and have outlasted their earlier leases. Every message may take any time.
 //!
 //! Two things are assumed. A lease ends for its holder before it does for its grantor. And a node that its own site has
-//! given up does not, with the sites that the change has given up, make most sites.
+//! given up does not, with the sites that the change has given up, make most sites. A node that has just returned does
+//! not count its own site, and so needs only the first.
 
 use stateright::{Checker, Model, Property};
 
@@ -19,6 +20,7 @@ enum Rule {
     EarlierLeasesAreOutlasted,
     MostSitesOutlast,
     RestartedGrantorAssumesALease,
+    ReturnedNodeLeavesOutItsSite,
 }
 
 /// Each set of grantors is a mask.
@@ -34,6 +36,8 @@ struct State {
     have_outlasted: u8,
     node_has_change: bool,
     is_acknowledged: bool,
+    /// The same, whoever has given the node up.
+    is_acknowledged_anyhow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,6 +65,10 @@ impl Leases {
 
     fn judges_by_its_copy(&self, state: &State) -> bool {
         if self.has(Rule::LeasesOfMostSites) { are_most(state.held | OWN_SITE) } else { state.held != 0 }
+    }
+
+    fn judges_on_its_return(&self, state: &State) -> bool {
+        are_most(state.held | if self.has(Rule::ReturnedNodeLeavesOutItsSite) { 0 } else { OWN_SITE })
     }
 }
 
@@ -111,6 +119,7 @@ impl Model for Leases {
                     && are_most(!state.have_outlasted & ((1 << SITES) - 1) | OWN_SITE);
                 let is_enough = are_most(state.have_outlasted) || !self.has(Rule::MostSitesOutlast);
                 state.is_acknowledged |= is_enough && (state.node_has_change || !is_an_island);
+                state.is_acknowledged_anyhow |= is_enough;
             }
         }
         Some(state)
@@ -119,7 +128,9 @@ impl Model for Leases {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("the right has ended", |model: &Self, it: &State| {
-                !it.is_acknowledged || it.node_has_change || !model.judges_by_its_copy(it)
+                let obeys = it.is_acknowledged && model.judges_by_its_copy(it)
+                    || it.is_acknowledged_anyhow && model.judges_on_its_return(it);
+                it.node_has_change || !obeys
             }),
             Property::sometimes("a change goes on without the node", |_, it: &State| {
                 it.is_acknowledged && !it.node_has_change
@@ -142,6 +153,7 @@ fn each_rule_is_needed() {
         EarlierLeasesAreOutlasted,
         MostSitesOutlast,
         RestartedGrantorAssumesALease,
+        ReturnedNodeLeavesOutItsSite,
     ] {
         Leases(Some(rule)).checker().spawn_bfs().join().assert_any_discovery("the right has ended");
     }

@@ -5,8 +5,8 @@
 //! than they stop waiting for it. After that, as after a start, it must pull from a node that is caught up. If there is none,
 //! it must pull from every node of most sites, since most had each change.
 //!
-//! Meanwhile, and while it lacks [leases](super::leases), each record is [read from its register](Cluster::refresh)
-//! before it is used.
+//! Without enough [leases](super::leases), of which it needs more meanwhile, each record is
+//! [read from its register](Cluster::refresh) before it is used.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -97,7 +97,7 @@ impl Cluster {
     }
 
     /// Since when this node has not been stopped, paused or cut off. `None` while it is.
-    fn present_since(&self) -> Option<Instant> {
+    pub(super) fn present_since(&self) -> Option<Instant> {
         let in_touch = self.peers.health.in_touch_since()?;
         let presence = self.gossip.catch_up.presence.lock();
         let since = presence.doubted.map_or(in_touch, |doubted| doubted.max(in_touch));

@@ -5,6 +5,9 @@
 //! the nodes of most sites have it, and have [outlasted](Cluster::outlast_leases) the leases that they gave to that node
 //! before. So it does not matter who reaches whom, or how long a message takes. `cobble-proofs` checks these rules, and says
 //! what they assume.
+//!
+//! A node that has just returned need not wait to be caught up. Its own site may have given it up, so it needs most sites
+//! without that one, and the first lease from each must bring all that the grantor has.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -35,6 +38,8 @@ const RENEW_AFTER: Duration = Duration::from_millis(1400);
 const RETRY_AFTER: Duration = Duration::from_millis(900);
 /// A change that the grantor has and the holder lacks is probably on its way. After this it is pulled.
 const PUSH_WAIT: Duration = Duration::from_millis(500);
+/// This long after the switch to a format with leases, no change is under way that does not outlast them.
+const AFTER_THE_SWITCH: Duration = Duration::from_secs(20);
 
 // So the leases that a node gave before it fell silent have ended when a change stops waiting for it.
 const _: () = assert!(GRANTED_TERM.as_millis() < SPREAD_WAIT.as_millis());
@@ -93,14 +98,16 @@ pub(super) struct Leases {
     of_sites: Mutex<BTreeMap<Site, Lease>>,
     /// When the oldest began of the leases that make up most sites.
     of_most: Mutex<Option<Moment>>,
+    /// The same, if this node's site does not count.
+    of_most_others: Mutex<Option<Moment>>,
     /// When each node last got one from this node.
     granted: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Leases {
     pub(super) fn new(random: u64) -> Self {
-        let (of_sites, of_most, granted) = Default::default();
-        Self { started: Instant::now(), start: random, of_sites, of_most, granted }
+        let (of_sites, of_most, of_most_others, granted) = Default::default();
+        Self { started: Instant::now(), start: random, of_sites, of_most, of_most_others, granted }
     }
 }
 
@@ -112,7 +119,12 @@ impl Cluster {
     /// Whether this node may judge rights by its gossip map, with no trip.
     pub fn judges_by_gossip(&self) -> bool {
         let is_leased = || self.gossip.leases.of_most.lock().is_some_and(|began| self.moment().since(began) < TERM);
-        self.is_caught_up() && (!self.uses_leases() || is_leased())
+        (self.is_caught_up() && (!self.uses_leases() || is_leased())) || self.is_leased_since_its_return()
+    }
+
+    fn is_leased_since_its_return(&self) -> bool {
+        let Some(began) = *self.gossip.leases.of_most_others.lock() else { return false };
+        self.moment().since(began) < TERM && !self.was_away_since(began.0)
     }
 
     fn moment(&self) -> Moment {
@@ -143,7 +155,7 @@ impl Cluster {
     }
 
     /// Has the nearest sites that make most, and one to spare, renew their leases in time.
-    fn renew_leases(self: &Arc<Self>, counted: &[Sites]) {
+    fn renew_leases(self: &Arc<Self>, counted: &[Sites], present_since: Instant) {
         let mut links = self.links();
         links.retain(|link| link.up && link.site != *self.site());
         links.sort_by_key(|link| link.round_trip.unwrap_or(Duration::MAX));
@@ -153,6 +165,7 @@ impl Cluster {
             let (age, turn) = {
                 let mut leases = self.gossip.leases.of_sites.lock();
                 let lease = leases.entry(link.site.clone()).or_default();
+                lease.held.take_if(|(began, _)| began.0 < present_since);
                 let age = lease.held.map_or(Duration::MAX, |(began, _)| now.since(began));
                 let is_due = age >= RENEW_AFTER && lease.asked.is_none_or(|asked| now.0 - asked >= RETRY_AFTER);
                 let turn = is_due.then(|| (lease.tries, lease.held.map(|(_, cursor)| cursor)));
@@ -201,8 +214,11 @@ impl Cluster {
 
     /// Whether this node's site and those that pass the test are most.
     pub(super) fn make_most(&self, counted: &[Sites], test: impl Fn(&Site) -> bool) -> bool {
-        let counts = |site: &Site| site == self.site() || test(site);
-        counted.iter().all(|sites| sites.are_most(|site, nodes| self.as_named_now(site, nodes, counts)))
+        self.are_most(counted, |site| site == self.site() || test(site))
+    }
+
+    fn are_most(&self, counted: &[Sites], test: impl Fn(&Site) -> bool) -> bool {
+        counted.iter().all(|sites| sites.are_most(|site, nodes| self.as_named_now(site, nodes, &test)))
     }
 
     fn count_leases(&self, counted: &[Sites]) {
@@ -214,17 +230,29 @@ impl Cluster {
             self.make_most(counted, |site| began(site) >= Some(since)) || !rule("leases_of_most_sites")
         });
         *self.gossip.leases.of_most.lock() = moments[..with_most].last().copied();
+        let with_most_others =
+            moments.partition_point(|&since| self.are_most(counted, |site| began(site) >= Some(since)));
+        *self.gossip.leases.of_most_others.lock() = moments[..with_most_others].last().copied();
     }
 }
 
 pub(crate) async fn run(cluster: Arc<Cluster>) {
+    let mut switched = Instant::now();
     loop {
-        sleep(TICK).await;
-        let Some(layout) = cluster.layout().filter(|_| cluster.uses_leases() && cluster.is_caught_up()) else {
+        let _ = timeout(TICK, cluster.next_screening()).await;
+        if !cluster.uses_leases() {
+            switched = Instant::now();
+            continue;
+        }
+        let may_ask = cluster.is_caught_up()
+            || cluster.is_screened()
+                && switched.elapsed() > AFTER_THE_SWITCH
+                && rule("returned_node_takes_leases_at_once");
+        let Some((layout, present_since)) = cluster.layout().zip(cluster.present_since()).filter(|_| may_ask) else {
             continue;
         };
         let counted = cluster.counted_sites(&layout);
         cluster.count_leases(&counted);
-        cluster.renew_leases(&counted);
+        cluster.renew_leases(&counted, present_since);
     }
 }

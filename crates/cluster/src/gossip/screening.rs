@@ -53,7 +53,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 impl Cluster {
-    fn is_screened(&self) -> bool {
+    pub(super) fn is_screened(&self) -> bool {
         let done = *self.screening.done.borrow();
         (done.is_some() && done == self.peers.health.in_touch_since())
             || self.layout().is_none()
@@ -74,6 +74,11 @@ impl Cluster {
             let mut done = self.screening.done.subscribe();
             let _ = timeout(CALL_WAIT, async { while !self.is_screened() && done.changed().await.is_ok() {} }).await;
         }
+    }
+
+    /// Resolves when a screening next ends.
+    pub(super) async fn next_screening(&self) {
+        let _ = self.screening.done.subscribe().changed().await;
     }
 
     /// Call it when another node has answered.

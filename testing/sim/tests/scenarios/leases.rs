@@ -103,3 +103,59 @@ fn nodes_keep_their_leases_while_rights_keep_changing_and_a_site_goes_away() {
         })
     });
 }
+
+/// Cuts the last site off for a while, and returns as soon as its nodes judge by gossip again.
+async fn cut_off_and_return(w: &World, meanwhile: impl AsyncFnOnce()) -> Vec<NodeId> {
+    let away = w.site(w.setup().sites - 1);
+    w.isolate(&away);
+    w.wait(30).await;
+    meanwhile().await;
+    w.net().heal();
+    while !away.iter().all(|&node| w.cluster(node).judges_by_gossip()) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    away
+}
+
+fn bring_sites_near(w: &World) {
+    for (a, b) in (0..w.setup().sites).flat_map(|a| (0..a).map(move |b| (a, b))) {
+        w.net().set_round_trip(&w.site_name(a), &w.site_name(b), Duration::from_millis(60));
+    }
+}
+
+#[test]
+fn a_site_that_returns_soon_judges_rights_without_a_trip_and_knows_what_it_missed() {
+    needs_rule("returned_node_takes_leases_at_once", || {
+        for sites in [3, 12] {
+            Setup { sites, nodes_per_site: 2, ..Setup::default() }.run(async |w| {
+                bring_sites_near(w);
+                let (key, mut healed) = (new_key(w, w.site(0)[0]).await, Instant::now());
+                let meanwhile = async || {
+                    revoke(w, w.site(0)[0], &key).await.unwrap();
+                    healed = Instant::now();
+                };
+                let returned = cut_off_and_return(w, meanwhile).await;
+                assert!(healed.elapsed() < Duration::from_secs(2), "it took {:?}", healed.elapsed());
+                for node in returned {
+                    assert!(!works(w, node, &key).await.unwrap(), "a revoked key works");
+                }
+            });
+        }
+    });
+}
+
+#[test]
+fn it_obeys_no_key_that_is_revoked_before_it_has_caught_up() {
+    needs_rule("lease_needs_the_grantors_changes", || {
+        Setup { sites: 5, ..Setup::default() }.run(async |w| {
+            bring_sites_near(w);
+            let key = new_key(w, w.site(0)[0]).await;
+            let _never_caught_up = w.net().lose(Calls::named("AskCaughtUp"));
+            let returned = cut_off_and_return(w, async || {}).await;
+            let _held = hold_records_for(w, &returned);
+            revoke(w, w.site(0)[0], &key).await.unwrap();
+            assert!(!w.cluster(returned[0]).is_caught_up());
+            assert!(!works(w, returned[0], &key).await.unwrap(), "a revoked key works");
+        })
+    });
+}
