@@ -183,7 +183,7 @@ impl Lines {
         self.state.lock().sites.get(&node) == Some(&self.own_site)
     }
 
-    fn share_a_site(&self, a: NodeId, b: NodeId) -> bool {
+    pub fn share_a_site(&self, a: NodeId, b: NodeId) -> bool {
         let state = self.state.lock();
         state.sites.get(&a) == state.sites.get(&b)
     }

@@ -29,7 +29,7 @@ pub(super) struct Winner {
     /// The replicas that are known to hold it. A write-back adds to them.
     pub holders: Votes<Stored>,
     /// Whether it is a fast write that its writer has acknowledged, and so has on a quorum.
-    is_acknowledged: bool,
+    pub is_acknowledged: bool,
 }
 
 impl Winner {

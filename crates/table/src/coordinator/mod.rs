@@ -20,6 +20,7 @@ mod source;
 mod stamp_clock;
 mod swap;
 mod tally;
+mod thrift;
 mod ticket;
 mod votes;
 mod write;

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_host::priority::Urgency;
 use cobble_model::{
-    Entry, Key, NodeId, Stamp, Watermark,
+    Entry, Key, NodeId, Watermark,
     edits_of_0_3::may_return,
     id::short_hash,
     mutation::{reached, rule},
@@ -78,7 +78,7 @@ struct Reader<'a> {
     /// Replicas to ask only if need be.
     shunned: Vec<NodeId>,
     /// A fast write that a quorum was seen to hold. The next attempt confirms it.
-    confirm: Option<Stamp>,
+    confirm: Option<Entry>,
     /// The replica to ask for the content, once the disks of the others have turned the read away.
     last_resort: Option<NodeId>,
 }
@@ -131,6 +131,7 @@ impl<'a> Reader<'a> {
         match decide(&votes, cached.as_ref()) {
             Decision::Known(entry) => return Ok(Some(Found { entry, seal, resolved })),
             Decision::Winner(winner) => {
+                self.table.complete_own_site(self.key, &winner, &votes);
                 let median = async { third?.median(votes, cached).await };
                 return self.write_back(winner, seal, median).await;
             }
@@ -143,6 +144,7 @@ impl<'a> Reader<'a> {
                 self.doubted.extend(empty.filter(|_| self.contradictions > 1));
             }
             Decision::NoContent { lost_by } => {
+                self.confirm = None;
                 self.shunned.extend(lost_by.into_iter().filter(|_| rule("read_goes_around_a_lost_body")));
             }
         }
@@ -151,7 +153,9 @@ impl<'a> Reader<'a> {
 
     /// Asks a quorum what it holds. For a busy key, the third replica's reply may be on its way too.
     async fn vote(&mut self, cached: Option<&Entry>) -> Result<Option<(Votes<Held>, Option<ThirdReply>)>> {
-        let Self { table, key, attempt, confirm, last_resort, .. } = *self;
+        let Self { table, key, attempt, last_resort, .. } = *self;
+        let confirm = self.confirm.as_ref().map(|entry| entry.stamp);
+        let at_hand = self.confirm.as_ref().filter(|_| rule("confirmation_brings_no_body"));
         let mut votes = table.no_votes(key.partition)?;
         votes.shunned.clone_from(&self.shunned);
         let spares_disks = attempt == usize::from(last_resort.is_some());
@@ -166,7 +170,7 @@ impl<'a> Reader<'a> {
             name: key.name.clone(),
             // One copy is enough, unless the replica that was to send it may be the one that is late or behind.
             want_content: asked_before == 0 || asked_before >= nearest || !spares_disks,
-            cached: cached.filter(|_| attempt == 0).map(|entry| entry.stamp),
+            cached: cached.filter(|_| attempt == 0).or(at_hand).map(|entry| entry.stamp),
             confirm,
             first: None,
         };
@@ -182,7 +186,10 @@ impl<'a> Reader<'a> {
                 self.last_resort = Some(spared.filter(|_| rule("third_disk_is_tried")).ok_or(Error::Overloaded)?);
                 Ok(None)
             }
-            gathered => gathered.map(|()| Some((votes, third))),
+            gathered => {
+                at_hand.inspect(|entry| votes.fill_in(entry));
+                gathered.map(|()| Some((votes, third)))
+            }
         }
     }
 
@@ -200,6 +207,9 @@ impl<'a> Reader<'a> {
                 seal,
                 resolved: Watermark::default(),
             });
+        }
+        if let Some(wait) = self.table.time_left_to_writer(&winner).filter(|_| self.attempt == 0) {
+            sleep(wait).await;
         }
         if winner.needs_write_back() {
             tokio::select! {
@@ -221,7 +231,7 @@ impl<'a> Reader<'a> {
         }
         if winner.is_in_doubt() {
             reached("read_meets_fast_write");
-            self.confirm = holders.is_quorum_of(|vote| vote.answer.kept != Kept::Superseded).then_some(stamp);
+            self.confirm = holders.is_quorum_of(|vote| vote.answer.kept != Kept::Superseded).then_some(winner.entry);
             // A replica that answers reads and takes no writes would stand in the way every time.
             let lags = |node: &NodeId| holders.votes.iter().all(|vote| vote.node != *node);
             self.shunned = holders.placement().voters().filter(lags).collect();

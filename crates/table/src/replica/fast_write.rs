@@ -6,7 +6,7 @@ use std::{
 };
 
 use cobble_model::{
-    Epoch, Key, NodeId, Stamp,
+    Epoch, Key, NodeId, Site, Stamp,
     fast_write::{
         AbortAnswer, FastWriteState, ReplacedStamps, copy_is_pending, is_fresh, reports_confirmed, speaks_alone, trace,
     },
@@ -31,7 +31,7 @@ use super::{
 };
 use crate::Table;
 
-/// How many fast writes are remembered: over a minute of a node's share of the peak, in under 2 MiB. A writer needs its
+/// How many fast writes are remembered: over a minute of a node's share of the peak, in about 2 MiB. A writer needs its
 /// own kept for a second or two.
 const MAX_STATES: Limit = Limit::new(16_384, 32);
 /// And how many more whose third copy may still be missing: a quarter of an hour of that peak, in 4 MiB. Without the writer's
@@ -61,6 +61,8 @@ struct Accepted {
     /// The seal in the writer's confirmation, once that has come.
     acknowledged: Option<u64>,
     left_out: Option<Hint>,
+    /// The writer's site, if another replica is there. That one has the entry sooner than this one.
+    origin: Option<Site>,
     /// The gateways that have read the fast write before then.
     readers: Vec<NodeId>,
 }
@@ -83,7 +85,7 @@ impl Recent {
 }
 
 impl FastWriteStates {
-    fn open(&self, fast_write: Stamp, joined: Option<Epoch>) {
+    fn open(&self, fast_write: Stamp, joined: Option<Epoch>, origin: Option<Site>) {
         let mut recent = self.0.lock();
         recent.fast_write_states.insert(
             fast_write,
@@ -92,6 +94,7 @@ impl FastWriteStates {
                 joined,
                 acknowledged: None,
                 left_out: None,
+                origin,
                 readers: Vec::new(),
             },
         );
@@ -129,6 +132,12 @@ impl FastWriteStates {
         let recent = self.0.lock();
         let older = || recent.short_of_a_copy.get(&fast_write).copied();
         recent.fast_write_states.get(&fast_write).map_or_else(older, |accepted| accepted.left_out)
+    }
+
+    /// Whether a replica in that site got the fast write over its LAN.
+    pub(super) fn came_first_to(&self, fast_write: Stamp, site: &Site) -> bool {
+        self.0.lock().fast_write_states.get(&fast_write).is_some_and(|it| it.origin.as_ref() == Some(site))
+            && rule("body_does_not_return_to_its_writers_site")
     }
 
     /// The seal with which the writer has acknowledged a fast write. If it has yet to, `reader` will be
@@ -171,7 +180,7 @@ impl Table {
         {
             let (held, state) = (txn.held(key), txn.state().partition(key.partition));
             if copy_is_pending(copy, held.map(|held| held.stamp), &state.past_of(held)) {
-                self.replica.fast_write_states.open(copy, Some(state.joined));
+                self.replica.fast_write_states.open(copy, Some(state.joined), None);
             }
         }
     }
@@ -232,7 +241,13 @@ async fn fast_write(
         let is_quiet = is_quiet && txn.promised(&key) == Default::default();
         if is_quiet && is_open && entry.stamp.time > asked.past_unknown.max(asked.announced) {
             let joined = txn.state().has_joined(key.partition).then_some(txn.state().partition(key.partition).joined);
-            node.replica.fast_write_states.open(entry.stamp, joined);
+            let is_beside_writer = |voter| voter != node.peers.id() && node.peers.lines.share_a_site(voter, gateway);
+            let has_origin = txn.state().placement(key.partition).is_some_and(|it| it.voters().any(is_beside_writer));
+            node.replica.fast_write_states.open(
+                entry.stamp,
+                joined,
+                node.peers.site_of(gateway).filter(|_| has_origin),
+            );
             txn.merge(&key, &entry);
         } else if asked.held != Some(entry.stamp) {
             node.replica.contests.expect_write(&key, gateway);

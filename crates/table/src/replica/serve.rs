@@ -148,7 +148,9 @@ pub(super) async fn read(
             let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(Some(held)) };
             let is_in_flight = Some(stamp) > read.cached && node.peers.now().micros().abs_diff(stamp.time) < IN_FLIGHT;
             let unasked = || rows::CONTENT.decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
-            let content = held.content.or_else(|| is_in_flight.then(unasked)?);
+            let reader_has_it =
+                || node.peers.site_of(gateway).is_some_and(|site| fast_write_states.came_first_to(stamp, &site));
+            let content = held.content.or_else(|| (is_in_flight && !reader_has_it()).then(unasked)?);
             let writers_seal = stamp.is_tentative().then(|| fast_write_states.acknowledged(stamp, gateway)).flatten();
             let seal = held.seal.max(writers_seal.unwrap_or(0));
             Ok(Some(Held {

@@ -120,7 +120,8 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
         };
         let is_dear = |&first: &NodeId| {
             health.disk_time(hedge, DiskWork::Seek) > CHEAP_SEEK
-                || self.table.peers.lines.is_in_site(first) && rule("hedge_brings_no_second_body")
+                || (self.table.peers.lines.is_in_site(first) || !self.is_due(first))
+                    && rule("hedge_brings_no_second_body")
         };
         self.sole_sender = votes.asked.first().copied().filter(is_sure).filter(is_dear);
         self.sole_sender.is_some()
