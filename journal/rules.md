@@ -199,6 +199,11 @@ None of these guards an answer, only a wait or a line's bytes.
 | And bodies that its site has | `site_shares_small_bodies` | `a_thin_site_fetches_a_small_body_once_for_all_its_nodes_and_never_serves_it_stale` |
 | A holder remembers a late copy for minutes | `late_copy_is_remembered` | `that_holds_for_longer_than_fast_writes_are_remembered` |
 | A holder stands in for a replica that was away | `absent_replica_is_left_out` | `that_holds_for_a_site_that_has_just_returned` |
+| A read does not write back over a full line what its writer is sending | `reader_leaves_the_body_to_its_writer` | `a_read_does_not_send_a_body_over_a_full_line_while_its_writer_is_at_it` |
+| A read that confirms a fast write keeps the body that it has | `confirmation_brings_no_body` | `a_read_that_confirms_a_fast_write_does_not_fetch_its_body_again` |
+| A new body is not sent unasked to the site that wrote it | `body_does_not_return_to_its_writers_site` | `a_body_that_has_just_left_a_site_does_not_come_back_with_a_read` |
+| A reader gives a late copy to its own site's replica | `reader_makes_its_sites_copy` | `a_body_that_a_returned_site_has_read_need_not_come_again` |
+| Repair spares a full uplink | `repair_comes_from_the_freer_line` | `a_late_copy_comes_from_the_holder_whose_uplink_is_freer` |
 | A hedged read spares the line a second body | `hedge_brings_no_second_body` | `a_hedged_read_of_a_body_that_the_site_has_brings_only_a_stamp` |
 | A full one is spared third copies | `third_copy_yields` | `a_full_line_is_sent_no_third_copies_and_repair_brings_them` |
 | And is made the third | `write_goes_around_a_full_line` | `a_write_takes_a_slightly_longer_trip_to_spare_a_full_line` |

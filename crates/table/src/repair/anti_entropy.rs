@@ -11,7 +11,10 @@ use cobble_model::{
     id::short_hash,
     mutation::{Limit, rule},
 };
-use cobble_peers::rpc::{Refusal, Router};
+use cobble_peers::{
+    Status,
+    rpc::{Refusal, Router},
+};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -42,6 +45,10 @@ const FIRST_FOLLOW_UP: Duration = Duration::from_secs(2);
 const TIME_TO_BEGIN: Duration = Duration::from_secs(5);
 /// A full node fetches all that it lacks in every session, only to drop most of it. So it rests this many times as long.
 const FULL_NODES_REST: u32 = 9;
+/// A peer behind a fuller uplink is left out for no longer than this. It may hold a failed write that no other has.
+const LONGEST_SPARED: Duration = Duration::from_secs(60);
+/// By how much its uplink must cost more. It keeps two that are about as full from both being left out.
+const DEARER_BY: Duration = Duration::from_millis(6);
 /// Partitions under one digest. Three nodes share 4,096, which then take 2 kB to compare.
 const GROUP: Limit = Limit::new(16, 2);
 
@@ -69,6 +76,8 @@ struct PeerSchedule {
     lead: Option<u64>,
     /// The last moment of its last outage.
     was_away_at: Option<Instant>,
+    /// Since when every session has left some partitions to their other holders.
+    spared_since: Option<Instant>,
 }
 
 impl PeerSchedule {
@@ -90,6 +99,7 @@ impl PeerSchedule {
             received: Digest::default(),
             lead: None,
             was_away_at: None,
+            spared_since: None,
         }
     }
 }
@@ -304,7 +314,9 @@ async fn compare_and_pull(table: &Arc<Table>, peer: NodeId, mut own: Vec<Partiti
     let mut peer_fills = false;
     match difference.as_ref().filter(|_| is_after_outage) {
         Some(theirs) if theirs.weight > weight(&own) => {
-            if let Err(error) = gaps::fill(table, peer, &anti_entropy.shared(peer)).await {
+            let (mut partitions, state) = (anti_entropy.shared(peer), table.replica.state());
+            partitions.retain(|&partition| !has_freer_holder(table, &state, partition, peer));
+            if let Err(error) = gaps::fill(table, peer, &partitions).await {
                 tracing::debug!(?peer, "the gaps were not filled: {error}");
             }
             own = summaries(table, &anti_entropy.shared(peer));
@@ -361,6 +373,7 @@ async fn pull_differing(
     if !table.repair.anti_entropy.lets_catch_up(peer, lead) {
         orders.extend(ahead);
     }
+    spare_a_full_uplink(table, &state, peer, &mut orders);
     let mut finished = true;
     for orders in orders.chunks(MAX_PARTITIONS.get()) {
         let pulls = pull_all(table, peer, orders).await?;
@@ -368,4 +381,27 @@ async fn pull_differing(
         note_pulls(table, &state, pulls).await?;
     }
     Ok(finished)
+}
+
+/// Leaves out the partitions that a session with their other holder will bring over a freer uplink.
+fn spare_a_full_uplink(table: &Table, state: &State, source: NodeId, orders: &mut Vec<PullOrder>) {
+    let anti_entropy = &table.repair.anti_entropy;
+    let since = anti_entropy.change(source, |peer| peer.spared_since.take()).flatten().unwrap_or_else(Instant::now);
+    let is_spared = |order: &mut PullOrder| has_freer_holder(table, state, order.partition_epoch.partition, source);
+    if since.elapsed() < LONGEST_SPARED && orders.extract_if(.., is_spared).count() > 0 {
+        anti_entropy.change(source, |peer| (peer.spared_since, peer.owed, peer.differs) = (Some(since), true, false));
+    }
+}
+
+/// An acknowledged entry that this replica lacks lies on both others.
+fn has_freer_holder(table: &Table, state: &State, partition: PartitionId, source: NodeId) -> bool {
+    let cost = |node| table.peers.lines.cost_of_sending(node, state.id);
+    let is_freer = |other| {
+        other != state.id
+            && table.peers.health.status(other) <= Status::Degraded
+            && cost(other) + DEARER_BY < cost(source)
+    };
+    table.peers.lines.room(source, state.id) < 1.0
+        && state.placement(partition).is_some_and(|it| it.old.is_none() && it.voters().any(is_freer))
+        && rule("repair_comes_from_the_freer_line")
 }

@@ -17,7 +17,7 @@ const ROUND_TRIP: Duration = Duration::from_millis(10);
 const SHORT_QUEUE: Duration = Duration::from_millis(20);
 pub(crate) const LONG_QUEUE: Duration = Duration::from_millis(100);
 
-fn sites(sites: usize) -> Setup {
+pub(crate) fn sites(sites: usize) -> Setup {
     Setup { sites, partitions: 64, fast_writes: true, ..Setup::default() }
 }
 
@@ -71,7 +71,7 @@ pub(crate) async fn press_first_site(w: &World, queue: Duration) {
 }
 
 /// Names of keys that have a replica in the first site, or that have none.
-fn keys(w: &World, in_first_site: bool) -> impl Iterator<Item = String> {
+pub(crate) fn keys(w: &World, in_first_site: bool) -> impl Iterator<Item = String> {
     let is_there = |key: &String| w.replicas(key).iter().any(|node| w.site(0).contains(node));
     (0..).map(|number| format!("k{number}")).filter(move |key| is_there(key) == in_first_site).take(10)
 }
@@ -83,14 +83,14 @@ pub(crate) async fn write(w: &World, node: NodeId, key: &str) -> Bytes {
     body
 }
 
-async fn read(w: &World, node: NodeId, key: &str) -> Bytes {
+pub(crate) async fn read(w: &World, node: NodeId, key: &str) -> Bytes {
     let key = w.key(key);
     let found = w.on(node, |cluster| async move { cluster.read(&key).await }).await.unwrap();
     found.entry.unwrap().content.unwrap().body
 }
 
 /// Counts the bodies that cross the first site's line in calls of these names from now on, outward or inward.
-fn count_bodies(w: &World, outward: bool, names: &[&str]) -> impl Fn() -> u64 {
+pub(crate) fn count_bodies(w: &World, outward: bool, names: &[&str]) -> impl Fn() -> u64 {
     let bytes = move || {
         let on_line = |from: &_, to: &_| from != to && *(if outward { from } else { to }) == w.site_name(0);
         w.net().traffic(|from, to, name| on_line(from, to) && names.contains(&name)).bytes

@@ -65,6 +65,7 @@ mod swaps;
 mod swaps_in_moves;
 mod theft;
 mod thieves;
+mod thrift;
 mod upgrades;
 mod uploads;
 mod versions;
