@@ -9,4 +9,5 @@ pub(crate) mod notes;
 pub(crate) mod notice;
 pub(crate) mod reclaiming;
 pub(crate) mod revival;
+pub(crate) mod spreading;
 pub(crate) mod version_expiry;

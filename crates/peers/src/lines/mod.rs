@@ -169,7 +169,7 @@ impl Lines {
     }
 
     /// The congestion on the line of the site of `node`, which may be this one.
-    fn congestion(&self, node: NodeId) -> Congestion {
+    pub fn congestion(&self, node: NodeId) -> Congestion {
         let state = self.state.lock();
         match state.sites.get(&node) {
             Some(site) if *site == self.own_site => state.own_congestion(),

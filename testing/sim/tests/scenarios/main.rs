@@ -59,6 +59,7 @@ mod shard_moves;
 mod shared_ballots;
 mod short_pages;
 mod spinning;
+mod spreading;
 mod staging;
 mod stamp_clock;
 mod swaps;
