@@ -99,6 +99,9 @@ fn nodes_keep_their_leases_while_rights_keep_changing_and_a_site_goes_away() {
                     "after {tenth} tenths of a second"
                 );
             }
+            let calls = |wanted| w.net().traffic(|from, to, name| from != to && name == wanted).messages;
+            let (pulls, leases) = (calls("BranchSums"), calls("AskLease"));
+            assert!(pulls * 5 < leases * 2, "{pulls} pulls for {leases} leases");
             assert!(join_all(changes).await.iter().all(Result::is_ok));
         })
     });
