@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use cobble_host::net::Congestion;
 use cobble_model::{
     Epoch, NodeId, PartitionId, Watermarks,
     id::short_hash,
@@ -47,8 +48,8 @@ const TIME_TO_BEGIN: Duration = Duration::from_secs(5);
 const FULL_NODES_REST: u32 = 9;
 /// A peer behind a fuller uplink is left out for no longer than this. It may hold a failed write that no other has.
 const LONGEST_SPARED: Duration = Duration::from_secs(60);
-/// By how much its uplink must cost more. It keeps two that are about as full from both being left out.
-const DEARER_BY: Duration = Duration::from_millis(6);
+/// In congestion levels. It keeps two that are about as full from both being left out.
+const FREER_BY: u8 = 2;
 /// Partitions under one digest. Three nodes share 4,096, which then take 2 kB to compare.
 const GROUP: Limit = Limit::new(16, 2);
 
@@ -395,13 +396,13 @@ fn spare_a_full_uplink(table: &Table, state: &State, source: NodeId, orders: &mu
 
 /// An acknowledged entry that this replica lacks lies on both others.
 fn has_freer_holder(table: &Table, state: &State, partition: PartitionId, source: NodeId) -> bool {
-    let cost = |node| table.peers.lines.cost_of_sending(node, state.id);
+    let level = |node| table.peers.lines.congestion(node).up;
     let is_freer = |other| {
         other != state.id
             && table.peers.health.status(other) <= Status::Degraded
-            && cost(other) + DEARER_BY < cost(source)
+            && level(other) + FREER_BY <= level(source)
     };
-    table.peers.lines.room(source, state.id) < 1.0
+    level(source) > Congestion::BUSY
         && state.placement(partition).is_some_and(|it| it.old.is_none() && it.voters().any(is_freer))
         && rule("repair_comes_from_the_freer_line")
 }
