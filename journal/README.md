@@ -21,6 +21,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [inline-size.md](inline-size.md): how large a body lives in its entry
 - [blocks.md](blocks.md): where blocks go, and when they may be freed
 - [homes.md](homes.md): putting a bucket near its members, before anybody knows who will use it
+- [popular-buckets.md](popular-buckets.md): when a bucket leaves its home by itself
 - [moving-shards.md](moving-shards.md): moving and splitting a bucket while it is in use
 - [objects.md](objects.md): buckets and objects in terms of entries
 - [conditional-writes.md](conditional-writes.md): compare-and-set from absence, in two trips, among plain writes
@@ -77,6 +78,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [pieces.md](pieces.md): a range fetches only its piece of a block
 - [soonest-site.md](soonest-site.md): a block's second copy goes to the site that has it soonest
 - [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
+- [returning-site.md](returning-site.md): why requests failed when a site returned, and the bodies that crossed a line twice
 - [whole-peak.md](whole-peak.md): what each line must carry at the whole peak, and how members come first
 - [late-copies.md](late-copies.md): how much has only two copies, for how long, and what bounds it
 - [rows.md](rows.md): entries in RocksDB
