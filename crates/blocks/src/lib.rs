@@ -13,6 +13,7 @@
 //! 6. `serve` answers other nodes.
 
 mod calls;
+mod claimed;
 mod gc;
 mod read;
 mod resync;
@@ -65,6 +66,7 @@ pub struct Blocks {
     concurrency: resync::concurrency::ConcurrencyLimit,
     strays: resync::strays::Strays,
     rebuilding: resync::rebuilding::Rebuilding,
+    searching: tokio::sync::Mutex<()>,
 }
 
 impl Blocks {
@@ -84,6 +86,7 @@ impl Blocks {
             concurrency: Default::default(),
             strays: Default::default(),
             rebuilding: Default::default(),
+            searching: Default::default(),
         })
     }
 

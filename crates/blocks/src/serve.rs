@@ -41,6 +41,7 @@ pub fn routes(router: &mut Router<Blocks>) {
     router.on(has);
     router.on(screen);
     router.on(rule_out);
+    router.on(crate::claimed::answer);
 }
 
 fn stored(block: Option<Verified>) -> Option<Bytes> {

@@ -350,6 +350,10 @@ impl Cluster {
         self.blocks.store_copy(key, entry, blocks, rank).await
     }
 
+    pub async fn claimed_by(&self, upload: cobble_model::UploadId) -> Result<Vec<BlockRef>> {
+        self.blocks.claimed_by(upload).await
+    }
+
     pub async fn was_freed(&self, block: BlockRef) -> Result<bool> {
         self.blocks.was_freed(block).await
     }

@@ -153,9 +153,11 @@ impl Objects {
         };
         let (head, blocks) = match from.kind() {
             Kind::OBJECT | ARCHIVED => {
-                (object::dated_head(&content.head, stamp)?, self.blocks_of_object(&content.body).await?)
+                (object::dated_head(&content.head, stamp)?, self.blocks_of_object(&content.body, stamp.upload()).await?)
             }
-            PART => (part::dated_head(&content.head, stamp)?, self.blocks_of_part(&content.body).await?),
+            PART => {
+                (part::dated_head(&content.head, stamp)?, self.blocks_of_part(&content.body, stamp.upload()).await?)
+            }
             _ => (content.head, Vec::new()),
         };
         let to = bucket.current_place(from);

@@ -293,10 +293,15 @@ impl Objects {
     }
 
     /// All the blocks that the body of an object's entry needs.
-    pub(crate) async fn blocks_of_object(&self, body: &Bytes) -> Result<Vec<BlockRef>> {
+    pub(crate) async fn blocks_of_object(&self, body: &Bytes, upload: cobble_model::UploadId) -> Result<Vec<BlockRef>> {
         let Some(manifest) = body::decode(body)?.1 else { return Ok(Vec::new()) };
         let pages_of_parts = manifest.assembly.iter().flat_map(|(_, segments)| segments.pages());
-        Ok(self.blocks_of(&manifest.blocks).await?.into_iter().chain(pages_of_parts.map(|page| page.block)).collect())
+        Ok(self
+            .blocks_of(&manifest.blocks, upload)
+            .await?
+            .into_iter()
+            .chain(pages_of_parts.map(|page| page.block))
+            .collect())
     }
 }
 

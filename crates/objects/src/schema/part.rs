@@ -101,7 +101,7 @@ pub(crate) fn table_of_part(body: &[u8]) -> Result<Table<BlockRef>> {
 
 impl Objects {
     /// All the blocks that the body of a part's entry needs.
-    pub(crate) async fn blocks_of_part(&self, body: &[u8]) -> Result<Vec<BlockRef>> {
-        self.blocks_of(&table_of_part(body)?).await
+    pub(crate) async fn blocks_of_part(&self, body: &[u8], upload: cobble_model::UploadId) -> Result<Vec<BlockRef>> {
+        self.blocks_of(&table_of_part(body)?, upload).await
     }
 }

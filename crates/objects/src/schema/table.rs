@@ -7,12 +7,17 @@
 use std::{ops::Range, sync::Arc};
 
 use cobble_cluster::{Upload, requester::note_progress};
-use cobble_model::{BlockRef, format::Record, mutation::Limit, record};
+use cobble_model::{
+    BlockRef, Format, UploadId,
+    format::Record,
+    mutation::{Limit, rule},
+    record,
+};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Objects, Result, Segment,
+    Error, Objects, Result, Segment,
     schema::object::{Data, Manifest},
 };
 
@@ -126,15 +131,25 @@ impl Objects {
         }
     }
 
-    /// The blocks that a table names, and those that hold the table itself. It fails if a page is missing, since that may
-    /// turn up again with its disk, and name blocks that nobody has kept.
-    pub(crate) async fn blocks_of(&self, table: &Table<BlockRef>) -> Result<Vec<BlockRef>> {
+    /// The blocks that a table names, and those that hold the table itself. They are kept for `upload` so far. A page that
+    /// is missing may turn up again with its disk, so what it names must be found all the same.
+    pub(crate) async fn blocks_of(&self, table: &Table<BlockRef>, upload: UploadId) -> Result<Vec<BlockRef>> {
         let Table::Pages(pages) = table else { return self.load(table).await };
         let with_rows = |page: Page| async move {
             let block = page.block;
             Result::<_>::Ok([self.load_page(page).await?, vec![block]].concat())
         };
-        stream::iter(pages.clone()).map(with_rows).buffered(PAGES_AT_ONCE).try_concat().await
+        match stream::iter(pages.clone()).map(with_rows).buffered(PAGES_AT_ONCE).try_concat().await {
+            Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
+                if self.cluster.has_format(Format::RELEASE_0_4) && rule("references_stand_in_for_a_lost_list") =>
+            {
+                let claimed = Box::pin(self.cluster.claimed_by(upload)).await?;
+                // Otherwise the references are being released, or have been lost too.
+                let is_kept = pages.iter().all(|page| claimed.contains(&page.block));
+                if is_kept { Ok(claimed) } else { Err(cobble_cluster::Error::MissingBlock.into()) }
+            }
+            blocks => blocks,
+        }
     }
 
     /// The same body, with all its blocks now referenced by `upload` as well.

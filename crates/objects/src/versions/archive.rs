@@ -35,6 +35,8 @@ use crate::{
 pub(crate) struct Version {
     pub head: Head,
     pub body: Bytes,
+    /// That of the entry from which it was read, for which its blocks are kept.
+    pub upload: cobble_model::UploadId,
 }
 
 /// A key's head, as one read found it.
@@ -56,7 +58,7 @@ impl Version {
     pub(crate) fn decode(stamp: Stamp, Content { head, body }: Content) -> Result<(Self, Option<Box<History>>)> {
         let mut head = Head { revision: Vec::new(), provisional: None, ..Head::decode(&head)?.dated(stamp) };
         let history = head.history.take();
-        Ok((Self { head, body }, history))
+        Ok((Self { head, body, upload: stamp.upload() }, history))
     }
 
     pub(crate) fn content(&self) -> Content {
@@ -72,7 +74,7 @@ impl Version {
         let (mut attributes, manifest, tail) = body::decode(&self.body)?;
         (attributes.tags, attributes.acl) = (tags.clone(), *acl);
         let body = body::encode(&attributes, manifest, &tail, cobble_model::Format::RELEASE_0_3);
-        Ok(Self { head: Head { metadata: encoded_len(&attributes), lock: *lock, ..self.head.clone() }, body })
+        Ok(Self { head: Head { metadata: encoded_len(&attributes), lock: *lock, ..self.head.clone() }, body, ..*self })
     }
 }
 
@@ -243,7 +245,7 @@ impl Objects {
             },
         };
         let blocks = match version.as_ref().filter(|_| rule("archived_version_claims_its_blocks")) {
-            Some(version) => self.blocks_of_object(&version.body).await?,
+            Some(version) => self.blocks_of_object(&version.body, version.upload).await?,
             None => Vec::new(),
         };
         let key = seen.bucket.archived_key(seen.key, number);
@@ -261,7 +263,7 @@ impl Objects {
         next: Option<(&Version, History)>,
         claims: Claims<'_>,
     ) -> Result<bool> {
-        let content = next.map(|(Version { head, body }, history)| Content {
+        let content = next.map(|(Version { head, body, .. }, history)| Content {
             head: Head { history: Some(history.into()), ..head.clone() }.encode(),
             body: body.clone(),
         });

@@ -124,7 +124,7 @@ impl Objects {
     ) -> Result<Attempt<(Option<Summary>, bool)>> {
         // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
         let now = if rule("version_is_dated_by_the_later_time") { self.times().await?.latest() } else { self.now() };
-        let mut new = Version { head: Head { modified: Some(now), ..new.head.clone() }, body: new.body.clone() };
+        let mut new = Version { head: Head { modified: Some(now), ..new.head.clone() }, ..new.clone() };
         let settings = self.settings_to_add(seen, &new).await?;
         if settings.versioning.is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {
             // If the fence is up, the attempt to enable versioning has not ended, or has failed.
@@ -179,7 +179,11 @@ impl Objects {
 
     pub(crate) fn delete_marker(&self) -> Version {
         let head = Head { is_marker: true, ..Head::new(0, Etag::default(), &Attributes::default()) };
-        Version { head, body: body::encode(&Attributes::default(), None, &[], self.cluster.format()) }
+        Version {
+            head,
+            body: body::encode(&Attributes::default(), None, &[], self.cluster.format()),
+            upload: cobble_model::UploadId(0),
+        }
     }
 
     /// Deletes versions of one key for good, each if `condition` holds for its index and itself. The outcomes are in
@@ -316,7 +320,7 @@ impl Objects {
         reached("version_promoted");
         let Some(version) = self.version_under(seen, history.current).await? else { return Ok(false) };
         let upload = self.cluster.begin_promotion(seen.bucket.object_key(seen.key), seen.bucket.salt());
-        let claim = async { Ok(upload.keep(&self.blocks_of_object(&version.body).await?).await?) };
+        let claim = async { Ok(upload.keep(&self.blocks_of_object(&version.body, version.upload).await?).await?) };
         match if rule("promoted_version_claims_its_blocks") { claim.await } else { Ok(()) } {
             Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
                 if self.read_head(&seen.bucket, seen.key).await?.head != seen.head =>

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cobble_model::{BLOCK_SIZE, ranges::only};
-use cobble_sim::{Shows, fake::Image, known_issue};
+use cobble_sim::fake::Image;
 
 use super::*;
 use crate::staging::accept_loss;
@@ -54,10 +54,17 @@ fn with_a_long_body(scenario: impl AsyncFnOnce(&Scene, &dyn Fn() -> futures::fut
 
 #[test]
 fn a_key_can_be_written_although_its_list_of_blocks_is_lost() {
-    known_issue(Shows::Always, "overwrites().await", || {
+    needs_rule("references_stand_in_for_a_lost_list", || {
         with_a_long_body(async |s, overwrites| {
-            s.lose_all_blocks().await;
+            let before = s.lose_all_blocks().await;
             assert!(overwrites().await);
+            s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
+            s.w.buckets_have_moved().await;
+            s.w.wait(4 * SEVERAL_COLLECTIONS).await;
+
+            s.w.disk(s.near).tamper(|image| image.blocks.extend(before.blocks));
+            s.w.wait(4 * SEVERAL_COLLECTIONS).await;
+            assert_eq!(s.w.disk(s.near).image().blocks.len(), 3);
         })
     });
 }
@@ -82,7 +89,8 @@ fn a_list_of_blocks_that_only_cannot_be_read_for_now_is_not_given_up() {
     with_a_long_body(async |s, overwrites| {
         s.w.wait(15).await;
         s.w.nodes().into_iter().for_each(|node| s.w.disk(node).fail_block_reads());
-        assert!(!overwrites().await);
+        overwrites().await;
+        s.w.wait(4 * SEVERAL_COLLECTIONS).await;
         s.w.heal().await;
         s.w.until("it is overwritten", async || overwrites().await).await;
         s.w.wait(4 * SEVERAL_COLLECTIONS).await;
