@@ -20,7 +20,7 @@ def folders(node, bucket):
 @with_control
 @pytest.mark.parametrize("versioning", [False, True], ids=["plain", "versioned"])
 def test_a_folder_is_listed_after_the_empty_object_of_its_name_is_deleted(lyon, versioning, control):
-    """File managers make an empty object `2027/` for a folder. A small, quiet bucket shrinks to one shard by itself."""
+    """File managers make an empty object `2027/` for a folder."""
     done(lyon.s3("PUT", "/album", headers={"x-cobble-shards": "1"}))
     if versioning:
         enabled = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"

@@ -187,7 +187,8 @@ impl std::iter::Sum for Traffic {
     }
 }
 
-/// How many shards a bucket should have that has `shards` now. The limits for growing are far from those for shrinking.
+/// How many shards a bucket should have that has `shards` now. The limits for growing are far from those for shrinking,
+/// and none shrinks below what it began with, so a small and quiet bucket is never moved.
 pub fn wanted(shards: u16, entries: u64, traffic: Traffic) -> u16 {
     /// One page of a listing.
     const LITTLE: u64 = 1_000;
@@ -196,7 +197,7 @@ pub fn wanted(shards: u16, entries: u64, traffic: Traffic) -> u16 {
     /// For each shard: a fortieth of a node's entries, and its whole share of the peak.
     const FULL: (u64, f32) = (250_000, 300.0);
     if entries <= LITTLE && traffic.now.max(traffic.lately) < BUSY / 100.0 {
-        1
+        shards.min(FIRST_SHARDS)
     } else if shards < FIRST_SHARDS {
         if entries > 10 * LITTLE || traffic.now > BUSY { FIRST_SHARDS } else { shards }
     } else if entries > FULL.0 * u64::from(shards) || traffic.lately > FULL.1 * f32::from(shards) {
@@ -297,7 +298,7 @@ mod tests {
     #[test]
     fn a_burst_spreads_a_narrow_bucket_and_only_lasting_load_a_wide_one() {
         let (quiet, burst) = (Traffic::default(), Traffic { now: 10_000.0, lately: 100.0 });
-        assert_eq!([1, 16].map(|shards| wanted(shards, 10, quiet)), [1, 1]);
+        assert_eq!([1, 16, 64].map(|shards| wanted(shards, 10, quiet)), [1, 16, 16]);
         assert_eq!([1, 16].map(|shards| wanted(shards, 5_000, quiet)), [1, 16]);
         assert_eq!([1, 16].map(|shards| wanted(shards, 10, burst)), [16, 16]);
         assert_eq!(wanted(16, 10, Traffic { lately: 10_000.0, ..burst }), 64);

@@ -461,17 +461,23 @@ fn a_new_replica_takes_no_write_for_a_shard_that_its_bucket_has_left() {
 }
 
 #[test]
-fn a_little_bucket_shrinks_to_one_shard_and_spreads_under_load_without_a_failure() {
+fn a_little_bucket_stays_and_one_of_one_shard_spreads_under_load_without_a_failure() {
     Setup { sites: 6, partitions: 64, fast_writes: true, ..Setup::default() }.run(async |w| {
         let (node, objects) = (w.nodes()[0], w.objects(w.nodes()[0]));
         let bucket = w.create_bucket(node, "photos").await.unwrap();
         let fixed = objects.create_bucket("fixed", "a member", NewBucket { shards: Some(4), ..NewBucket::default() });
         let fixed = fixed.await.unwrap();
         let shards = |bucket| w.known_record(node, bucket).shards().len();
-        for (age, expected) in [(Duration::ZERO, 16), (DAY, 1)] {
+        for (age, expected) in [(Duration::ZERO, 16), (DAY, 16)] {
             try_join_all([&bucket, &fixed].map(|bucket| objects.tidy(bucket, objects.now() + age))).await.unwrap();
             w.buckets_have_moved().await;
             assert_eq!([&bucket, &fixed].map(shards), [expected, 4]);
+        }
+        assert_eq!(mutation::times("bucket_moved"), 0);
+        // Release 0.3 has left little buckets with one shard, and their number open.
+        for count in [1, 0] {
+            w.move_bucket(node, &bucket, count).await.unwrap();
+            w.buckets_have_moved().await;
         }
 
         // 50 requests a second for a minute, first with a fixed number of shards.
@@ -492,7 +498,7 @@ fn a_little_bucket_shrinks_to_one_shard_and_spreads_under_load_without_a_failure
         };
         let (at_rest, spreading) = (load(&fixed).await, load(&bucket).await);
         println!("p99 of GET and PUT: {at_rest:?} at rest, {spreading:?} while spreading");
-        assert_eq!(([&bucket, &fixed].map(shards), mutation::times("bucket_moved")), ([16, 4], 2));
+        assert_eq!(([&bucket, &fixed].map(shards), mutation::times("bucket_moved")), ([16, 4], 3));
         assert_eq!(objects.bucket_traffic(&bucket).await.values().filter(|site| site.lately > 0.1).count(), 6);
     });
 }
