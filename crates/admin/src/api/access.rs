@@ -113,12 +113,44 @@ pub struct Shards {
     pub moving: Option<ShardMove>,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct ShardMove {
     /// `preparing`, `draining`, `freezing`, `copying` or `clearing`.
     pub stage: String,
     /// How many shards the bucket will have.
     pub count: usize,
+    /// While it is copying or clearing, if its shards could be counted.
+    pub progress: Option<MoveProgress>,
+}
+
+/// How far the present stage of a move has come, in objects.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MoveProgress {
+    pub done: u64,
+    pub total: u64,
+}
+
+impl ShardMove {
+    /// In a sentence about `bucket`.
+    pub fn sentence(&self, bucket: &str) -> String {
+        let work = match self.stage.as_str() {
+            "copying" => "its entries are being copied",
+            "clearing" => "the old ones are being emptied",
+            _ => "this step needs every replica of the old ones",
+        };
+        let progress = self.progress.filter(|it| it.total > 0).map_or(String::new(), |MoveProgress { done, total }| {
+            format!(
+                ", about {}% of {} so far",
+                done.saturating_mul(100) / total,
+                crate::words::counted(total, "object")
+            )
+        });
+        format!(
+            "{bucket} is moving to {} ({}: {work}{progress}).",
+            crate::words::counted(self.count, "new shard"),
+            self.stage
+        )
+    }
 }
 
 /// The requests to a bucket that came through one site.

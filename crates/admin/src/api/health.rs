@@ -47,6 +47,9 @@ pub struct Status {
     pub partitions: Partitions,
     /// In the whole cluster. 0 only when the blocks have moved too.
     pub moving_partitions: usize,
+    /// The buckets that are moving to new shards, by name.
+    #[serde(default)]
+    pub moving_buckets: BTreeMap<String, super::ShardMove>,
     /// On this node.
     pub recovering_partitions: usize,
     /// How far ahead most clocks have jumped, or back if negative. 0 again when they return, or after a day.

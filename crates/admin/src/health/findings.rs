@@ -428,6 +428,7 @@ mod tests {
             layout_version: 1,
             partitions: Partitions::default(),
             moving_partitions: 0,
+            moving_buckets: Default::default(),
             recovering_partitions: 0,
             sites: sites.clone().map(site).into(),
             nodes: sites.clone().map(node).into(),

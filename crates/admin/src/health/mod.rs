@@ -5,6 +5,7 @@ pub(crate) mod front;
 mod history;
 mod hosts;
 mod layout;
+mod moves;
 mod progress;
 mod report;
 mod requests;
@@ -190,6 +191,7 @@ impl Admin {
             layout_version: layout.as_ref().map_or(0, |layout| layout.version),
             partitions,
             moving_partitions: layout.as_ref().map_or(0, |layout| layout.moving_partitions()),
+            moving_buckets: self.moving_buckets().await,
             recovering_partitions: self.cluster.recovering_partitions(),
             sites: self.cluster.links().into_iter().filter_map(site).collect(),
             nodes,

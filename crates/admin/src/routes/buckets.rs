@@ -90,12 +90,12 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
         policy: bucket.settings.documents.get(&Document::Policy).map(read),
         grants: bucket.settings.grants.iter().map(grant).collect(),
         domains: admin.objects.domains_of(&bucket),
-        shards: describe_shards(&admin, &bucket),
+        shards: describe_shards(&admin, &bucket, admin.move_of(&bucket).await),
         requests,
     }))
 }
 
-fn describe_shards(admin: &Admin, bucket: &cobble_objects::Bucket) -> Shards {
+fn describe_shards(admin: &Admin, bucket: &cobble_objects::Bucket, moving: Option<ShardMove>) -> Shards {
     let layout = admin.cluster.layout().unwrap_or_default();
     let is_home = |id| layout.node(id).is_some_and(|node| Some(&*node.site.0) == bucket.home.as_deref());
     let placements = bucket.shards().iter().filter_map(|&shard| layout.placement(shard));
@@ -103,9 +103,7 @@ fn describe_shards(admin: &Admin, bucket: &cobble_objects::Bucket) -> Shards {
         count: bucket.shards().len(),
         at_home: placements.filter(|placement| placement.replicas.into_iter().any(is_home)).count(),
         fixed: bucket.has_fixed_shards,
-        moving: bucket
-            .moving_to()
-            .map(|(stage, count)| ShardMove { stage: format!("{stage:?}").to_lowercase(), count }),
+        moving,
     }
 }
 

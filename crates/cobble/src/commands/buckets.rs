@@ -3,7 +3,7 @@
 use anyhow::Result;
 use cobble_admin::{
     Client,
-    api::{self, BucketDetails, Destination, Domain, Grant, Page, ShardMove, Shards, SiteRequests},
+    api::{self, BucketDetails, Destination, Domain, Grant, Page, Shards, SiteRequests},
     words::{counted, listed},
 };
 
@@ -138,13 +138,7 @@ fn describe_shards(Shards { count, at_home, fixed, moving }: &Shards, home: Opti
     let place = home.map_or(format!("It has no home, and {shards}."), |home| {
         format!("Its home is {home}. It has {shards}, of which {at_home} there.")
     });
-    let Some(ShardMove { stage, count }) = moving else { return place };
-    let work = match stage.as_str() {
-        "copying" => "its entries are being copied",
-        "clearing" => "the old ones are being emptied",
-        _ => "this step needs every replica of the old ones",
-    };
-    format!("{place}\nIt is moving to {} ({stage}: {work}).", counted(*count, "new shard"))
+    moving.as_ref().map_or(place.clone(), |moving| format!("{place}\n{}", moving.sentence("It")))
 }
 
 fn describe_requests(sites: &[SiteRequests]) -> String {

@@ -22,6 +22,7 @@ use crate::folder::{Folder, PRIVATE};
 
 /// In a larger cluster, `status` lists only the nodes that are not simply up, in the layout and up to date.
 const NODES_SHOWN: usize = 24;
+const MOVES_SHOWN: usize = 8;
 const WAIT_POLL: Duration = Duration::from_secs(1);
 /// `wait` gives nodes that are out of reach this long, in case they are only restarting.
 const ABSENCE_AWAITED: Duration = Duration::from_secs(20);
@@ -60,6 +61,12 @@ impl Status {
             if number > 0 {
                 here += &format!("\n{} {what}. Follow it with `cobble wait`.", counted(number, "partition"));
             }
+        }
+        for (name, moving) in status.moving_buckets.iter().take(MOVES_SHOWN) {
+            here += &format!("\n{}", moving.sentence(&format!("The bucket {name}")));
+        }
+        if let more @ 1.. = status.moving_buckets.len().saturating_sub(MOVES_SHOWN) {
+            here += &format!("\n`--json` lists {}.", counted(more, "more move"));
         }
         if let Some(late) = status.late_copies {
             here += &format!("\n{}", style(late.sentence()).yellow());

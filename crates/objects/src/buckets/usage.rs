@@ -2,13 +2,16 @@
 
 use std::{collections::BTreeMap, ops::Add};
 
-use cobble_model::BucketId;
+use cobble_model::{BucketId, shard_move::Stage};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use crate::{
     Bucket, Error, Objects, Result,
     entries::Signs,
-    schema::{shards::ShardSet, usage::Usage},
+    schema::{
+        shards::{Move, ShardSet},
+        usage::Usage,
+    },
 };
 
 const SHARDS_AT_ONCE: usize = 128;
@@ -37,7 +40,7 @@ impl Objects {
     pub(crate) async fn count(&self, buckets: &[Bucket]) -> Result<(Usage, bool)> {
         let (mut buckets, mut sum, mut all_agreed) = (buckets.to_vec(), Usage::default(), true);
         while !buckets.is_empty() {
-            let counts = self.count_sets(&buckets).await?;
+            let counts = self.count_sets(&buckets, Bucket::overlay).await?;
             for bucket in std::mem::take(&mut buckets) {
                 let of = |set: &ShardSet| counts.get(&set.prefix).copied().unwrap_or_default();
                 let (new, old) = (of(&bucket.shards), bucket.overlay().map(|it| of(&it.other)).unwrap_or_default());
@@ -55,10 +58,28 @@ impl Objects {
         Ok((sum, all_agreed))
     }
 
-    async fn count_sets(&self, buckets: &[Bucket]) -> Result<BTreeMap<BucketId, Count>> {
+    /// Of a bucket that is moving: how many objects its present stage has dealt with, and how many there are. While they are
+    /// copied, members' new ones count as done.
+    pub async fn progress_of_move(&self, bucket: &Bucket) -> Result<Option<(u64, u64)>> {
+        let Some(moving) = bucket.moving.as_ref().filter(|it| it.stage >= Stage::Copying) else { return Ok(None) };
+        let counts = self.count_sets(std::slice::from_ref(bucket), |it| it.moving.as_ref()).await?;
+        let [new, old] = [&bucket.shards, &moving.other].map(|set| counts[&set.prefix].usage.objects);
+        Ok(Some(if moving.stage == Stage::Copying {
+            (new.min(old), old)
+        } else {
+            (new.saturating_sub(old), new.max(old))
+        }))
+    }
+
+    /// Counts the shards of each bucket, and the `other` set of its move.
+    async fn count_sets(
+        &self,
+        buckets: &[Bucket],
+        other: fn(&Bucket) -> Option<&Move>,
+    ) -> Result<BTreeMap<BucketId, Count>> {
         let mut shards = Vec::new();
         for bucket in buckets {
-            for set in [&bucket.shards].into_iter().chain(bucket.overlay().map(|it| &it.other)) {
+            for set in [&bucket.shards].into_iter().chain(other(bucket).map(|it| &it.other)) {
                 for kinds in bucket.counted_kinds() {
                     shards.extend(set.partitions.iter().map(|&shard| (shard, set.prefix, kinds)));
                 }

@@ -106,9 +106,14 @@ impl Objects {
         Ok(begun)
     }
 
+    /// As far as this node has heard.
+    pub fn moving_buckets(&self) -> Vec<Bucket> {
+        self.cluster.gossip().watched().iter().flat_map(Bucket::from_value).collect()
+    }
+
     /// Takes up the moves that are this node's, and those of dead nodes for which it is the housekeeper.
     pub(crate) fn resume_moves(self: &Arc<Self>) {
-        for bucket in self.cluster.gossip().watched().iter().flat_map(Bucket::from_value) {
+        for bucket in self.moving_buckets() {
             let Some(Move { mover, .. }) = bucket.moving else { continue };
             let is_abandoned = || !self.cluster.is_up(mover) && self.is_housekeeper(&bucket);
             if (mover == self.cluster.id() || is_abandoned()) && rule("moves_are_resumed") {
