@@ -3,12 +3,11 @@
 import shutil
 import time
 
-from harness import STRANGER, each, eventually, finish, known_issue, need, slow, with_control
+from harness import STRANGER, each, eventually, finish, need, slow, with_control
 from steps import failures, run
 
 
 @slow
-@known_issue(32, "deletions failed with")
 @with_control
 def test_reads_and_restarts_leave_a_full_node_room_to_delete(new_cluster, control):
     """porto is full and has missed uploads, and gent is away. The control reads as often, with no restarts."""

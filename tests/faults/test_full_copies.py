@@ -3,12 +3,11 @@
 import subprocess
 import time
 
-from harness import eventually, known_issue, slow, with_control
+from harness import eventually, slow, with_control
 from steps import run
 
 
 @slow
-@known_issue(86, "No space left on device", by_chance=True)
 @with_control
 def test_a_copied_folder_starts_on_a_disk_without_a_free_byte(new_cluster, control):
     cluster = new_cluster(disk="200m")

@@ -5,13 +5,12 @@ import random
 import shutil
 from collections import Counter
 
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 
 TAG = "<Tag><Key>%s</Key><Value>%s</Value></Tag>"
 
 
 @slow
-@known_issue(87, "bytes free", by_chance=True)
 @with_control
 def test_tags_of_the_same_size_do_not_use_up_the_reserve_of_full_nodes(new_cluster, control):
     """In the control the same requests go to objects without tags, and so are refused."""

@@ -36,6 +36,8 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// The rows' ballast is what a start may have to write: all of a young store, and at most its write buffers.
 const MIN_BALLAST: u64 = 4 << 20;
 const MAX_BALLAST: u64 = 64 << 20;
+/// A copied folder must note in every partition that it is one, before the node may serve.
+const ROOM_FOR_A_COPY: u64 = 8 << 20;
 
 #[derive(Clone)]
 pub struct RealMachine {
@@ -45,6 +47,7 @@ pub struct RealMachine {
     store: Arc<TimedStore>,
     blocks: Arc<BlockDisks>,
     staged: StagedBlocks,
+    reserve: Arc<Reserve>,
 }
 
 impl RealMachine {
@@ -57,7 +60,7 @@ impl RealMachine {
         for (peer, seen) in folder.peers() {
             seen.inspect(|&address| network.recall(peer.id, address));
         }
-        let reserve = Arc::new(Reserve::open(&folder.meta()));
+        let reserve = Arc::new(Reserve::keeping_back(&folder.meta(), ROOM_FOR_A_COPY));
         let store =
             RocksStore::open_with_caches(&folder.rows(), memory::for_caches(memory::limit())).with_context(|| {
                 format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
@@ -86,11 +89,11 @@ impl RealMachine {
         tokio::spawn(staged.clone().keep_moving());
         tokio::spawn(size_caches(store.clone()));
         let store = Arc::new(TimedStore::new(store, reserve.clone()));
-        tokio::spawn(tend(reserve, store.clone()));
+        tokio::spawn(tend(reserve.clone(), store.clone()));
         tokio::spawn(watch_for_death(Probe::new(&folder.rows().join("index")), store.clone()));
         let of_kernel = || fs::read_to_string(HOST_NAME_FILE).unwrap_or_default().trim().to_owned();
         let host_name = settings.host_name.clone().unwrap_or_else(of_kernel);
-        Ok(Self { folder: folder.clone(), host_name, network, store, blocks, staged })
+        Ok(Self { folder: folder.clone(), host_name, network, store, blocks, staged, reserve })
     }
 
     pub fn rows(&self) -> &RocksStore {
@@ -100,6 +103,8 @@ impl RealMachine {
     /// Has the replica read every value before it calls a partition whole. A backup of a running node takes the index and
     /// the values at different moments, so a copy may lack any of them. The same goes for blocks.
     pub async fn doubt_contents(&self) -> Result<()> {
+        let reserve = self.reserve.clone();
+        tokio::task::spawn_blocking(move || reserve.release_all()).await?;
         self.blocks.doubt().await;
         let (from, until) = (Bytes::from_static(&[LARGE_TABLE]), Bytes::from_static(&[LARGE_TABLE + 1]));
         let first = self.rows().scan(Scan { from, until: until.clone(), max_rows: 1, max_bytes: 1 }).await;

@@ -2,7 +2,8 @@
 //!
 //! New blocks leave the **reserve** free, and new objects three quarters of it. Other programs respect no reserve, so a
 //! **ballast** file holds up to half as much again. It is deleted when the disk is about to run out, and made again
-//! once there is room. What it frees is too little for any new data.
+//! once there is room. What it frees is too little for any new data. Its last part may be **kept back** for a start that
+//! cannot do without writing.
 
 use std::{
     fs::{self, File},
@@ -26,16 +27,26 @@ pub struct Reserve {
     /// Of the file system, as last measured.
     size: AtomicU64,
     available: AtomicU64,
+    /// Without what is kept back.
     ballast: AtomicU64,
+    kept_back: u64,
     changing_ballast: Mutex<()>,
 }
 
 impl Reserve {
     /// Opens the reserve. Call it before anything else in `folder` is opened, which may need the ballast's room.
     pub fn open(folder: &Path) -> Self {
-        let ballast = fs::metadata(folder.join(BALLAST)).map_or(0, |file| file.len()).into();
-        let (size, available, changing_ballast) = Default::default();
-        let reserve = Self { folder: folder.into(), size, available, ballast, changing_ballast };
+        Self::keeping_back(folder, 0)
+    }
+
+    /// The same, with a ballast of which only [`Self::release_all`] frees the last `bytes`.
+    pub fn keeping_back(folder: &Path, bytes: u64) -> Self {
+        let (size, available, ballast, changing_ballast) = Default::default();
+        let mut reserve = Self { folder: folder.into(), size, available, ballast, kept_back: 0, changing_ballast };
+        reserve.measure();
+        reserve.kept_back = bytes.min(reserve.reserve() / 8);
+        let held = fs::metadata(folder.join(BALLAST)).map_or(0, |file| file.len());
+        reserve.ballast = held.saturating_sub(reserve.kept_back).into();
         if reserve.measure() {
             reserve.release();
         }
@@ -86,10 +97,25 @@ impl Reserve {
 
     pub fn release(&self) {
         let _alone = self.changing_ballast.lock();
-        if self.ballast.swap(0, Relaxed) > 0 && fs::remove_file(self.folder.join(BALLAST)).is_ok() {
+        if self.ballast.swap(0, Relaxed) > 0 && self.cut_ballast(self.kept_back).is_ok() {
             tracing::warn!("the disk of {} is full: using its ballast to go on deleting", self.folder.display());
             self.measure();
         }
+    }
+
+    /// Frees even what is kept back, unless the disk has that much room anyway.
+    pub fn release_all(&self) {
+        let _alone = self.changing_ballast.lock();
+        self.measure();
+        if self.available() < self.kept_back && self.cut_ballast(0).is_ok() {
+            self.ballast.store(0, Relaxed);
+            self.measure();
+        }
+    }
+
+    fn cut_ballast(&self, to: u64) -> io::Result<()> {
+        let file = self.folder.join(BALLAST);
+        if to == 0 { fs::remove_file(file) } else { File::options().write(true).open(file)?.set_len(to) }
     }
 
     /// Measures the disk, and releases the ballast or brings it up to `wanted` bytes.
@@ -100,7 +126,7 @@ impl Reserve {
         let _alone = self.changing_ballast.lock();
         let wanted = wanted.min(self.reserve() / 2) / STEP * STEP;
         if wanted > self.ballast.load(Relaxed) && self.free_for_blocks() > 0 {
-            match self.grow_ballast(wanted) {
+            match self.grow_ballast(wanted + self.kept_back) {
                 Ok(()) => self.ballast.store(wanted, Relaxed),
                 Err(error) => tracing::debug!("cannot keep a ballast in {}: {error}", self.folder.display()),
             }

@@ -64,8 +64,7 @@ pub struct Table {
     pub peers: Arc<Peers>,
     settings: Settings,
     room: Box<dyn Fn() -> Room + Send + Sync>,
-    /// Bytes of members' entries, since the disk last had room for new ones.
-    taken_from_reserve: parking_lot::Mutex<u64>,
+    taken_from_reserve: parking_lot::Mutex<replica::room::Taken>,
     observer: Arc<dyn Observer>,
     pub replica: Replica,
     fetching_layout: Mutex<()>,
@@ -111,7 +110,7 @@ impl Table {
         let table = Arc::new(Self {
             witness: Witness::load(&*replica.store).await?,
             room: Box::new(room),
-            taken_from_reserve: 0.into(),
+            taken_from_reserve: replica::room::Taken::load(&*replica.store).await.into(),
             fetching_layout: Mutex::default(),
             awaited_layout: Default::default(),
             wrong_partitions: watch::Sender::default(),

@@ -58,15 +58,15 @@ pub(crate) enum Claims<'a> {
     Within(&'a Upload, Bounds),
     /// It names those of the entry that it replaces, which the test must make sure of. A full disk takes it too.
     Kept,
-    /// The same with more tags, which need room.
-    KeptAndGrown,
+    /// The same with other tags or another ACL, which a full disk may refuse.
+    Amended,
     /// It is an old version that takes the place of a deleted one, so a full disk takes it too.
     Promoted(&'a Upload),
 }
 
 impl Claims<'_> {
     pub(crate) fn are_kept(self) -> bool {
-        matches!(self, Self::Kept | Self::KeptAndGrown)
+        matches!(self, Self::Kept | Self::Amended)
     }
 }
 

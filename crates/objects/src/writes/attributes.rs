@@ -123,13 +123,7 @@ impl Objects {
                 if growth > covered { Err(Obstacle::Quota(growth)) } else { Ok(content) }
             };
             let remake = |entry| changed(entry).map_err(|why| *obstacle.lock() = why).ok();
-            let swap = Swap {
-                remake: Some(&remake),
-                keeps_blocks: true,
-                frees_room: covered == 0,
-                passes_fence: true,
-                ..Swap::new(None, &test)
-            };
+            let swap = Swap { remake: Some(&remake), keeps_blocks: true, passes_fence: true, ..Swap::new(None, &test) };
             match room.spend(self.swap_in_turn(bucket, &entry_key, swap, None)).await {
                 Ok(Some(_)) => return Ok(ControlFlow::Break(())),
                 Ok(None) => match obstacle.into_inner() {
@@ -174,8 +168,7 @@ impl Objects {
             } else {
                 (&amended, history.settled(token))
             };
-            let claims = if metadata > 0 { Claims::KeptAndGrown } else { Claims::Kept };
-            let is_made = room.spend(self.step(&seen, Some(next), claims)).await?;
+            let is_made = room.spend(self.step(&seen, Some(next), Claims::Amended)).await?;
             Ok(Attempt::done_if(is_made, Some((VersionId::of(number, history), is_old))))
         };
         let absent = if id.is_some() { Error::NoSuchVersion } else { Error::NoSuchKey };

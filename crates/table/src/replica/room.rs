@@ -1,18 +1,20 @@
 //! A replica whose node is full. It refuses only what adds to members' data.
 //!
 //! Invariant: members' entries never use up the reserve. Each [`Rank`] leaves a floor to those above it, and the last is
-//! kept for tombstones.
+//! kept for tombstones. The floors go by one count, of all that those entries have taken. It outlasts a restart, and falls
+//! only by room that the store has really given back.
 
 use std::{sync::Arc, time::Duration};
 
 use cobble_host::{Room, Rows};
-use cobble_model::{Content, Entry, Key, mutation::rule, shard_move::Access};
+use cobble_model::{Content, Entry, Format, Key, mutation::rule, record, shard_move::Access};
 use cobble_peers::rpc::Refusal;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::{
-    rows::{self, Head},
+    Txn,
+    rows::{self, Head, Keyspace},
     serve::attempt,
 };
 use crate::Table;
@@ -22,6 +24,37 @@ const RECLAIM_PAUSE: Duration = Duration::from_secs(2);
 const REST_FACTOR: u32 = 9;
 /// About what an entry's three rows take, besides its names and its content.
 const ROW_BYTES: u64 = 200;
+
+record!(const TAKEN: u64 = "taken from the reserve");
+/// In [`Keyspace::Disk`].
+const TAKEN_ROW: &[u8] = b"taken";
+/// The count is saved ahead of itself, by one part in this many of what is left, so that few entries wait for that.
+const SAVED_AHEAD: u64 = 64;
+
+/// What members' entries have taken since the disk last had room for new ones.
+pub(crate) struct Taken {
+    bytes: u64,
+    /// What a restart would begin with.
+    saved: u64,
+    /// By how much the store has shrunk, without the disk having that back yet.
+    freed: u64,
+    last_seen: Option<Room>,
+}
+
+impl Taken {
+    pub(crate) async fn load(store: &dyn Rows) -> Self {
+        let saved = rows::get(store, Keyspace::Disk.key(&[TAKEN_ROW]), TAKEN).await.ok().flatten().unwrap_or(0);
+        Self { bytes: saved, saved, freed: 0, last_seen: None }
+    }
+
+    fn follow(&mut self, room: Room) {
+        let before = self.last_seen.replace(room).unwrap_or(room);
+        self.freed = self.bytes.min(self.freed + before.rows.used.saturating_sub(room.rows.used));
+        let given_back = self.freed.min(room.available.saturating_sub(before.available));
+        self.freed -= given_back;
+        self.bytes = if room.rows.free > 0 { 0 } else { self.bytes - given_back };
+    }
+}
 
 /// Why a live entry is stored, which says how far it may go on a node that is full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,6 +111,25 @@ impl Table {
         self.admit_over(store, held, (key, entry), rank).await
     }
 
+    /// The same for a swap. One that `needs_room`, but keeps the object and does not lengthen it, is a successor.
+    pub(crate) async fn admit_swap(&self, key: &Key, entry: &Entry, needs_room: bool) -> Result<(), Refusal> {
+        if !needs_room || admit(self.room(), key, entry).is_ok() {
+            return self.admit_ranked(key, entry, Rank::Deletion).await;
+        }
+        let store = &*self.replica.store;
+        let held = rows::heads(store, [key]).await?.pop().flatten();
+        let kept = match held.as_ref().filter(|held| held.stamp.upload() == entry.stamp.upload()) {
+            Some(held) => rows::content(store, key, held).await.ok().flatten(),
+            None => None,
+        };
+        let rank = match kept.zip(entry.content.as_ref()).is_some_and(|(old, new)| new.body.len() <= old.body.len()) {
+            true if rule("tags_leave_room_for_deletions") => Rank::Successor,
+            true => Rank::Deletion,
+            false => Rank::New,
+        };
+        self.admit_over(store, held, (key, entry), rank).await
+    }
+
     /// Leaves out the pulled entries that there is no room for, and says whether there were any. What a full node must
     /// take all the same is what others wait for: the successor of a version that it holds, before they free that one's
     /// blocks, and the entries of a shard that a bucket is leaving, before the move goes on.
@@ -113,18 +165,38 @@ impl Table {
             Some(held) => rows::content(store, key, &held).await.ok().flatten(),
             None => None,
         };
-        self.draw_on_reserve(size(key, entry.content.as_ref()).saturating_sub(size(key, replaced.as_ref())), rank)
+        // What an entry replaces keeps its room until the store rewrites that file, for which it needs room too.
+        let dead = replaced.as_ref().map_or(0, |it| (it.head.len() + it.body.len()) as u64);
+        let growth = (size(key, entry.content.as_ref()) + dead).saturating_sub(size(key, replaced.as_ref()));
+        self.draw_on_reserve(growth, rank)?;
+        Box::pin(self.save_taken(self.room())).await
     }
 
     /// The capacity does not stop these bytes. Only the disk does.
     fn draw_on_reserve(&self, bytes: u64, rank: Rank) -> Result<(), Refusal> {
         let (room, mut taken) = (self.room(), self.taken_from_reserve.lock());
-        if room.rows.free > 0 {
-            *taken = 0;
-        } else if bytes == 0 || rank.leaves_enough(*taken + bytes, room.available) {
-            *taken += bytes;
-        } else {
-            return Err(Refusal::DiskFull);
+        taken.follow(room);
+        if room.rows.free == 0 && bytes > 0 {
+            taken.bytes = Some(taken.bytes + bytes)
+                .filter(|&sum| rank.leaves_enough(sum, room.available))
+                .ok_or(Refusal::DiskFull)?;
+        }
+        Ok(())
+    }
+
+    /// Saves the count if it has passed what is saved, or has fallen well below that.
+    async fn save_taken(&self, room: Room) -> Result<(), Refusal> {
+        let due = {
+            let (mut taken, ahead) = (self.taken_from_reserve.lock(), room.available / SAVED_AHEAD);
+            taken.follow(room);
+            let ahead = if taken.bytes > 0 { ahead } else { 0 };
+            (!(taken.bytes..=taken.bytes + 2 * ahead).contains(&taken.saved)).then_some(taken.bytes + ahead)
+        };
+        let is_kept = self.peers.formats.state().format >= Format::RELEASE_0_4;
+        if let Some(bytes) = due.filter(|_| is_kept && rule("floor_outlasts_a_restart")) {
+            let save = move |txn: &mut Txn| txn.note(Keyspace::Disk.key(&[TAKEN_ROW]), TAKEN.encode(&bytes));
+            self.replica.update(Vec::new(), save).await?;
+            self.taken_from_reserve.lock().saved = bytes;
         }
         Ok(())
     }
@@ -143,6 +215,7 @@ pub async fn reclaim_while_full(table: Arc<Table>) {
     loop {
         sleep(RECLAIM_PAUSE).await;
         let (position, before) = (table.replica.position(), table.room());
+        let _ = table.save_taken(before).await;
         if before.takes_objects() || exhausted_at == Some(position) {
             continue;
         }

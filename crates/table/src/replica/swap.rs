@@ -16,7 +16,7 @@ use cobble_peers::rpc::{Call, Refusal, Router};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Rank, SyncPriority, Txn,
+    SyncPriority, Txn,
     calls::{At, PartitionEpoch, QuorumRequest, Voted},
     rows::{self, Head},
     serve::{fetch, is_closed, is_frozen, seal_of},
@@ -85,7 +85,7 @@ pub(crate) struct AcceptSwap {
     pub entry: Entry,
     pub base: Option<Version>,
     pub lineage: Lineage,
-    /// Whether it brings new data, which a full disk refuses.
+    /// False if a read or a deletion cannot do without it, so that a full disk must take it.
     pub needs_room: bool,
 }
 
@@ -236,7 +236,7 @@ async fn accept(
     At(partition_epoch, call): At<AcceptSwap>,
 ) -> Result<Voted<u64>, Refusal> {
     let key = partition_epoch.key(call.name.clone());
-    table.admit_ranked(&key, &call.entry, if call.needs_room { Rank::New } else { Rank::Deletion }).await?;
+    table.admit_swap(&key, &call.entry, call.needs_room).await?;
     let (_, lineage) = side_keys(&key)?;
     let (keys, own_key, stamp) = ([key.with_guards(), vec![lineage.clone()]].concat(), key.clone(), call.entry.stamp);
     let change = move |txn: &mut Txn| {

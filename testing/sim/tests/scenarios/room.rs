@@ -117,6 +117,27 @@ fn reads_that_need_a_full_replica_stop_at_a_floor_that_is_kept_for_deletions() {
 }
 
 #[test]
+fn restarts_do_not_lower_that_floor() {
+    needs_rule("floor_outlasts_a_restart", || {
+        one_partition().run(async |w| {
+            let [a, b, full] = w.replicas("k");
+            let mut keys = keys_that_a_full_replica_lacks(w, [a, b, full]).await.into_iter();
+            w.crash(b);
+            let mut read = [0; 4];
+            for read in &mut read {
+                while w.get(full, &keys.next().unwrap()).await.is_ok() {
+                    *read += 1;
+                }
+                w.restart(full).await;
+                w.wait(10).await;
+            }
+            assert!(matches!(read, [(10..), 0, 0, 0]), "{read:?} were read");
+            w.delete(a, &keys.next().unwrap()).await.unwrap();
+        })
+    });
+}
+
+#[test]
 fn the_room_that_a_removal_needs_counts_small_objects() {
     Setup { nodes_per_site: 2, ..Setup::default() }.run(async |w| {
         let (leaving, staying) = (w.site(0)[0], w.site(0)[1]);

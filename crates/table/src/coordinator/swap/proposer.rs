@@ -350,9 +350,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             None => base.lineage.then(entry.stamp),
         };
         self.progress.attempts.extend(outcome.is_none().then_some(entry.stamp));
-        let bodies = entry.content.as_ref().zip(base.body.as_ref()).filter(|_| self.swap.remake.is_some());
-        let grows = bodies.is_none_or(|(new, old)| new.body.len() > old.len());
-        let needs_room = outcome.is_none() && !self.swap.frees_room && grows;
+        let needs_room = outcome.is_none() && !self.swap.frees_room;
         let accept = || AcceptSwap {
             name: name.clone(),
             entry: entry.clone(),

@@ -53,6 +53,34 @@ fn an_old_version_can_be_deleted_although_the_disks_filled_while_its_tags_were_c
 }
 
 #[test]
+fn changes_of_tags_on_full_disks_end_before_they_could_have_used_up_the_reserve() {
+    needs_rule("tags_leave_room_for_deletions", || {
+        unversioned(collecting(), async |s| {
+            s.store_many("small", 1, 4000).await;
+            let tag = |number: usize| {
+                let (bucket, tag) =
+                    (s.bucket.clone(), cobble_objects::Tag { key: "n".into(), value: format!("{number:03}") });
+                s.w.as_member(s.near, |it| async move {
+                    let object = it.get(&bucket, "small0").await?.unwrap();
+                    it.edit(&bucket, "small0", object, |it| it.tags = vec![tag.clone()]).await
+                })
+            };
+            tag(0).await.unwrap();
+            s.w.wait(5).await;
+            s.fill_disks(100_000);
+            // A real store keeps each body that was replaced until it has the room to rewrite its file.
+            let mut made = 0;
+            while made < 25 && tag(made + 1).await.is_ok() {
+                made += 1;
+            }
+            assert!((3..12).contains(&made), "{made} changes were made");
+            let bucket = s.bucket.clone();
+            s.w.as_member(s.near, |it| async move { it.delete(&bucket, "small0").await }).await.unwrap();
+        })
+    });
+}
+
+#[test]
 fn a_move_ends_although_its_copies_pass_the_capacity() {
     needs_rule("move_passes_the_capacity", || {
         unversioned(collecting(), async |s| {
@@ -82,6 +110,8 @@ fn deletions_make_room_for_a_move_that_has_filled_the_disks() {
             s.w.wait(90).await;
             s.until_stage_is(Stage::Copying).await;
             assert!(s.w.disk(s.near).available() > 50_000);
+            let progress = s.w.objects(s.near).progress_of_move(&s.w.known_record(s.near, &s.bucket)).await;
+            assert!(matches!(progress, Ok(Some((1..100, 207)))), "{progress:?}");
             for key in keys {
                 let bucket = s.bucket.clone();
                 s.w.as_member(s.near, |it| async move { it.delete(&bucket, &key).await }).await.unwrap();
