@@ -80,6 +80,10 @@ impl Rows for TimedStore {
         self.store.scan(scan)
     }
 
+    fn scan_leaping(&self, scan: Scan, leap: cobble_host::disk::Leap) -> DiskFuture<Vec<Row>> {
+        self.store.scan_leaping(scan, leap)
+    }
+
     fn background(&self) -> Arc<dyn Rows> {
         self.store.background()
     }

@@ -81,6 +81,9 @@ pub struct Scan {
     pub max_bytes: usize,
 }
 
+/// Given a row's key and value, a later key before which no further row is of use.
+pub type Leap = Arc<dyn Fn(&[u8], &[u8]) -> Option<Bytes> + Send + Sync>;
+
 /// Reading rows. Only what has been synced is ever visible. A read whose future is dropped leaves the disk's queue.
 pub trait Rows: Send + Sync + 'static {
     /// The values of `keys`, in order. On a [`Store`], each may be read at a different moment.
@@ -88,6 +91,11 @@ pub trait Rows: Send + Sync + 'static {
 
     /// Rows as they were at one moment.
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>>;
+
+    /// A scan of small rows that may leave out those which `leap` passes over, or may not.
+    fn scan_leaping(&self, scan: Scan, _leap: Leap) -> DiskFuture<Vec<Row>> {
+        self.scan(scan)
+    }
 
     /// The same rows, for work that no member waits for. Such reads yield to members' reads, but always get a small
     /// share of the disk. They leave the caches alone, and are never turned away as [`DiskError::Busy`].

@@ -6,6 +6,7 @@
 
 mod calendar;
 mod clock;
+pub mod compression;
 mod cpu;
 mod distances;
 mod error;

@@ -150,6 +150,10 @@ impl Rows for RocksStore {
         self.view.scan(scan)
     }
 
+    fn scan_leaping(&self, scan: Scan, leap: cobble_host::disk::Leap) -> DiskFuture<Vec<Row>> {
+        self.view.scan_leaping(scan, leap)
+    }
+
     fn background(&self) -> Arc<dyn Rows> {
         self.view.background()
     }

@@ -7,7 +7,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use cobble_host::{DiskError, Row, Rows, Scan, disk::DiskFuture};
+use cobble_host::{
+    DiskError, Row, Rows, Scan,
+    disk::{DiskFuture, Leap},
+};
 use futures::{
     FutureExt,
     future::{ready, try_join_all},
@@ -24,6 +27,7 @@ use crate::scheduler::Lane;
 /// The most keys tried on the caller's thread, at a microsecond or two each. It covers members' changes in one commit,
 /// so that the writer, whose keys were preloaded, does not queue behind lookups that seek.
 const MAX_INLINE_KEYS: usize = 1024;
+const STEPS_BEFORE_A_SEEK: usize = 8;
 
 /// With the files that its places name. `None` follows every commit.
 type Moment<'a> = Option<(Snapshot<'a>, FileSet)>;
@@ -167,7 +171,7 @@ impl View {
         Ok(value)
     }
 
-    fn scan_index(&self, scan: Scan) -> Result<Vec<Row>, DiskError> {
+    fn scan_index(&self, scan: Scan, leap: Option<Leap>) -> Result<Vec<Row>, DiskError> {
         let mut options = self.options(ReadTier::All);
         options.set_iterate_upper_bound(scan.until.to_vec());
         let mut cursor = self.engine().db.raw_iterator_opt(options);
@@ -179,7 +183,18 @@ impl View {
             if rows.len() >= scan.max_rows || bytes >= scan.max_bytes {
                 break;
             }
-            cursor.next();
+            let target = leap.as_ref().and_then(|leap| leap(key, value));
+            // A step costs far less than a seek, and a few are often enough.
+            let is_short = |key: Option<&[u8]>| key.zip(target.as_deref()).is_some_and(|(key, target)| key < target);
+            for _ in 0..STEPS_BEFORE_A_SEEK {
+                cursor.next();
+                if !is_short(cursor.key()) {
+                    break;
+                }
+            }
+            if let Some(target) = target.as_ref().filter(|_| is_short(cursor.key())) {
+                cursor.seek(target);
+            }
         }
         cursor.status().map_err(|error| self.engine().error(error))?;
         Ok(rows)
@@ -212,11 +227,15 @@ impl Rows for View {
 
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
         if !is_large(&scan.from) {
-            return self.schedule(LOOKUPS, move |view| view.scan_index(scan));
+            return self.schedule(LOOKUPS, move |view| view.scan_index(scan, None));
         }
         let (view, files) = self.for_large_rows();
-        let rows = view.schedule(LOOKUPS, move |view| view.scan_index(scan));
+        let rows = view.schedule(LOOKUPS, move |view| view.scan_index(scan, None));
         async move { view.read_values(files, rows.await?).await }.boxed()
+    }
+
+    fn scan_leaping(&self, scan: Scan, leap: Leap) -> DiskFuture<Vec<Row>> {
+        self.schedule(LOOKUPS, move |view| view.scan_index(scan, Some(leap)))
     }
 
     fn background(&self) -> Arc<dyn Rows> {

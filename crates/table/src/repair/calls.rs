@@ -1,9 +1,7 @@
 //! What one replica asks of another in a repair or a join.
 
-use std::marker::PhantomData;
-
 use bytes::Bytes;
-use cobble_host::{Class, net::MAX_MESSAGE};
+use cobble_host::Class;
 use cobble_model::{
     Entry, Epoch, PartitionId, Watermarks,
     damage::Damage,
@@ -13,27 +11,11 @@ use cobble_model::{
     record,
     tree::{Fingerprint, ItemId, Span},
 };
-use cobble_peers::rpc::{Call, Refusal, Wire};
+use cobble_peers::rpc::Call;
 use serde::{Deserialize, Serialize};
 
-use crate::replica::calls::PartitionEpoch;
-
-const FASTEST_COMPRESSION: i32 = 1;
-
-/// A compressed value. Names, stamps and watermarks that lie side by side have much in common.
-#[derive(Serialize, Deserialize)]
-pub(super) struct Compressed<T>(Bytes, PhantomData<fn() -> T>);
-
-impl<T> Compressed<T> {
-    pub(super) fn len(&self) -> usize {
-        self.0.len()
-    }
-}
-
-/// What travels [`Compressed`].
-pub(super) trait Packable: Wire {
-    const RECORD: Record<Self>;
-}
+pub(super) use crate::compressed::Compressed;
+use crate::{compressed::Packable, replica::calls::PartitionEpoch};
 
 record!(const PAGE: EntryPage = "packed page");
 record!(const PAGES: Vec<EntryPage> = "packed pages");
@@ -51,23 +33,10 @@ impl Packable for Vec<Option<SourceView>> {
     const RECORD: Record<Self> = OFFERS;
 }
 
-impl<T: Packable> Compressed<T> {
-    pub(super) fn new(value: &T) -> Result<Self, Refusal> {
-        let packed = zstd::bulk::compress(&T::RECORD.encode(value), FASTEST_COMPRESSION).map_err(|_| Refusal::Busy)?;
-        Ok(Self(packed.into(), PhantomData))
-    }
-
-    pub(super) fn unpack(&self) -> Option<T> {
-        let size = zstd::zstd_safe::get_frame_content_size(&self.0).ok()??;
-        let size = usize::try_from(size).ok().filter(|&size| size <= MAX_MESSAGE)?;
-        T::RECORD.decode(&zstd::bulk::decompress(&self.0, size).ok()?).ok()
-    }
-}
-
 /// Reads a value of each type that travels packed, before and after it is decompressed.
 #[cfg(feature = "fuzz")]
 pub fn fuzz_packed(bytes: &[u8]) {
-    Compressed::<EntryPage>(Bytes::copy_from_slice(bytes), PhantomData).unpack();
+    Compressed::<EntryPage>(Bytes::copy_from_slice(bytes), std::marker::PhantomData).unpack();
     cobble_peers::fuzz::decode::<Vec<EntryPage>>(bytes);
     cobble_peers::fuzz::decode::<Vec<Option<SourceView>>>(bytes);
 }

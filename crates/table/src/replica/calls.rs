@@ -63,6 +63,11 @@ pub trait QuorumRequest: Wire {
         SyncPriority::Now
     }
 
+    /// How much longer than usual a replica may take, before it is late.
+    fn leeway(&self) -> std::time::Duration {
+        self.priority().leeway()
+    }
+
     /// Leaves the content to the replica that was asked first.
     fn spare_the_disk(&mut self) {}
 
@@ -451,7 +456,7 @@ pub(crate) fn ends_its_group(name: &[u8], head: Option<&[u8]>) -> bool {
     head.is_some_and(|head| !cobble_model::versions::is_delete_marker(name, head))
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct PageRow {
     /// The name, without the range's prefix.
     pub suffix: Bytes,

@@ -98,6 +98,10 @@ impl<R: Rows + ?Sized> Rows for Guarded<R> {
         Box::pin(async move { Some(before.await?).filter(|found| found.len() >= max_rows).ok_or(DiskError::Unproven) })
     }
 
+    fn scan_leaping(&self, scan: Scan, leap: cobble_host::disk::Leap) -> DiskFuture<Vec<Row>> {
+        if self.first_hidden(&scan).is_some() { self.scan(scan) } else { self.rows.scan_leaping(scan, leap) }
+    }
+
     fn background(&self) -> Arc<dyn Rows> {
         Arc::new(Guarded { state: self.state.clone(), rows: self.rows.background() })
     }

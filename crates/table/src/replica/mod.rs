@@ -43,7 +43,7 @@ use cobble_model::{
 };
 use cobble_peers::{Calendar, Formats, Result, rpc::Router};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use self::{guard::Guarded, merkle::MerkleTrees, rows::Keyspace, tallies::Tallies, writer::Writer};
 use crate::Table;
@@ -72,6 +72,10 @@ pub struct Replica {
     fast_write_states: fast_write::FastWriteStates,
     relayed: relay::Bodies,
     contests: rivals::Contests,
+    folders: range::folders::Told,
+    /// Turns of listings among deleted names, and among common prefixes.
+    long_walks: Semaphore,
+    long_leaps: Semaphore,
 }
 
 impl Replica {
@@ -118,6 +122,9 @@ impl Replica {
             fast_write_states: fast_write::FastWriteStates::default(),
             relayed: Default::default(),
             contests: Default::default(),
+            folders: Default::default(),
+            long_walks: Semaphore::new(range::LONG_WALKS),
+            long_leaps: Semaphore::new(range::LONG_WALKS),
         })
     }
 

@@ -81,6 +81,10 @@ impl Rows for PromiseFilter {
         self.rows.scan(scan)
     }
 
+    fn scan_leaping(&self, scan: Scan, leap: cobble_host::disk::Leap) -> DiskFuture<Vec<Row>> {
+        self.rows.scan_leaping(scan, leap)
+    }
+
     fn background(&self) -> Arc<dyn Rows> {
         self.rows.background()
     }

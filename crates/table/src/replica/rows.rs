@@ -7,7 +7,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use cobble_host::{DiskError, Row, Rows, Scan, disk::LARGE_TABLE};
+use cobble_host::{
+    DiskError, Row, Rows, Scan,
+    disk::{LARGE_TABLE, Leap},
+};
 use cobble_model::{
     Content, Key, Layout, PartitionId, Stamp, damage::ALL_NAMES, fast_write::ReplacedStamps, fixture, format::Record,
     record, verdict::Version,
@@ -179,11 +182,23 @@ pub async fn scan_heads_in(
     names: Range<Bytes>,
     limit: usize,
 ) -> Result<Vec<(Bytes, Head)>, DiskError> {
+    leap_over_heads(rows, partition, names, limit, None).await
+}
+
+/// The same, perhaps without the rows that `leap` passes over.
+pub(super) async fn leap_over_heads(
+    rows: &dyn Rows,
+    partition: PartitionId,
+    names: Range<Bytes>,
+    limit: usize,
+    leap: Option<Leap>,
+) -> Result<Vec<(Bytes, Head)>, DiskError> {
     if names.is_empty() {
         return Ok(Vec::new());
     }
     let [from, until] = [names.start, names.end].map(|name| head_key(&Key { partition, name }));
-    let found = rows.scan(Scan { from, until, max_rows: limit, max_bytes: usize::MAX }).await?;
+    let scan = Scan { from, until, max_rows: limit, max_bytes: usize::MAX };
+    let found = if let Some(leap) = leap { rows.scan_leaping(scan, leap) } else { rows.scan(scan) }.await?;
     found.into_iter().map(|(key, value)| Ok((key.slice(PREFIX..), HEAD.decode(&value)?))).collect()
 }
 

@@ -6,7 +6,7 @@ use serde::Serialize;
 
 /// The kinds, each with its calls. Members wait for the first [`AWAITED`].
 pub const KINDS: [(&str, &[&str]); 7] = [
-    ("reads", &["Read", "Range"]),
+    ("reads", &["Read", "Range", "Sketch", "FoundFolders"]),
     ("writes", &["FastWrite", "RelayedBody", "Confirm", "Acknowledged", "Ask"]),
     ("block reads", &["ReadBlock", "RelayBlock"]),
     ("block writes", &["HoldBlock"]),

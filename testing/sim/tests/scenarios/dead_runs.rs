@@ -7,7 +7,7 @@ use cobble_objects::{Bucket, ListRequest, NewBucket, Objects, Versioning};
 use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
 use futures::{StreamExt, stream};
 
-use crate::staging::{unknown_to, without};
+use crate::staging::{missing_writes, needs_rule_without, put_unknown_to, unknown_to, without};
 
 async fn create(w: &World, shards: u16) -> (Arc<Objects>, Arc<Bucket>) {
     let (gateway, new) = (w.objects(w.nodes()[0]), NewBucket { shards: Some(shards), ..NewBucket::default() });
@@ -57,7 +57,7 @@ fn deleted_keys_and_delete_markers_cross_no_line() {
 
 #[test]
 fn a_key_that_one_replica_holds_as_deleted_is_not_skipped() {
-    needs_rule("dead_run_is_agreed", || {
+    needs_rule("sketch_ends_at_an_unknown_item", || {
         Setup::default().run(async |w| {
             let (gateway, bucket) = create(w, 1).await;
             delete_all(&gateway, &bucket, 1000).await;
@@ -74,6 +74,25 @@ fn a_key_that_one_replica_holds_as_deleted_is_not_skipped() {
                 assert_eq!(list(&w.objects(node), &bucket).await.0, stored);
             }
             assert!(mutation::times("listing_skipped_a_dead_run") > 0);
+        })
+    });
+}
+
+/// It is the judge that objects, if the listing skips the key and the read finds it.
+#[test]
+fn a_deletion_that_only_one_replica_holds_is_written_back_and_not_skipped() {
+    needs_rule_without("witness_sends_hashes", "dead_run_is_agreed", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let ([a, b, c], _stopped) = (w.replicas("k"), w.stop_repair());
+            w.delete(a, "k").await.unwrap();
+            w.wait(1).await;
+            put_unknown_to(w, b, a).await;
+            let missing = missing_writes(w, &[b, c]);
+            w.delete(a, "k").await.unwrap_err();
+            w.wait(10).await;
+            drop(missing);
+            without(w, c, async || w.list(a, "").await.unwrap()).await;
+            without(w, a, async || w.get(c, "k").await.unwrap()).await;
         })
     });
 }

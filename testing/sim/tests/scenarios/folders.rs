@@ -212,7 +212,10 @@ fn folders_outlast_their_own_keys(shape: Shape) {
 fn every_listing_shows_a_folder_whose_own_key_is_deleted() {
     for has_versions in [false, true] {
         let shape = Shape { shards: 1, has_versions, moves: false };
-        needs_rule("tombstone_is_no_common_prefix", || folders_outlast_their_own_keys(shape));
+        folders_outlast_their_own_keys(shape);
+        crate::staging::needs_rule_without("listing_skips_dead_runs", "tombstone_is_no_common_prefix", || {
+            folders_outlast_their_own_keys(shape)
+        });
         listings_match_their_model(shape);
     }
 }

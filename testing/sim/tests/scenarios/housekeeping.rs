@@ -230,7 +230,7 @@ fn a_bucket_without_rules_is_scanned_only_if_it_has_parts() {
                 w.nodes().into_iter().for_each(|node| w.clock(node).set_error(days * 24 * 60 * 60));
                 w.wait(30 * 60).await;
             };
-            let scans = || w.net().traffic(|_, _, name| name == "Range").messages;
+            let scans = || w.net().traffic(|_, _, name| ["Range", "Sketch"].contains(&name)).messages;
             let bucket = &w.create_bucket(a, "photos").await.unwrap();
             put(w, a, bucket, b"old".into()).await.unwrap();
             let_pass(0).await;

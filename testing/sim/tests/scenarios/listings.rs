@@ -133,7 +133,7 @@ fn a_full_page_takes_one_trip_and_fetches_few_rows_that_it_does_not_show() {
             try_join_all(names.map(|name| w.put(node, &name))).await.unwrap();
         }
         w.converge().await;
-        let traffic = || w.net().traffic(|from, to, name| from != to && name == "Range");
+        let traffic = || w.net().traffic(|from, to, name| from != to && ["Range", "Sketch"].contains(&name));
         let before = traffic();
         let page = w.list_page(node, "photos/", None, None, 1000).await.unwrap();
         let after = traffic();

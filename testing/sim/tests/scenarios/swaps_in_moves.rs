@@ -119,7 +119,7 @@ fn a_swap_that_is_late_when_its_shard_freezes_is_read_listed_and_acknowledged() 
                 drop((repair, stalled_move, unheard));
 
                 let copying = reach(s, Stage::Copying).await;
-                let _no_copies = s.lose("Range", a, &[]);
+                let _no_copies = s.lose("Sketch", a, &[]);
                 assert_eq!(s.w.list_objects(y, &copying).await.unwrap(), ["k"]);
                 let read = s.get(y).await.unwrap();
                 stalled.release();

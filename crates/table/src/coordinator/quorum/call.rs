@@ -17,7 +17,7 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
     /// `detour` is the most that relaying may add to its time.
     pub(super) fn ask(&mut self, node: NodeId, request: At<Q>, detour: Duration, now: Instant) {
         let table = self.table.clone();
-        let leeway = request.1.priority().leeway();
+        let leeway = request.1.leeway();
         let late_at = now
             + table.peers.health.asking_for(node, Q::DISK, now)
             + leeway

@@ -1,11 +1,12 @@
 //! Voting on a range of names, for a listing.
 
-pub(crate) mod dead_run;
+pub(crate) mod folders;
+pub(crate) mod sketch;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_host::DiskError;
+use cobble_host::{DiskError, disk::Leap};
 use cobble_model::{
     Entry, Key, NodeId, Stamp, Watermark,
     mutation::{Limit, rule},
@@ -13,6 +14,7 @@ use cobble_model::{
 use cobble_peers::rpc::{Refusal, Router};
 use futures::TryFutureExt;
 
+use self::{folders::Folders, sketch::Budget};
 use super::{
     Replica, SyncPriority, Txn,
     calls::{At, Page, PageRow, Range, Voted, ends_its_group},
@@ -27,8 +29,10 @@ const MAX_ROWS: Limit = Limit::new(2000, 6);
 /// A page ends once it has this many bytes for each row that was asked for. So the gateway knows what it may get, without
 /// knowing how long the names are.
 const BYTES_PER_ROW: usize = 256;
-/// With a delimiter most of what a scan reads may be skipped, so it reads little at a time.
-const GROUPED_SCAN_ROWS: Limit = Limit::new(16, 2);
+/// With a delimiter most of what a scan reads may be skipped, so it reads twice as much as it last had a use for.
+const GROUPED_SCAN_ROWS: Limit = Limit::new(64, 2);
+/// How many long listings read at once. The others take turns, and members' lookups find the disk's queue short.
+pub(super) const LONG_WALKS: usize = 3;
 
 impl PageRow {
     /// What a row takes on the wire besides its name and head, roughly.
@@ -39,11 +43,32 @@ impl Range {
     fn rows(&self) -> usize {
         (self.limit as usize).clamp(1, MAX_ROWS.get())
     }
+
+    fn known_group<'a>(&self, name: &'a [u8], folders: &Folders) -> Option<&'a [u8]> {
+        self.group(name).filter(|group| folders.contains(&group[self.prefix.len()..]))
+    }
+
+    pub(crate) fn drop_known(&self, rows: &mut Vec<PageRow>, folders: &Folders) {
+        if !folders.names.is_empty() {
+            rows.retain(|row| self.known_group(&[&self.prefix[..], &row.suffix].concat(), folders).is_none());
+        }
+    }
+
+    /// Lets the store pass over the rest of a common prefix that has been shown.
+    fn leap(&self) -> Option<Leap> {
+        let range = self.delimiter.is_some().then(|| self.clone())?;
+        Some(Arc::new(move |row, value| {
+            let name = row.get(rows::PREFIX..)?;
+            let (group, head) = (range.group(name)?, rows::HEAD.decode(value).ok()?.head);
+            ends_its_group(name, head.as_deref()).then(|| rows::prefix_end(&row[..rows::PREFIX + group.len()]))
+        }))
+    }
 }
 
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(range);
-    router.on(dead_run::answer);
+    router.on(sketch::answer);
+    folders::routes(router);
 }
 
 async fn range(
@@ -63,35 +88,48 @@ async fn range(
         };
         table.vote_writing(gateway, (partition_epoch, SyncPriority::Now), keys, change).await?;
     }
+    let no_folders = Folders::default();
     table
         .vote_reading(gateway, partition_epoch, |state| {
-            page(&table.replica, &prefix, &range, state.resolved_watermark_for(&prefix))
+            page(&table.replica, &prefix, &range, &no_folders, state.resolved_watermark_for(&prefix))
                 .map_ok(|page| cut_to_size(page, &range))
         })
         .await
 }
 
-async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermark) -> Result<Page, DiskError> {
+async fn page(
+    replica: &Replica,
+    prefix: &Key,
+    range: &Range,
+    folders: &Folders,
+    resolved: Watermark,
+) -> Result<Page, DiskError> {
     let (store, reports_confirmed) = (&*replica.store, replica.fast_write_states.confirmation_check());
     let limit = range.rows();
-    let step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS.get() } else { limit + 1 };
+    let longest_step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS.get() } else { limit + 1 };
+    let (mut step, mut read, leap) = (longest_step.min(limit + 1), 0, range.leap());
     let mut page = Page { rows: Vec::new(), cut: None, resolved, seal: 0 };
     let mut from = range.from.clone();
     // The page ends where a damaged range begins, and the gateway asks other replicas for what follows.
     let names = rows::names_with(&range.prefix, &from);
     let damaged_range = replica.state().first_hidden(&Key { name: names.start.clone(), ..*prefix }, names.end.clone());
     let damaged_range = damaged_range.filter(|damaged_range| *damaged_range > names.start);
-    let end = damaged_range.clone().unwrap_or(names.end);
-    page.cut = damaged_range;
+    page.cut = damaged_range.into_iter().chain(folders.until.clone().filter(|until| names.contains(until))).min();
+    let end = page.cut.clone().unwrap_or(names.end);
     'scanning: loop {
         let rest = (&from).max(&names.start).clone()..end.clone();
-        let scanned = rows::scan_heads_in(store, prefix.partition, rest, step).await?;
-        let exhausted = scanned.len() < step;
+        let _turn = if read >= longest_step { replica.long_leaps.acquire().await.ok() } else { None };
+        let scanned = rows::leap_over_heads(store, prefix.partition, rest, step, leap.clone()).await?;
+        let (exhausted, read_before) = (scanned.len() < step, read);
         for (name, head) in scanned {
             if name < from {
                 continue;
             }
-            if page.rows.len() == limit {
+            read += 1;
+            if let Some(group) = range.known_group(&name, folders) {
+                from = rows::prefix_end(group);
+                continue;
+            } else if page.rows.len() == limit {
                 page.cut = Some(name);
                 break 'scanning;
             }
@@ -105,9 +143,11 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermar
         if exhausted {
             break;
         }
+        step = (2 * (read - read_before)).clamp(1, longest_step);
     }
     if rule("late_entry_is_not_listed") {
         doubt_what_is_late(replica, prefix, range, &mut page).await?;
+        range.drop_known(&mut page.rows, folders);
     }
     if let Some(seal) = prefix.seal() {
         page.seal = attempt(rows::get(store, rows::head_key(&seal), rows::HEAD).await?.as_ref());
@@ -116,13 +156,8 @@ async fn page(replica: &Replica, prefix: &Key, range: &Range, resolved: Watermar
 }
 
 fn cut_to_size(mut page: Page, range: &Range) -> Page {
-    let mut room = range.rows() * BYTES_PER_ROW;
-    let fits = |row: &&PageRow| {
-        let size = PageRow::OVERHEAD + row.suffix.len() + row.head.as_ref().map_or(0, Bytes::len);
-        let left = room.saturating_sub(size);
-        std::mem::replace(&mut room, left) > 0 || !rule("page_is_bounded_in_bytes")
-    };
-    let count = page.rows.iter().take_while(fits).count();
+    let mut budget = Budget::of(range.rows());
+    let count = page.rows.iter().take_while(|row| budget.spend(row)).count();
     if let Some(first) = page.rows.drain(count..).next() {
         page.cut = Some([&range.prefix[..], &first.suffix].concat().into());
     }

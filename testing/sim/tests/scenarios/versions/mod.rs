@@ -262,7 +262,7 @@ fn get_and_list_do_no_more_work_with_100_000_versions() {
             let _quiet = s.w.stop_repair();
             s.w.wait(5).await;
             let so_far = || {
-                let sent = s.w.net().traffic(|_, _, name| ["Read", "Range"].contains(&name));
+                let sent = s.w.net().traffic(|_, _, name| ["Read", "Range", "Sketch"].contains(&name));
                 [sent.messages, sent.bytes, s.w.replicas("").map(|node| s.w.disk(node).rows_scanned()).iter().sum()]
             };
             let before = so_far();

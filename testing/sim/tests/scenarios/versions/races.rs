@@ -156,7 +156,7 @@ fn a_listing_shows_once_a_version_that_is_promoted_or_archived_between_its_trips
                 let [first, second] = [s.put().await, s.put().await];
                 // Replicas that still differ would make the listing look again, and rightly see a later version.
                 s.w.wait(2).await;
-                let held = s.w.net().hold(Calls::named("Range").from(s.far).replies());
+                let held = s.w.net().hold(Calls::named("Sketch").from(s.far).replies());
                 let listing = s.w.list_versions(s.far, &s.bucket, (&["k"], 10));
                 held.catches(3).await;
                 if promotes {
@@ -186,7 +186,7 @@ fn a_listing_shows_a_null_version_that_is_replaced_between_its_trips() {
                 }
                 let bucket = s.set(Versioning::Suspended).await;
                 s.w.wait(5).await;
-                let held = s.w.net().hold(Calls::named("Range").from(s.far).replies());
+                let held = s.w.net().hold(Calls::named("Sketch").from(s.far).replies());
                 let listing = s.w.list_versions(s.far, &bucket, (keys, 10));
                 held.catches(3).await;
                 assert_eq!(s.put().await, VersionId::Null);

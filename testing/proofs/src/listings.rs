@@ -1,4 +1,5 @@
-//! Listings skip runs of deleted names, while writes reach three replicas one by one, and may never reach the others.
+//! Listings skip runs of deleted names, and have one replica send only hashes of its rows. Meanwhile writes reach three
+//! replicas one by one, and may never reach the others.
 //!
 //! A listing that skips a name says that it is deleted. No listing or read may then show what is older than a version that
 //! was acknowledged or shown before. Purges are left out: a replica that has purged a row agrees with none that holds it.
@@ -20,6 +21,8 @@ enum Rule {
     SameRows,
     /// Otherwise the first replica alone is asked.
     WholeQuorum,
+    /// Otherwise a hash that matches none of the first replica's rows is passed over.
+    EndsAtUnknownHash,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -36,9 +39,10 @@ enum Action {
     Store { replica: usize, name: usize, time: u8 },
     Read { quorum: [usize; 2], name: usize },
     Skip { quorum: [usize; 2], names: usize },
+    Sketch { sender: usize, witness: usize },
 }
 
-struct DeadRuns(Option<Rule>);
+struct Listings(Option<Rule>);
 
 fn holding(time: u8) -> Holding {
     match time {
@@ -59,7 +63,7 @@ impl State {
     }
 }
 
-impl Model for DeadRuns {
+impl Model for Listings {
     type State = State;
     type Action = Action;
 
@@ -68,6 +72,8 @@ impl Model for DeadRuns {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
+        let both_ways = QUORUMS.into_iter().flat_map(|[a, b]| [(a, b), (b, a)]);
+        actions.extend(both_ways.map(|(sender, witness)| Action::Sketch { sender, witness }));
         for name in 0..NAMES {
             actions.extend((0..3).flat_map(|replica| TIMES.map(|time| Action::Store { replica, name, time })));
             actions.extend(QUORUMS.map(|quorum| Action::Read { quorum, name }));
@@ -88,6 +94,22 @@ impl Model for DeadRuns {
                 let time = time_of(state.winner(&quorum, name));
                 quorum.into_iter().for_each(|replica| state.held[replica][name] = time);
                 state.show(name, time);
+            }
+            Action::Sketch { sender, witness } => {
+                let (sent, hashed) = (before.held[sender], before.held[witness]);
+                let is_unknown = |&name: &usize| hashed[name] > 0 && hashed[name] != sent[name];
+                // The gateway cannot tell the name of such a row, so the witness's page ends with the row before it.
+                let end = match (0..NAMES).find(is_unknown).filter(|_| self.0 != Some(Rule::EndsAtUnknownHash)) {
+                    Some(unknown) => (0..unknown).rfind(|&name| hashed[name] > 0).map_or(0, |last| last + 1),
+                    None => NAMES,
+                };
+                for name in 0..end {
+                    if sent[name] == if is_unknown(&name) { 0 } else { hashed[name] } {
+                        state.show(name, sent[name]);
+                    } else {
+                        state = self.next_state(&state, Action::Read { quorum: [sender, witness], name })?;
+                    }
+                }
             }
             Action::Skip { quorum, names } => {
                 let asked = &quorum[..if self.0 == Some(Rule::WholeQuorum) { 1 } else { 2 }];
@@ -112,13 +134,13 @@ impl Model for DeadRuns {
 }
 
 #[test]
-fn a_listing_skips_only_what_stays_deleted() {
-    DeadRuns(None).checker().spawn_bfs().join().assert_properties();
+fn a_listing_shows_and_skips_only_what_a_quorum_holds() {
+    Listings(None).checker().spawn_bfs().join().assert_properties();
 }
 
 #[test]
 fn each_rule_is_needed() {
-    for rule in [Rule::SameRows, Rule::WholeQuorum] {
-        DeadRuns(Some(rule)).checker().spawn_bfs().join().assert_any_discovery("no answer goes back");
+    for rule in [Rule::SameRows, Rule::WholeQuorum, Rule::EndsAtUnknownHash] {
+        Listings(Some(rule)).checker().spawn_bfs().join().assert_any_discovery("no answer goes back");
     }
 }

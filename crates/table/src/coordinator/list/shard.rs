@@ -1,0 +1,266 @@
+//! One trip's worth of one shard: what a quorum's pages say, name by name.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use cobble_model::{
+    Content, Entry, Key, PartitionId, Watermark,
+    mutation::{Limit, reached, rule},
+    verdict::{Holding, Verdict, Version, verdict},
+    versions::is_delete_marker,
+};
+use cobble_peers::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{ListQuery, Listed, Listing};
+use crate::{
+    Table,
+    coordinator::{Fanout, Found, Votes},
+    replica::{
+        calls::{Page, PageRow, Range, ends_its_group},
+        range::{
+            folders::Folders,
+            sketch::{Item, Sketch, Sketched},
+        },
+        rows::successor,
+    },
+};
+
+/// How many names on which a shard's replicas differ are read at once.
+const SETTLING_READS: Limit = Limit::new(64, 4);
+
+#[derive(Default)]
+pub(super) struct Step {
+    pub listing: Listing,
+    /// The deleted names that no replica has sent.
+    pub skipped: usize,
+    /// Whether it has ended where the sketches differ. Only whole pages lead on from there.
+    pub has_met_a_difference: bool,
+}
+
+impl Table {
+    pub(super) async fn list_pages(
+        self: &Arc<Self>,
+        shard: PartitionId,
+        range: &Range,
+        query: &ListQuery,
+    ) -> Result<Step> {
+        let votes = self.gather(shard, Fanout::Nearest, || range.clone()).await?;
+        Ok(Step { listing: self.settle_pages(&votes, range, None, query).await?, ..Step::default() })
+    }
+
+    pub(super) async fn list_sketches(
+        self: &Arc<Self>,
+        shard: PartitionId,
+        asked: &Sketch,
+        folders: &Folders,
+        query: &ListQuery,
+    ) -> Result<Step> {
+        let mut votes = self.no_votes(shard)?;
+        // A hedge stands in for a witness if the replica that sends the items is too near to be the late one.
+        let is_near = |node| node == self.peers.id() || (self.peers.lines.is_in_site(node) && self.peers.is_up(node));
+        let witnesses = if votes.placement().voters().any(is_near) { 1..=usize::MAX } else { 1..=1 };
+        let request = |asked_before| Sketch {
+            is_witness: witnesses.contains(&asked_before) && rule("witness_sends_hashes"),
+            has_folders: asked.has_folders && asked_before < super::TOLD_OF_FOLDERS,
+            ..asked.clone()
+        };
+        self.complete_quorum(&mut votes, Fanout::Nearest, &[], request).await?;
+
+        let sketches = Sketches::new(asked, &votes);
+        let pages = votes.carry(|sketch| Some(sketches.page(sketch, folders)));
+        let end = pages.answers().filter_map(|page| page.cut.as_ref()).min();
+        if end.is_some_and(|end| *end <= asked.range.from) {
+            reached("sketches_differ");
+            return Box::pin(self.list_pages(shard, &asked.range, query)).await;
+        }
+        let (mut skipped, mut skipped_to) = (0, None);
+        for item in votes.answers().take(1).flat_map(|sketch| sketches.usable(sketch)) {
+            if let Item::Run { count, last, .. } = item {
+                reached("listing_skipped_a_dead_run");
+                (skipped, skipped_to) = (skipped + count as usize, Some(sketches.name(&last)));
+            }
+        }
+        let has_met_a_difference = votes.answers().any(|it| sketches.usable(it).count() < it.items.len());
+        Ok(Step {
+            listing: self.settle_pages(&pages, &asked.range, skipped_to, query).await?,
+            skipped,
+            has_met_a_difference,
+        })
+    }
+
+    /// `skipped_to` is the last deleted name that was left out of the pages.
+    async fn settle_pages(
+        self: &Arc<Self>,
+        votes: &Votes<Page>,
+        range: &Range,
+        skipped_to: Option<Bytes>,
+        &ListQuery { is_final, hides_markers, .. }: &ListQuery,
+    ) -> Result<Listing> {
+        let shard = votes.partition_epoch().partition;
+        let cuts = votes.answers().filter_map(|page| page.cut.clone());
+        let mut next = if rule("list_stops_at_lowest_cut") { cuts.min() } else { cuts.max() };
+        let rows = merge(votes, range, next.as_ref());
+
+        let settle = |row: MergedRow| async move {
+            let key = Key { partition: shard, name: row.name };
+            let found = match row.agreed {
+                Some(entry) => Found { entry, seal: 0, resolved: Watermark::default() },
+                None if is_final => self.read_final(&key).await?,
+                None => self.read(&key).await?,
+            };
+            Result::<_>::Ok((key, row.ends_group, found))
+        };
+        let settled: Vec<_> = stream::iter(rows).map(settle).buffered(SETTLING_READS.get()).try_collect().await?;
+
+        let pages = votes.answers().map(|page| (page.seal, page.resolved));
+        let (seal, resolved) = pages
+            .chain(settled.iter().map(|(.., found)| (found.seal, found.resolved)))
+            .fold((0, Watermark::default()), |(seal, resolved), next| (seal.max(next.0), resolved.max(next.1)));
+
+        let after_last = settled.last().map(|(key, ..)| &key.name).max(skipped_to.as_ref()).map(|last| successor(last));
+        let (mut items, mut passed_over) = (Vec::<Listed>::new(), 0);
+        for (key, ends_group, Found { mut entry, .. }) in settled {
+            if let Some(entry) = entry.as_mut().filter(|_| hides_markers) {
+                entry.content.take_if(|content| is_delete_marker(&key.name, &content.head));
+            }
+            let is_tombstone = entry.as_ref().is_some_and(|entry| entry.content.is_none());
+            match (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), range.group(&key.name)) {
+                (_, Some(group)) if items.last().is_some_and(|item| item.is_prefix(group)) => {}
+                (Some((_, head)), Some(group)) => {
+                    items.push(Listed::Prefix(key.name.slice(..group.len()), Some((key, head))))
+                }
+                (Some((stamp, head)), None) => items.push(Listed::Entry { key, stamp, head }),
+                (None, _) => {
+                    passed_over += (PageRow::OVERHEAD + key.name.len()) as u64;
+                    let after = ends_group.then(|| successor(&key.name));
+                    items.extend(is_tombstone.then_some(Listed::Deleted(key)));
+                    // A replica skipped the rest of the group for a name that turned out dead.
+                    if ends_group && rule("list_returns_to_skipped_names") {
+                        next = after;
+                        break;
+                    }
+                }
+            }
+        }
+        // A page that ends among deleted names can then name the last of them, as it would its last key.
+        if items.iter().all(|item| matches!(item, Listed::Deleted(_))) {
+            next = next.map(|next| after_last.filter(|after| *after < next).unwrap_or(next));
+        }
+        let next = next.map(|next| items.last().map(Listed::end).filter(|end| *end > next).unwrap_or(next));
+        Ok(Listing { items, next, seal, resolved, passed_over, effort: 0 })
+    }
+}
+
+/// What a quorum's sketches have in common.
+struct Sketches<'a> {
+    asked: &'a Sketch,
+    /// Each item that some replica has sent whole, by its hash, and whether all have it.
+    known: BTreeMap<[u8; 8], (Item, bool)>,
+}
+
+impl<'a> Sketches<'a> {
+    fn new(asked: &'a Sketch, votes: &Votes<Sketched>) -> Self {
+        let (mut known, mut holders) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
+        for sent in votes.answers().flat_map(Sketched::unpacked) {
+            let hash = sent.as_ref().map_or_else(|hash| *hash, |item| item.hash(asked.salt));
+            *holders.entry(hash).or_default() += 1;
+            known.extend(sent.ok().map(|item| (hash, (item, false))));
+        }
+        known.iter_mut().for_each(|(hash, (_, is_shared))| *is_shared = holders[hash] == votes.votes.len());
+        Self { asked, known }
+    }
+
+    fn name(&self, suffix: &[u8]) -> Bytes {
+        [&self.asked.range.prefix[..], suffix].concat().into()
+    }
+
+    /// Its items, up to the first that is unknown or is a run which another replica lacks.
+    fn usable(&self, sketch: &Sketched) -> impl Iterator<Item = Item> {
+        let items =
+            sketch.unpacked().map(|sent| sent.or_else(|hash| self.known.get(&hash).map(|it| it.0.clone()).ok_or(())));
+        let is_shared = |run: &Item| self.known.get(&run.hash(self.asked.salt)).is_some_and(|it| it.1);
+        let is_usable =
+            move |item: &Item| !matches!(item, Item::Run { .. }) || is_shared(item) || !rule("dead_run_is_agreed");
+        items
+            .filter(|item| item.is_ok() || rule("sketch_ends_at_an_unknown_item"))
+            .map_while(move |item| item.ok().filter(is_usable))
+    }
+
+    fn page(&self, sketch: &Sketched, folders: &Folders) -> Page {
+        let mut page = Page { rows: Vec::new(), cut: None, resolved: sketch.resolved, seal: sketch.seal };
+        let mut items: Vec<Item> = self.usable(sketch).collect();
+        if items.len() < sketch.items.len() && rule("sketch_ends_at_an_unknown_item") {
+            let after_last = items.last_mut().map(|last| successor(&self.name(last.name_mut())));
+            page.cut = Some(after_last.unwrap_or(self.asked.range.from.clone()));
+        }
+        for item in items {
+            match item {
+                Item::Row(row) => page.rows.push(row),
+                Item::Cut(name) => page.cut = Some(self.name(&name)),
+                Item::Run { .. } => {}
+            }
+        }
+        self.asked.range.drop_known(&mut page.rows, folders);
+        page
+    }
+}
+
+struct MergedRow {
+    name: Bytes,
+    /// Whether a quorum agrees, and if so, the entry without its body.
+    agreed: Option<Option<Entry>>,
+    /// Whether some replica sent nothing more of this name's common prefix.
+    ends_group: bool,
+}
+
+/// The names below `cut` about which every reply says something.
+fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedRow> {
+    let mut suffixes: Vec<&Bytes> = votes.answers().flat_map(|page| &page.rows).map(|row| &row.suffix).collect();
+    suffixes.sort();
+    suffixes.dedup();
+
+    let mut rows: Vec<MergedRow> = Vec::with_capacity(suffixes.len());
+    for suffix in suffixes {
+        let name = Bytes::from([&range.prefix[..], suffix].concat());
+        if cut.is_some_and(|cut| name >= cut) {
+            break;
+        }
+        let group = range.group(&name);
+        if rows.last().is_some_and(|last| last.ends_group && range.group(&last.name) == group) {
+            continue;
+        }
+        let holding = |page: &Page| match find(page, suffix) {
+            Some(row) => Holding::Version(Version { stamp: row.stamp, live: row.head.is_some() }),
+            None => Holding::Nothing { resolved: page.resolved },
+        };
+        let heads = || votes.answers().filter_map(|page| find(page, suffix));
+        // When listing for a bucket's deletion, a write that one replica took counts: a read might miss it, and yet
+        // it may be acknowledged.
+        let is_settled = |winner: Version| {
+            (winner.live && range.seal.is_some() && rule("sealed_list_counts_one_copy"))
+                || votes.is_quorum_of(|vote| {
+                    find(&vote.answer, suffix).is_some_and(|row| row.stamp == winner.stamp && row.reports_confirmed)
+                })
+        };
+        let entry = |row: &PageRow| Entry {
+            stamp: row.stamp,
+            content: row.head.clone().map(|head| Content { head, body: Bytes::new() }),
+        };
+        let agreed = match verdict(votes.answers().map(holding)) {
+            _ if !rule("list_merges_tombstones") => Some(heads().find(|row| row.head.is_some()).map(entry)),
+            Verdict::Absent if heads().all(|row| row.reports_confirmed || row.stamp.is_tentative()) => Some(None),
+            Verdict::Winner(winner) if is_settled(winner) => {
+                Some(heads().find(|row| row.stamp == winner.stamp).map(entry))
+            }
+            Verdict::Absent | Verdict::Winner(_) | Verdict::Contradiction => None,
+        };
+        let ends_group = group.is_some() && heads().any(|row| ends_its_group(&name, row.head.as_deref()));
+        rows.push(MergedRow { name, agreed, ends_group });
+    }
+    rows
+}
+
+fn find<'a>(page: &'a Page, suffix: &Bytes) -> Option<&'a PageRow> {
+    page.rows.binary_search_by(|row| row.suffix.cmp(suffix)).ok().map(|index| &page.rows[index])
+}

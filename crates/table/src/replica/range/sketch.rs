@@ -1,0 +1,246 @@
+//! A **sketch** is a page in fewer bytes. A run of deleted names is one digest. A **witness** sends only a hash of each
+//! item, since the gateway has the item itself from a nearer replica.
+//!
+//! Invariant: the gateway makes of each sketch only a true beginning of that replica's page, without the runs that every
+//! replica of the quorum has. Their rows would have settled as deleted, with no further read and nothing to write back.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_host::DiskError;
+use cobble_model::{
+    Key, NodeId, Watermark,
+    mutation::{Limit, rule},
+    record,
+    versions::is_delete_marker,
+};
+use cobble_peers::{DiskWork, rpc::Refusal};
+use serde::{Deserialize, Serialize};
+
+use super::{
+    BYTES_PER_ROW,
+    folders::{self, Folders},
+    page,
+};
+use crate::{
+    Table,
+    replica::{
+        Replica,
+        calls::{At, PageRow, QuorumRequest, Range, Voted},
+    },
+};
+
+/// A few megabytes of short names, which a spinning disk reads well within a call's time.
+const MOST_SKIPPED: Limit = Limit::new(1 << 15, 8);
+/// A run ends at this length, and each next one at four times the last. So replicas that differ somewhere still skip a good
+/// part of the way there.
+const FIRST_RUN: Limit = Limit::new(64, 1);
+/// The deleted rows that a replica holds in memory at once.
+const DEAD_ROWS_PER_PAGE: Limit = Limit::new(256, 3);
+/// In microseconds. A witness sends a row whole while it is so young that the other replica may well lack it.
+const YOUNG: u64 = 2_000_000;
+/// Likewise all of a range that has no more items than this.
+const FEW_ITEMS: Limit = Limit::new(8, 0);
+
+/// Since format 8. Its range has no seal.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sketch {
+    pub range: Range,
+    /// How many deleted names may go into runs.
+    pub skip: u32,
+    /// Whether delete markers count as deleted.
+    pub hides_markers: bool,
+    pub is_witness: bool,
+    /// Drawn for each round, so that nobody can choose names whose hashes collide.
+    pub salt: [u8; 8],
+    /// Whether the gateway has sent its [`Folders`] under that number.
+    pub has_folders: bool,
+    #[serde(skip)]
+    pub reading_time: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sketched {
+    pub items: Vec<Sent>,
+    pub resolved: Watermark,
+    pub seal: u64,
+}
+
+/// Names are without the range's prefix.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Item {
+    Row(PageRow),
+    /// Confirmed rows of deleted names, with no other row between them. The digest is of their names and stamps.
+    Run {
+        count: u32,
+        last: Bytes,
+        digest: [u8; 8],
+    },
+    /// The last item, unless the range has ended.
+    Cut(Bytes),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Sent {
+    /// Its name lacks so many first bytes, which are those of the last name that was sent.
+    Whole(u16, Item),
+    Hash([u8; 8]),
+}
+
+record!(const ITEM: Item = "hashed item of a sketch");
+cobble_model::fixture!("hash of an item", bytes { Item::Cut("name".into()).hash([7; 8]).to_vec() });
+
+impl QuorumRequest for Sketch {
+    const ID: u8 = 131;
+    const DISK: Option<DiskWork> = None;
+    type Answer = Sketched;
+
+    fn leeway(&self) -> Duration {
+        self.reading_time
+    }
+}
+
+fn salted(salt: [u8; 8]) -> blake3::Hasher {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(&salt);
+    hasher
+}
+
+fn shortened(hasher: &blake3::Hasher) -> [u8; 8] {
+    let hash = hasher.finalize();
+    std::array::from_fn(|at| hash.as_bytes()[at])
+}
+
+impl Item {
+    pub(crate) fn hash(&self, salt: [u8; 8]) -> [u8; 8] {
+        shortened(salted(salt).update(&ITEM.encode(self)))
+    }
+
+    pub(crate) fn name_mut(&mut self) -> &mut Bytes {
+        let (Self::Row(PageRow { suffix: name, .. }) | Self::Run { last: name, .. } | Self::Cut(name)) = self;
+        name
+    }
+}
+
+impl Sketched {
+    /// Each item with its whole name, or else its hash.
+    pub(crate) fn unpacked(&self) -> impl Iterator<Item = Result<Item, [u8; 8]>> {
+        self.items.iter().scan(Bytes::new(), |last, sent| match sent {
+            Sent::Hash(hash) => Some(Err(*hash)),
+            Sent::Whole(shared, item) => {
+                let mut item = item.clone();
+                *last = [&last[..last.len().min((*shared).into())], item.name_mut()].concat().into();
+                *item.name_mut() = last.clone();
+                Some(Ok(item))
+            }
+        })
+    }
+}
+
+impl Sketch {
+    fn pack(&self, items: Vec<Item>, now: u64) -> Vec<Sent> {
+        let is_long = items.len() > FEW_ITEMS.get() || matches!(items.last(), Some(Item::Cut(_)));
+        let mut last = Bytes::new();
+        let pack = |mut item: Item| {
+            let is_unsure =
+                matches!(&item, Item::Row(row) if !row.reports_confirmed || now.abs_diff(row.stamp.time) < YOUNG);
+            if self.is_witness && is_long && !is_unsure {
+                return Sent::Hash(item.hash(self.salt));
+            }
+            let name = item.name_mut();
+            let shared = last.iter().zip(name.iter()).take(u16::MAX.into()).take_while(|(a, b)| a == b).count();
+            last = std::mem::replace(name, name.slice(shared..));
+            Sent::Whole(shared as u16, item)
+        };
+        items.into_iter().map(pack).collect()
+    }
+}
+
+pub(super) async fn answer(
+    table: Arc<Table>,
+    gateway: NodeId,
+    At(partition_epoch, asked): At<Sketch>,
+) -> Result<Voted<Sketched>, Refusal> {
+    let told = if asked.has_folders { folders::told(&table.replica, (gateway, asked.salt)).await } else { None };
+    let (table, asked, folders) = (&table, &asked, &*told.unwrap_or_default());
+    let prefix = &partition_epoch.key(asked.range.prefix.clone());
+    let look = |resolved| async move {
+        let (items, seal) = walk(&table.replica, prefix, asked, folders, resolved).await?;
+        Ok(Sketched { items: asked.pack(items, table.peers.now().micros()), resolved, seal })
+    };
+    table.vote_reading(gateway, partition_epoch, |state| look(state.resolved_watermark_for(prefix))).await
+}
+
+/// Reads the very pages that a [`Range`] would bring. Also returns the seal.
+async fn walk(
+    replica: &Replica,
+    prefix: &Key,
+    asked: &Sketch,
+    folders: &Folders,
+    resolved: Watermark,
+) -> Result<(Vec<Item>, u64), DiskError> {
+    let (mut range, mut items, mut hasher) = (asked.range.clone(), Vec::new(), Box::new(salted(asked.salt)));
+    let (mut rows, mut skip) = (Budget::of(range.rows()), Budget::of(MOST_SKIPPED.get().min(asked.skip as usize)));
+    let (mut skipped, mut longest_run) = (0, FIRST_RUN.get() as u32);
+    let cut_at = |name: &[u8]| Item::Cut(Bytes::copy_from_slice(name.get(prefix.name.len()..).unwrap_or_default()));
+    loop {
+        range.limit = rows.count.max(DEAD_ROWS_PER_PAGE.get().min(4 * skipped).min(skip.count)) as u32;
+        let _turn = if skipped > 0 { replica.long_walks.acquire().await.ok() } else { None };
+        let page = page(replica, prefix, &range, folders, resolved).await?;
+        let skipped_before = skipped;
+        for row in page.rows {
+            let is_hidden = |head: &Bytes| asked.hides_markers && is_delete_marker(&range.prefix, head);
+            let is_dead = asked.skip > 0 && row.reports_confirmed && row.head.as_ref().is_none_or(is_hidden);
+            let goes_on = is_dead && matches!(items.last(), Some(Item::Run { .. }));
+            if (is_dead && !skip.spend(&row)) || (!goes_on && !rows.spend(&row)) {
+                items.push(Item::Cut(row.suffix));
+                return Ok((items, page.seal));
+            } else if !is_dead {
+                items.push(Item::Row(row));
+                continue;
+            }
+            if !matches!(items.last(), Some(Item::Run { count, .. }) if *count < longest_run) {
+                longest_run = if goes_on { longest_run * 4 } else { FIRST_RUN.get() as u32 };
+                items.push(Item::Run { count: 0, last: Bytes::new(), digest: [0; 8] });
+            }
+            if let Some(Item::Run { count, last, digest }) = items.last_mut() {
+                hasher
+                    .reset()
+                    .update(&asked.salt)
+                    .update(digest)
+                    .update(&<[u8; 16]>::from(row.stamp))
+                    .update(&row.suffix);
+                (*count, *last, *digest, skipped) = (*count + 1, row.suffix, shortened(&hasher), skipped + 1);
+            }
+        }
+        let Some(cut) = page.cut else { return Ok((items, page.seal)) };
+        // Reading on into a damaged range would cost this replica its vote on the names before it.
+        let is_damaged =
+            replica.state().hides(&Key { name: cut.clone(), ..*prefix }) && rule("dead_run_ends_at_damage");
+        if skipped == skipped_before || skip.count == 0 || is_damaged || Some(&cut) == folders.until.as_ref() {
+            items.push(cut_at(&cut));
+            return Ok((items, page.seal));
+        }
+        range.from = cut;
+    }
+}
+
+/// So many rows, or fewer long ones.
+pub(super) struct Budget {
+    count: usize,
+    bytes: usize,
+}
+
+impl Budget {
+    pub(super) fn of(count: usize) -> Self {
+        Self { count, bytes: count * BYTES_PER_ROW }
+    }
+
+    /// Says whether anything was left.
+    pub(super) fn spend(&mut self, row: &PageRow) -> bool {
+        let was_left = self.count > 0 && (self.bytes > 0 || !rule("page_is_bounded_in_bytes"));
+        let size = PageRow::OVERHEAD + row.suffix.len() + row.head.as_ref().map_or(0, Bytes::len);
+        *self = Self { count: self.count.saturating_sub(1), bytes: self.bytes.saturating_sub(size) };
+        was_left
+    }
+}
