@@ -31,7 +31,7 @@ pub use cobble_host::Room;
 use cobble_host::{DiskError, Host, Service};
 use cobble_model::NodeId;
 pub use cobble_peers::{
-    Contact, Cpu, Direction, Error, Generation, LateWrite, Link, NodeRecord, Release, Result, Times,
+    Contact, Cpu, Direction, Error, Generation, LateWrite, Link, NodeRecord, Release, Result, Times, bulk,
     outlasting_its_stamps, requester,
 };
 use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};

@@ -4,6 +4,7 @@
 //! This is the lowest of the four crates that make a node: `peers`, `table`, `blocks` and `cluster`. It stores nothing,
 //! and no answer to a client depends on what it believes about a peer's health or a line's load.
 
+pub mod bulk;
 mod calendar;
 mod clock;
 pub mod compression;
@@ -67,9 +68,11 @@ pub struct Peers {
     pub clock: ClusterClock,
     pub cpu: Arc<Cpu>,
     stragglers: Arc<Semaphore>,
+    bundles: bulk::Bundles,
 }
 
 pub fn routes(router: &mut Router<Peers>) {
+    bulk::routes(router);
     distances::routes(router);
     silence::routes(router);
 }
@@ -90,6 +93,7 @@ impl Peers {
             clock: ClusterClock::new(runtime.wall_clock()),
             cpu: Cpu::start(runtime.clone()),
             stragglers: Arc::new(Semaphore::new(MAX_STRAGGLERS)),
+            bundles: Default::default(),
             node: OnceLock::new(),
             id,
             site,
@@ -140,7 +144,8 @@ impl Peers {
     /// Lets calls that no request waits for finish by themselves. When too many are out they are dropped, and repair
     /// finds what is missing.
     pub fn straggle(&self, calls: impl Future<Output = ()> + Send + 'static) {
-        if let Ok(permit) = self.stragglers.clone().try_acquire_owned() {
+        let stragglers = if bulk::is_bulk() { &self.bundles.stragglers } else { &self.stragglers };
+        if let Ok(permit) = stragglers.clone().try_acquire_owned() {
             self.spawn(async move {
                 calls.await;
                 drop(permit);

@@ -177,10 +177,18 @@ impl Peers {
         peer: NodeId,
         call: &C,
     ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + 'static + use<C> {
-        let urgency = Some(Urgency::current()).filter(|urgency| urgency.priority != Priority::VITAL);
+        let is_bulk = crate::bulk::is_bulk();
+        let urgency = if is_bulk { Urgency::new(Priority::BACKGROUND) } else { Urgency::current() };
+        let urgency = Some(urgency).filter(|urgency| urgency.priority != Priority::VITAL);
         let (request, peers) = (self.request(call, urgency), self.clone());
         async move {
             let exchange = async {
+                if is_bulk
+                    && C::CLASS == Class::Request
+                    && let Some(reply) = Box::pin(peers.in_bundle(peer, request.clone())).await?
+                {
+                    return Ok(reply);
+                }
                 if peer == peers.id() {
                     let node = peers.node().ok_or(Failure::Unreachable)?;
                     return node.answer(peer, request).await.ok_or(Failure::Unreachable);

@@ -126,10 +126,15 @@ impl Blocks {
                 self.peers.call(node, &AdoptBlocks { blocks, claim: claim.clone(), time })
             };
             let (calls, indexes): (Vec<_>, _) = (indexes.chunks(MAX_BATCH.get()).map(call).collect(), indexes.clone());
-            hedged.start_transfer(node, (Direction::Out, indexes.len() * size_of::<BlockRef>()), async move {
+            let size = indexes.len() * size_of::<BlockRef>();
+            let votes = async move {
                 let replies = futures::future::try_join_all(calls).await?;
                 Ok(indexes.into_iter().zip(replies.into_iter().flatten()).collect())
-            });
+            };
+            match cobble_peers::bulk::is_bulk() {
+                true => hedged.start(node, votes),
+                false => hedged.start_transfer(node, (Direction::Out, size), votes),
+            }
         }
         let mut adoption = Adoption { blocks: self, votes, hedged };
         gather(&mut adoption).await?;

@@ -185,7 +185,12 @@ impl Scan<'_> {
     }
 
     async fn ask(&self, query: ListQuery) -> Result<Listing> {
-        Ok(self.objects.cluster.admit(self.objects.cluster.list(query)).await?)
+        let listing = self.objects.cluster.list(query);
+        Ok(if cobble_cluster::bulk::is_bulk() {
+            Box::pin(listing).await
+        } else {
+            self.objects.cluster.admit(listing).await
+        }?)
     }
 
     async fn list_some(&self, limit: usize) -> Result<(Listing, Signs)> {

@@ -11,9 +11,13 @@
 use std::{collections::BTreeSet, iter::repeat, sync::Arc, time::Duration};
 
 use cobble_cluster::Error::Fenced;
-use cobble_model::{Date, Kind, PartitionId, mutation::rule};
+use cobble_model::{BucketId, Date, Kind, PartitionId, mutation::rule};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time::timeout,
+};
 
 use crate::{
     Bucket, Condition, Error, MultipartId, Object, Objects, Result, Summary,
@@ -31,7 +35,22 @@ const WAKE_EVERY: Duration = Duration::from_secs(20 * 60);
 const AFTER_A_START: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
 
 /// Passes that members can set off at once on one node, by changing their rules.
-pub(crate) const PROMPT_PASSES: usize = 4;
+const PROMPT_PASSES: usize = 4;
+/// A pass that takes longer goes on beside the others, and so many may. They share the node's [pace](super::pace).
+const LONG_PASS: Duration = Duration::from_secs(5);
+const MAX_LONG_PASSES: usize = 32;
+
+pub(crate) struct Passes {
+    prompt: Arc<Semaphore>,
+    /// A bucket is here twice if its rules have changed during its pass.
+    long: Mutex<Vec<BucketId>>,
+}
+
+impl Default for Passes {
+    fn default() -> Self {
+        Self { prompt: Arc::new(Semaphore::new(PROMPT_PASSES)), long: Mutex::default() }
+    }
+}
 
 /// It runs beside the daily passes, which may take longer than a tombstone is kept.
 pub(crate) async fn resolve_uploads(objects: Arc<Objects>) {
@@ -61,10 +80,10 @@ pub(crate) async fn run(objects: Arc<Objects>) {
         let due: Vec<_> =
             objects.all_cached().filter(|bucket| is_due(bucket) && objects.is_housekeeper(bucket)).collect();
         for bucket in due {
-            let result =
-                if bucket.exists() { objects.tidy_now(&bucket).await } else { objects.clear_deleted(&bucket).await };
-            if let Err(error) = result {
-                tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again");
+            if !objects.passes.long.lock().contains(&bucket.id) {
+                let (turn, has_ended) = oneshot::channel::<()>();
+                objects.begin_pass(bucket.into(), turn);
+                let _ = has_ended.await;
             }
         }
         if let Err(error) = objects.lift_orphaned_holds().await {
@@ -97,13 +116,36 @@ impl Objects {
 
     /// Applies new lifecycle rules in the background, without waiting for the bucket's hour.
     pub fn tidy_soon(self: &Arc<Self>, bucket: Arc<Bucket>) {
-        let Ok(turn) = self.prompt_passes.clone().try_acquire_owned() else { return };
+        if let Ok(turn) = self.passes.prompt.clone().try_acquire_owned() {
+            self.begin_pass(bucket, turn);
+        }
+    }
+
+    /// Drops `turn` once the pass has ended, or has turned out long and goes on beside others.
+    fn begin_pass(self: &Arc<Self>, bucket: Arc<Bucket>, turn: impl Send + 'static) {
         let objects = self.clone();
         self.cluster.spawn(async move {
-            if let Err(error) = objects.tidy_now(&bucket).await {
-                tracing::debug!(bucket = bucket.name, %error, "left new lifecycle rules to the bucket's steward");
+            let mut pass = Box::pin(async {
+                if bucket.exists() { objects.tidy_now(&bucket).await } else { objects.clear_deleted(&bucket).await }
+            });
+            let steps_aside = || {
+                let mut long = objects.passes.long.lock();
+                let has_room = long.len() < MAX_LONG_PASSES && long.iter().filter(|&&id| id == bucket.id).count() < 2;
+                (has_room && rule("long_pass_steps_aside")).then(|| long.push(bucket.id)).is_some()
+            };
+            let outcome = loop {
+                if let Ok(outcome) = timeout(LONG_PASS, &mut pass).await {
+                    break outcome;
+                } else if steps_aside() {
+                    drop(turn);
+                    let outcome = pass.await;
+                    objects.passes.long.lock().extract_if(.., |id| *id == bucket.id).next();
+                    break outcome;
+                }
+            };
+            if let Err(error) = outcome {
+                tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again");
             }
-            drop(turn);
         });
     }
 
@@ -136,18 +178,17 @@ impl Objects {
     }
 
     async fn expire_under(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
-        let mut scan = self.scan_bucket(bucket, Kind::OBJECT, prefix.as_bytes());
-        while let Some(rows) = scan.page().await? {
+        let target = move |bucket: &Bucket, row: &Row| {
+            let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
+            let may_expire = bucket.fence.is_none() && bucket.settings.may_expire(&key, &summary, now);
+            Ok(may_expire.then_some(Target::Object(key)))
+        };
+        let expire_all = |rows: Arc<[Row]>| async move {
             let expire = |bucket: Arc<Bucket>, row| async move { self.expire_if_due(&bucket, row, now).await };
-            let target = |bucket: &Bucket, row: &Row| {
-                let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
-                Ok(bucket.settings.may_expire(&key, &summary, now).then_some(Target::Object(key)))
-            };
-            if self.apply_rules(bucket, &rows, target, expire).await?.fence.is_some() {
-                break;
-            }
-        }
-        Ok(())
+            self.apply_rules(bucket, &rows, target, expire).await
+        };
+        let scan = self.scan_bucket(bucket, Kind::OBJECT, prefix.as_bytes());
+        self.work_off(|feed| feed.give_all(scan, |row| !matches!(target(bucket, row), Ok(None))), expire_all).await
     }
 
     async fn expire_if_due(&self, bucket: &Bucket, row: &Row, now: Date) -> Result<()> {

@@ -7,6 +7,7 @@ pub(crate) mod housekeeping;
 pub(crate) mod moving;
 pub(crate) mod notes;
 pub(crate) mod notice;
+pub(crate) mod pace;
 pub(crate) mod reclaiming;
 pub(crate) mod revival;
 pub(crate) mod spreading;

@@ -5,20 +5,23 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_cluster::{Error::DiskFull, Rank};
+use cobble_cluster::{
+    Error::{DiskFull, Overloaded},
+    Rank,
+};
 use cobble_model::{
     BucketId, Key, PartitionId, Site,
     mutation::{reached, rule},
     shard_move::{self, Stage, is_final},
     shards::MAX_SHARDS,
 };
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
 use crate::{
     Bucket, Error, Objects, Result,
-    entries::freezing::MOVERS_LIMIT,
+    entries::{freezing::MOVERS_LIMIT, scan::Row},
     record::Registered,
     schema::{
         bucket_state::State,
@@ -33,9 +36,6 @@ const GOSSIP_TIME: Duration = Duration::from_secs(2);
 /// Lets the writes end that began in the old set. One that takes longer fails.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
-/// About 100 entries a second over long links, or 4 Mbit/s to each of their replicas.
-const COPIES_AT_ONCE: usize = 32;
-const COPIES_ON_FULL_LINE: usize = 4;
 
 /// The moves that this node is working on.
 #[derive(Default)]
@@ -222,28 +222,23 @@ impl Objects {
     /// A listing of the bucket shows in the old set exactly what has yet to be copied. So whoever takes over repeats no
     /// copy.
     async fn copy_all(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
-        let (mut outcome, rank) = (Ok(()), if rule("move_passes_the_capacity") { Rank::Successor } else { Rank::New });
-        for kind in KINDS.into_iter().filter(|&kind| kind != ARCHIVED || rule("move_copies_old_versions")) {
-            let mut scan = self.scan_bucket(bucket, kind, b"");
-            while let Some(mut rows) = scan.page().await? {
-                rows.retain(|row| row.key.bucket() == Some(moving.other.prefix));
-                while !rows.is_empty() {
-                    let at_once = if self.cluster.was_line_full() { COPIES_ON_FULL_LINE } else { COPIES_AT_ONCE };
-                    let some = rows.split_off(rows.len().saturating_sub(4 * at_once));
-                    let copy = |key: Key| async move { self.copy_entry(bucket, moving, &key, rank).await };
-                    let copies = stream::iter(some).map(|row| copy(row.key)).buffer_unordered(at_once);
-                    // An entry that cannot be copied must not keep the others back, unless their claims would only take
-                    // more of a full disk.
-                    for copied in copies.collect::<Vec<_>>().await {
-                        match copied {
-                            Err(Error::Cluster(DiskFull)) => return copied,
-                            _ => outcome = outcome.and(copied),
-                        }
-                    }
-                }
+        let rank = if rule("move_passes_the_capacity") { Rank::Successor } else { Rank::New };
+        let failure = &Mutex::new(None);
+        // An entry that cannot be copied must not keep the others back, unless their claims would only take more of a full
+        // disk, or the cause is not that entry.
+        let copy = |key: Key| async move {
+            match self.copy_entry(bucket, moving, &key, rank).await {
+                Err(error @ Error::Cluster(DiskFull | Overloaded)) => return Err(error),
+                Err(error) => *failure.lock() = Some(error),
+                Ok(()) => {}
             }
+            Ok(())
+        };
+        for kind in KINDS.into_iter().filter(|&kind| kind != ARCHIVED || rule("move_copies_old_versions")) {
+            let is_old = |row: &Row| row.key.bucket() == Some(moving.other.prefix);
+            self.for_each_row(self.scan_bucket(bucket, kind, b""), is_old, copy).await?;
         }
-        outcome
+        failure.lock().take().map_or(Ok(()), Err)
     }
 
     /// Makes room for a move that has run out of it, by erasing the old entries of keys that members have deleted.
@@ -251,17 +246,13 @@ impl Objects {
         let erase_if_deleted = |key: Key| async move {
             let over = self.cluster.read(&bucket.current_place(&key)).await?.entry;
             if over.is_some_and(|over| shard_move::may_erase_early(over.content.is_none())) {
-                self.cluster.erase(&key).await
+                Ok(self.cluster.erase(&key).await?)
             } else {
                 Ok(())
             }
         };
         for kind in KINDS {
-            let mut scan = self.scan_set(&moving.other, kind);
-            while let Some(rows) = scan.page().await? {
-                let keys = stream::iter(rows).map(|row| Ok(row.key));
-                keys.try_for_each_concurrent(COPIES_AT_ONCE, erase_if_deleted).await?;
-            }
+            self.for_each_row(self.scan_set(&moving.other, kind), |_| true, erase_if_deleted).await?;
         }
         Ok(())
     }
@@ -274,14 +265,8 @@ impl Objects {
 
     /// Deletes the entries of a set that no request can use any more.
     pub(crate) async fn erase_set(&self, set: &ShardSet) -> Result<()> {
-        let erase_kind = |kind| async move {
-            let mut scan = self.scan_set(set, kind);
-            while let Some(rows) = scan.page().await? {
-                let erase = |key: Key| async move { self.cluster.erase(&key).await };
-                stream::iter(rows).map(|row| Ok(row.key)).try_for_each_concurrent(COPIES_AT_ONCE, erase).await?;
-            }
-            Ok(())
-        };
+        let erase = |key: Key| async move { Ok(self.cluster.erase(&key).await?) };
+        let erase_kind = |kind| self.for_each_row(self.scan_set(set, kind), |_| true, erase);
         try_join_all(KINDS.map(erase_kind)).await.map(drop)
     }
 

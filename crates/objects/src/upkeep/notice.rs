@@ -7,10 +7,17 @@
 //! Invariant: a deletion that may yet take effect is on a notice. So once a change of the rules is acknowledged, each
 //! deletion by the old ones has been made or never will be. That takes only quorums, and no clock.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::SeqCst},
+    },
+    time::Duration,
+};
 
 use cobble_cluster::{
     Error::{DiskFull, MissingBlock, Withdrawn},
+    bulk::in_bulk,
     requester::{self, Requester, on_behalf_of, regardless},
 };
 use cobble_model::{
@@ -27,12 +34,13 @@ use crate::{
     schema::note::{NOTE, Subject, TARGETS, Target},
 };
 
-/// A change of the rules stores this many keys again for each pass that it interrupts.
+/// A change of the rules stores this many keys again for each batch that it interrupts.
 const TARGETS_IN_NOTICE: Limit = Limit::new(64, 2);
 /// So that a notice is no larger than a small object.
 const BYTES_IN_NOTICE: u64 = 12 << 10;
-/// Few, to leave the links to members.
-const DELETIONS_AT_ONCE: usize = 16;
+/// So many are recalled at once. A pass that has more under way has found room for bulk work, and so will their recall.
+const FEW_NOTICES: Limit = Limit::new(4, 1);
+const MANY_NOTICES: usize = 256;
 /// A member waits for these.
 const BURIALS_AT_ONCE: usize = 64;
 /// How often the burial of one key may lose to others who change it.
@@ -62,10 +70,26 @@ struct Batch {
     bucket: Arc<Bucket>,
     /// There is none until the cluster's format has notes.
     notice: Option<Key>,
+    /// How many looks at it have begun, and the number and the outcome of the last that has ended.
+    looks: AtomicU64,
+    last_look: tokio::sync::Mutex<(u64, bool)>,
 }
 
 impl Batch {
+    /// Deletions share a look that has begun after they asked.
     async fn may_go_on(&self) -> Result<bool> {
+        let before = if rule("shared_look_begins_after_the_ballot") { self.looks.load(SeqCst) } else { 0 };
+        let mut last = self.last_look.lock().await;
+        if last.0 <= before {
+            // The votes for the others have mostly come in the same bundle.
+            tokio::task::yield_now().await;
+            let number = self.looks.fetch_add(1, SeqCst) + 1;
+            *last = (number, self.stands().await?);
+        }
+        Ok(last.1)
+    }
+
+    async fn stands(&self) -> Result<bool> {
         let Some(Key { partition, name }) = self.notice.clone() else {
             return Ok(self.objects.current(&self.bucket).await?.settings.has_the_rules_of(&self.bucket.settings));
         };
@@ -106,9 +130,10 @@ impl Objects {
             sleep(LEASE_OF_0_3).await;
         } else if rule("change_of_rules_recalls_notices") {
             let Key { partition, name } = bucket.notices(self.cluster.partitions());
-            for row in self.scan(vec![partition], name).all().await? {
-                Box::pin(self.recall_notice(&bucket, &row.key)).await?;
-            }
+            let notices = self.scan(vec![partition], name).all().await?;
+            let recall = |index: usize| self.recall_notice(&bucket, &notices[index].key).boxed();
+            let recalls = stream::iter(0..notices.len()).map(Ok).try_for_each_concurrent(MANY_NOTICES, recall);
+            if notices.len() > FEW_NOTICES.get() { in_bulk(recalls).await } else { recalls.await }?;
         }
         if bucket.settings.has_rules() {
             self.tidy_soon(bucket);
@@ -118,7 +143,7 @@ impl Objects {
 
     /// Has `apply` judge each of `items` by the record in force, and delete what is due. It may be dropped at any point,
     /// and is then called again with a later record. It is not called for an item without a `target`, and deletes nothing
-    /// else. Returns the last record.
+    /// else.
     ///
     /// The rules are read after the items were listed, so a rule that was removed never touches what was stored since.
     pub(crate) async fn apply_rules<'a, T: Sync, F: Future<Output = Result<()>>>(
@@ -127,7 +152,7 @@ impl Objects {
         mut items: &'a [T],
         target: impl Fn(&Bucket, &T) -> Result<Option<Target>>,
         apply: impl Fn(Arc<Bucket>, &'a T) -> F,
-    ) -> Result<Arc<Bucket>> {
+    ) -> Result<()> {
         let mut bucket = Arc::new(self.current(bucket).await?);
         loop {
             let (mut due, mut targets, mut bytes, mut rest) = (Vec::new(), Vec::new(), 0, items);
@@ -143,12 +168,12 @@ impl Objects {
                 rest = others;
             }
             if due.is_empty() {
-                return Ok(bucket);
+                return Ok(());
             }
             let notice = self.post_notice(&bucket, &targets).await?;
             bucket = self.current(&bucket).await?.into();
             let unsure = Mutex::new(Vec::new());
-            let work = stream::iter(0..due.len()).map(Ok).try_for_each_concurrent(DELETIONS_AT_ONCE, |index| {
+            let work = stream::iter(0..due.len()).map(Ok).try_for_each_concurrent(self.entries_at_once(), |index| {
                 apply(bucket.clone(), due[index]).map({
                     let (unsure, target) = (&unsure, &targets[index]);
                     move |outcome| match outcome {
@@ -160,7 +185,13 @@ impl Objects {
                     }
                 })
             });
-            let batch = Batch { objects: self.clone(), bucket: bucket.clone(), notice: notice.clone() };
+            let batch = Batch {
+                objects: self.clone(),
+                bucket: bucket.clone(),
+                notice: notice.clone(),
+                looks: 0.into(),
+                last_look: Default::default(),
+            };
             match on_behalf_of(Arc::new(batch), work).await {
                 // Whoever has recalled the notice also deletes it.
                 Err(Error::Cluster(Withdrawn(_))) => {

@@ -7,23 +7,23 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use cobble_model::{
-    Date, Kind,
+    Date, Key, Kind,
     mutation::{Limit, rule},
     versions::Number,
 };
-use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Bucket, BucketSettings, Error, ListRequest, ListedVersion, Object, Objects, Result, Summary, Tag, VersionPage,
-    entries::swap::Claims,
+    entries::{scan::Row, swap::Claims},
     schema::{names, note::Target, object::Head, versioning::History},
-    upkeep::notice::concerns_one_key,
+    upkeep::{
+        notice::concerns_one_key,
+        pace::{Feed, size_of_entry},
+    },
     versions::archive::Seen,
 };
 
 const PAGE: Limit = Limit::new(1000, 3);
-/// Few, to leave the links to members.
-const KEYS_AT_ONCE: usize = 16;
 
 /// An old version's place among its key's: how many old versions are newer, and when the next one was made.
 type Rank = (u32, Date);
@@ -37,6 +37,11 @@ struct Versions {
 }
 
 impl Versions {
+    /// Roughly what their expiry sends: the current version again, and a tombstone for each old one.
+    fn size(&self) -> u64 {
+        self.current.map_or(0, |(version, _)| size_of_entry(version.summary.size)) + 256 * self.old.len() as u64
+    }
+
     /// Whether some rule may delete any of them, depending on their tags.
     fn may_be_due(&self, settings: &BucketSettings, key: &str, now: Date) -> bool {
         self.old.iter().any(|(version, rank)| is_due(settings, key, (&version.summary, *rank), None, now))
@@ -67,6 +72,24 @@ fn is_marker_due(settings: &BucketSettings, key: &str, marker: &Summary, now: Da
 
 impl Objects {
     pub(crate) async fn expire_versions(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
+        let expire = move |bucket: Arc<Bucket>, item: &(String, Versions)| {
+            let (key, versions) = item.clone();
+            async move { self.expire_versions_of(&bucket, &key, versions, now).await }
+        };
+        let target = move |bucket: &Bucket, (key, versions): &(String, Versions)| {
+            Ok(versions.may_be_due(&bucket.settings, key, now).then(|| Target::Object(key.clone())))
+        };
+        let expire_all = |keys: Arc<[_]>| async move { self.apply_rules(bucket, &keys, target, expire).await };
+        self.work_off(|feed| self.find_due_versions(bucket, prefix, now, feed), expire_all).await
+    }
+
+    async fn find_due_versions(
+        &self,
+        bucket: &Bucket,
+        prefix: &str,
+        now: Date,
+        feed: Feed<(String, Versions)>,
+    ) -> Result<()> {
         let (mut request, mut after_version) =
             (ListRequest { prefix: prefix.into(), limit: PAGE.get(), ..ListRequest::default() }, None);
         // The key that was listed last, the promotions that it had when it was first met, and its next version's rank.
@@ -99,15 +122,9 @@ impl Objects {
             {
                 undecided = Some((key.clone(), Versions { current: Some((*marker, true)), old: Vec::new() }));
             }
-            let expire = |bucket: Arc<Bucket>, item: &(String, Versions)| {
-                let (key, versions) = item.clone();
-                async move { self.expire_versions_of(&bucket, &key, versions, now).await }
-            };
-            let target = |bucket: &Bucket, (key, versions): &(String, Versions)| {
-                Ok(versions.may_be_due(&bucket.settings, key, now).then(|| Target::Object(key.clone())))
-            };
-            self.apply_rules(bucket, &Vec::from_iter(keys), target, expire).await?;
-            let Some(next) = page.next else { return Ok(()) };
+            keys.retain(|key, versions| versions.may_be_due(&bucket.settings, key, now));
+            let goes_on = feed.give(Vec::from_iter(keys), |(key, versions)| key.len() as u64 + versions.size()).await;
+            let Some(next) = page.next.filter(|_| goes_on) else { return Ok(()) };
             (request.after, after_version) = (next, next_version);
         }
     }
@@ -174,20 +191,14 @@ impl Objects {
 
     /// Makes the writes to the archive that requests have left undone, so that deleted versions take no more room.
     pub(crate) async fn complete_all_writes(&self, bucket: &Bucket) -> Result<()> {
-        let mut scan = self.scan_bucket(bucket, Kind::OBJECT, b"");
-        while let Some(rows) = scan.page().await? {
-            let mut keys = Vec::new();
-            for row in rows {
-                if Head::decode(&row.head)?.history.is_some_and(|it| !it.removed.is_empty() || it.amended.is_some()) {
-                    keys.push(names::parse_object(&row.key.name)?);
-                }
-            }
-            let complete = |key: String| async move {
-                let outcome = self.complete_writes(bucket, &key, true).await;
-                outcome.or_else(|error| if concerns_one_key(&error) { Ok(()) } else { Err(error) })
-            };
-            stream::iter(keys).map(Ok).try_for_each_concurrent(KEYS_AT_ONCE, complete).await?;
-        }
-        Ok(())
+        let is_undone = |row: &Row| {
+            let history = Head::decode(&row.head).ok().and_then(|head| head.history);
+            history.is_some_and(|it| !it.removed.is_empty() || it.amended.is_some())
+        };
+        let complete = |key: Key| async move {
+            let outcome = self.complete_writes(bucket, &names::parse_object(&key.name)?, true).await;
+            outcome.or_else(|error| if concerns_one_key(&error) { Ok(()) } else { Err(error) })
+        };
+        self.for_each_row(self.scan_bucket(bucket, Kind::OBJECT, b""), is_undone, complete).await
     }
 }

@@ -45,7 +45,7 @@ pub struct Found {
 
 impl Table {
     pub async fn read(self: &Arc<Self>, key: &Key) -> Result<Found> {
-        let cache_node = self.cache_node_of(key);
+        let cache_node = self.cache_node_of(key).filter(|_| !cobble_peers::bulk::is_bulk());
         let known = match cache_node {
             Some(cache_node) => Box::pin(self.borrow(cache_node, key)).await,
             None => None,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cobble_host::priority::Urgency;
 use cobble_model::NodeId;
 use cobble_peers::{
-    DiskWork,
+    DiskWork, bulk,
     rpc::{Failure, Refusal},
 };
 use tokio::time::Instant;
@@ -18,11 +18,10 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
     pub(super) fn ask(&mut self, node: NodeId, request: At<Q>, detour: Duration, now: Instant) {
         let table = self.table.clone();
         let leeway = request.1.leeway();
-        let late_at = now
-            + table.peers.health.asking_for(node, Q::DISK, now)
-            + leeway
-            + detour
-            + table.peers.lines.allowance(table.peers.id(), node);
+        // The wait for a bundle says nothing of the replica or its link.
+        let is_bulk = bulk::is_bulk();
+        let usual = if is_bulk { bulk::LATE_AFTER } else { table.peers.health.asking_for(node, Q::DISK, now) };
+        let late_at = now + usual + leeway + detour + table.peers.lines.allowance(table.peers.id(), node);
 
         let (call, priority) = (table.peers.call(node, &request), Urgency::current().priority);
         let reply = async move {
@@ -31,6 +30,7 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
                 table.witness.hear(node, position);
             }
             match reply {
+                Ok(_) | Err(Failure::Unreachable | Failure::Refused(Refusal::Busy | Refusal::DiskBusy)) if is_bulk => {}
                 Ok(Voted { disk, position, .. }) => {
                     let is_timed = Q::QUICK && detour.is_zero();
                     table.peers.health.answered(node, is_timed.then(|| now.elapsed().saturating_sub(disk.spent())));
