@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from contextlib import ExitStack, suppress
 
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from injector import hold_the_same
 from power import SECTOR
 from steps import enable_versioning, entries, kill, move, put, run, settle_versioning, stage, version_of, versions
@@ -120,7 +120,6 @@ def starts(node):
 
 
 @slow
-@known_issue(34, r"DELETE gave .*50\d: .*; \[\] did not start", by_chance=True)
 @with_control
 def test_nodes_with_a_large_index_still_delete_and_start_on_disks_that_something_else_has_filled(new_cluster, control):
     """As in test_space.py, but the index is as large as the ballast, and the disks stay full for four minutes of deletions.

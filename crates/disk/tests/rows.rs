@@ -223,6 +223,29 @@ async fn an_index_that_cannot_be_compacted_goes_on_deleting_and_starting() {
 }
 
 #[tokio::test]
+async fn reclaiming_on_a_tight_disk_takes_no_room_where_keys_are_longer_than_values() {
+    let dir = tempfile::tempdir().unwrap();
+    let Some(_disk) = SmallDisk::mount(dir.path()) else { return eprintln!("skipped: it needs root") };
+    let row = |_| {
+        let mut key = vec![b'v'; 1000];
+        rand::fill(&mut key[1..]);
+        (Bytes::from(key), Some(bytes("a tiny value")))
+    };
+    let (store, rows) = (RocksStore::open(&dir.path().join("rows")).unwrap(), Vec::from_iter((0..6000).map(row)));
+    let deletions = rows[..600].iter().map(|(key, _)| (key.clone(), None)).collect();
+    store.commit(Batch { erase: Vec::new(), rows }).await.unwrap();
+    store.reclaim().await.unwrap();
+    drop(store);
+    let store = RocksStore::open(&dir.path().join("rows")).unwrap();
+    store.reclaim().await.unwrap();
+    leave_free(dir.path(), 11 << 20);
+    let size = || tables(&dir.path().join("rows")).iter().flat_map(fs::metadata).map(|it| it.len()).sum::<u64>();
+    store.commit(Batch { erase: Vec::new(), rows: deletions }).await.unwrap();
+    store.reclaim().await.unwrap();
+    assert!(size() < 8 << 20, "the index of 6 MB has grown to {} bytes", size());
+}
+
+#[tokio::test]
 async fn without_room_for_a_salvage_an_error_that_has_passed_is_forgotten_and_one_that_lasts_is_not() {
     let dir = tempfile::tempdir().unwrap();
     let Some(_disk) = SmallDisk::mount(dir.path()) else { return eprintln!("skipped: it needs root") };

@@ -24,6 +24,10 @@ const MAX_KEYS: u64 = 250_000;
 const KEYS_PER_STEP: usize = 256;
 /// A file is too small to keep apart if it is under this fraction of a new one.
 const SMALL_FILE: u64 = 8;
+/// Compaction leaves one part in this many of a nearly full disk.
+const LEFT_TO_COMMITS: u64 = 8;
+/// What a value's row takes in the index besides its key, parity included.
+const INDEX_ROW: u64 = 32;
 
 pub struct Survey {
     pub jobs: Vec<Job>,
@@ -36,6 +40,8 @@ pub struct Survey {
 struct Live {
     rows: u64,
     bytes: u64,
+    /// What moving them would add to the index, until that is compacted.
+    in_index: u64,
 }
 
 fn uncached() -> ReadOptions {
@@ -69,8 +75,9 @@ pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
         (engine.files.current(), log.active())
     };
     let mut live = BTreeMap::<u32, Live>::new();
-    visit_places(engine, |_, place| {
+    visit_places(engine, |key, place| {
         let live = live.entry(place.file).or_default();
+        live.in_index += key.len() as u64 + INDEX_ROW;
         (live.rows, live.bytes) = (live.rows + 1, live.bytes + u64::from(place.len));
     })?;
 
@@ -84,6 +91,11 @@ pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
     let mut candidates: Vec<_> =
         files.values().filter(|file| Some(file.number) != active && !engine.files.is_kept(file.number)).collect();
     candidates.retain(|file| is_due(file) || file.size() < target / SMALL_FILE);
+    // Without room to compact the index, work that is meant to free room must not take more than it frees.
+    if *engine.is_tight.lock() == Some(true) {
+        let frees_room = |file: &ValueFile| file.size() >= live(file).bytes + live(file).in_index;
+        candidates.retain(|file| file.kind == Kind::Log || frees_room(file) || engine.files.is_suspect(file.number));
+    }
 
     // Files without a live value go first and alone, since a full disk may have room for the others only afterwards.
     let dead: Vec<_> = candidates.extract_if(.., |file| live(file).rows == 0).cloned().collect();
@@ -125,6 +137,13 @@ pub fn compact(engine: &Engine, mut job: Job, go_on: &impl Fn() -> io::Result<()
         let places = keys.iter().zip(engine.disk.in_background(|| places(engine, keys))?);
         let is_moved = |place: &Place| job.files.iter().any(|file| file.number == place.file);
         rows.extend(places.filter_map(|(key, place)| Some((key.clone(), place.filter(is_moved)?))));
+    }
+    // Files that it has emptied before may still take their room, and so may these. Commits need some meanwhile.
+    engine.room.measure();
+    let moved: u64 = rows.iter().map(|(_, place)| u64::from(place.len)).sum();
+    let left = engine.room.available();
+    if moved + engine.files.lingering_size().min(LEFT_TO_COMMITS * moved) > left - left / LEFT_TO_COMMITS {
+        return Err(DiskError::Full);
     }
     let (values, unreadable) = read(engine, &current, rows, go_on).map_err(file_error)?;
     job.files.retain(|file| unreadable.iter().all(|place| place.file != file.number));

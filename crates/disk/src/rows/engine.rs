@@ -253,7 +253,11 @@ impl Engine {
         self.resume()?;
         let record = self.save(log, batch)?;
         record.values.iter().for_each(|(_, place, value)| self.values.was_written(*place, value.clone()));
-        self.apply(&record.commit, log.checkpoint_at(&record))?;
+        let apply = || self.apply(&record.commit, log.checkpoint_at(&record));
+        // RocksDB's own work may have met a full disk a moment before the ballast was given up.
+        apply().or_else(
+            |error| if let DiskError::Full = error { self.resume().and_then(|()| apply()) } else { Err(error) },
+        )?;
         log.confirm(&record);
         self.files.unsettled_log.store(0, Relaxed);
         Ok(())

@@ -145,6 +145,8 @@ pub struct Files {
     pub folder: PathBuf,
     /// With the highest number that a file has had. No number is used twice, so no address ever names two values.
     set: Mutex<(FileSet, u32)>,
+    /// Those that were deleted, for as long as a snapshot keeps them open.
+    deleted: Mutex<Vec<std::sync::Weak<ValueFile>>>,
     /// Those in which a read has failed. They are emptied and deleted.
     suspects: Mutex<BTreeSet<u32>>,
     /// Whether there is a log that compaction was not told of.
@@ -187,6 +189,7 @@ impl Files {
         Ok(Self {
             folder: folder.into(),
             set: (Arc::new(set), highest).into(),
+            deleted: Mutex::default(),
             suspects: Mutex::default(),
             overlooked: false.into(),
             lost_log,
@@ -218,11 +221,18 @@ impl Files {
 
     /// A file that a power cut brings back holds no live value, and is deleted again.
     pub fn delete(&self, file: &ValueFile) {
-        Arc::make_mut(&mut self.set.lock().0).remove(&file.number);
+        let removed = Arc::make_mut(&mut self.set.lock().0).remove(&file.number);
+        self.deleted.lock().retain(|file| file.strong_count() > 0);
+        self.deleted.lock().extend(removed.as_ref().map(Arc::downgrade));
         self.suspects.lock().remove(&file.number);
         if let Err(error) = fs::remove_file(self.folder.join(file.name())) {
             tracing::warn!("cannot delete {} in {}: {error}", file.name(), self.folder.display());
         }
+    }
+
+    /// The bytes of deleted files that the disk does not have back yet.
+    pub fn lingering_size(&self) -> u64 {
+        self.deleted.lock().iter().filter_map(|file| Some(file.upgrade()?.size())).sum()
     }
 
     /// The bytes that the folder holds.

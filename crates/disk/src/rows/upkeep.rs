@@ -191,9 +191,15 @@ impl Worker {
         let found = survey(&self.engine, tolerance);
         self.next_survey = Instant::now() + (began.elapsed() * REST).max(TICK * 2);
         let found = found?;
+        // One that finds no room must not hold up a smaller one.
+        let mut outcome = Ok(());
         for job in found.jobs {
-            self.compact(job)?;
+            match self.compact(job) {
+                full @ Err(DiskError::Full) => outcome = full,
+                other => other?,
+            }
         }
+        outcome?;
         if found.is_partial {
             // Until its log is sorted, each value costs repair a seek.
             self.next_survey = Instant::now();
