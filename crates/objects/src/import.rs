@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use cobble_cluster::{Gossip, import::Block};
 use cobble_model::{
-    BlockRef, Entry, Key, Stamp,
+    BlockRef, Content, Entry, Format, Key, Stamp,
+    id::short_hash,
     reference::{Claim, Reference},
 };
 
@@ -24,7 +25,21 @@ pub struct Uploaded {
     pub stored: Bytes,
 }
 
+fn content_of(data: &Data, len: usize, digest: [u8; 16]) -> Content {
+    let attributes = Attributes::default();
+    data.content(&Head::new(len as u64, Etag { digest, parts: 0 }, &attributes), &attributes, Format::OLDEST)
+}
+
 impl Bucket {
+    /// An object whose body lies in its entry.
+    pub fn make_up_small(&self, key: &str, body: Bytes) -> (Key, Content) {
+        let digest = [0, 1].map(|half| u128::from(short_hash(&[&[half], &body])));
+        (
+            self.object_key(key),
+            content_of(&Data::Inline(body.clone()), body.len(), (digest[0] << 64 | digest[1]).to_be_bytes()),
+        )
+    }
+
     pub fn on_gossip(gossip: &Gossip, name: &str) -> Option<Self> {
         Self::from_value(&gossip.get(&Self::register(name))?).ok()
     }
@@ -33,13 +48,8 @@ impl Bucket {
     pub fn make_up(&self, key: &str, body: Bytes, stamp: Stamp, partitions: u16) -> Uploaded {
         let (object, len, Block { hash, stored }) = (self.object_key(key), body.len(), Block::new(&self.salt(), body));
         let block = BlockRef { hash, partition: hash.candidates(partitions)[0], len: len as u32 };
-        let etag = Etag { digest: hash.0.first_chunk().copied().unwrap_or_default(), parts: 0 };
         let data = Data::Blocks(Manifest { blocks: Table::Rows(vec![block]), assembly: None }.into());
-        let content = data.content(
-            &Head::new(len as u64, etag, &Attributes::default()),
-            &Attributes::default(),
-            cobble_model::Format::OLDEST,
-        );
+        let content = content_of(&data, len, hash.0.first_chunk().copied().unwrap_or_default());
         let claim = Claim { object: object.clone(), upload: stamp.upload(), deadline: stamp.time };
         let reference = Reference { block, claim };
         let entries = [(object, content), (reference.key(), reference.content())];

@@ -11,13 +11,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use cobble_cluster::import;
-use cobble_disk::{BlockDisks, RocksStore};
+use cobble_disk::BlockDisks;
 use cobble_model::Stamp;
-use cobble_objects::{Bucket, Uploaded};
+use cobble_objects::Uploaded;
 use futures::{StreamExt, TryStreamExt, stream};
 use nix::sys::signal::Signal;
 
+use super::import::{Stopped, block_on};
 use super::{Bench, Figure, blocks::scenario};
 use crate::cluster::{Cluster, Node, wait_for};
 use crate::fault::{LinkFault, NodeFault};
@@ -70,10 +70,6 @@ fn place(n: u64) -> (u32, String) {
     ((n % BUCKETS) as u32, format!("photos/{:06}/{:016x}.jpg", n / BUCKETS / FOLDER, scramble(n)))
 }
 
-fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(work)
-}
-
 fn files_in(folder: &Path) -> Result<Vec<fs::DirEntry>> {
     Ok(fs::read_dir(folder)?.flatten().filter(|file| file.path().is_file()).collect())
 }
@@ -94,13 +90,8 @@ impl Trial<'_> {
 
     fn fill(&self) -> Result<()> {
         let nodes = self.cluster.nodes();
-        let ids = nodes.iter().map(|node| Ok(self.cluster.status(node)?.node_id.parse()?));
-        let ids = ids.collect::<Result<Vec<_>>>()?;
-        nodes.iter().try_for_each(|node| node.stop(Signal::SIGTERM))?;
-        let rows = |node: &Node| RocksStore::open(&node.dir().join("meta/rows"));
-        let gossip = block_on(async { Ok(import::gossip(&rows(&self.node)?).await?) })?;
-        let buckets = (0..BUCKETS).map(|number| Bucket::on_gossip(&gossip, &self.plan.bucket(number as u32)));
-        let buckets: Vec<Bucket> = buckets.collect::<Option<_>>().context("a bucket is not in the gossip map")?;
+        let stopped = Stopped::new(self.cluster)?;
+        let buckets = stopped.buckets((0..BUCKETS).map(|number| self.plan.bucket(number as u32)))?;
         let began = SystemTime::UNIX_EPOCH.elapsed()?.as_secs() * 1_000_000 - (self.objects + 3600) * STORED_EVERY;
         let upload = |n: u64| {
             let stamp = Stamp { time: began + n * STORED_EVERY, writer: Stamp::writer(scramble(n)) };
@@ -108,17 +99,12 @@ impl Trial<'_> {
             buckets[bucket as usize].make_up(&key, body, stamp, PARTITIONS)
         };
         let uploads = || (0..self.objects).map(upload);
-        let fill_rows = |node: &Node, id| {
-            let (store, entries) = (Arc::new(rows(node)?), |_| uploads().flat_map(|upload| upload.entries));
-            block_on(async { Ok(import::entries(store, id, entries).await?) })
-        };
         let blocks = self.node.dir().join("blocks");
         std::thread::scope(|scope| {
-            let fills: Vec<_> =
-                nodes.iter().zip(ids).map(|(node, id)| scope.spawn(move || fill_rows(node, id))).collect();
+            let rows = scope.spawn(|| stopped.import(|| uploads().flat_map(|upload| upload.entries)));
             let block = |Uploaded { block, stored, .. }| (block.partition, block.hash, stored);
             BlockDisks::import(&blocks, uploads().map(block))?;
-            fills.into_iter().try_for_each(|fill| fill.join().map_err(|_| anyhow!("an import panicked"))?)
+            rows.join().map_err(|_| anyhow!("an import panicked"))?
         })?;
         for other in nodes[1..].iter().map(|node| node.dir().join("blocks")) {
             fs::remove_dir_all(&other)?;

@@ -10,6 +10,8 @@ mod desktops;
 mod figure;
 mod full_node;
 mod hostile;
+mod import;
+mod large_bucket;
 mod lines;
 mod loads;
 mod moves;
@@ -76,6 +78,9 @@ pub enum Group {
     /// One node with 10 million entries and 5 million blocks: memory, a restart, and what LIST, repair, scrub and
     /// collection cost it. Runs only when it is named.
     FullNode,
+    /// Listings of buckets of 256 shards at three sizes, and the pace of a split, an expiry and a deletion by force. Runs
+    /// only when it is named.
+    LargeBucket,
     /// Six nodes, each at its share of the peak on one spinning disk, and the same on fast disks. Needs root. Runs only
     /// when it is named.
     OldDesktops,
@@ -99,6 +104,7 @@ impl Group {
             || matches!(
                 self,
                 Self::FullNode
+                    | Self::LargeBucket
                     | Self::OldDesktops
                     | Self::Hostile
                     | Self::Overload
@@ -126,6 +132,7 @@ impl Group {
             Self::Transfer => blocks::transfer(bench),
             Self::BatchDelete => batch_delete::batch_delete(bench),
             Self::FullNode => full_node::full_node(bench),
+            Self::LargeBucket => large_bucket::large_bucket(bench),
             Self::OldDesktops => desktops::old_desktops(bench),
             Self::Hostile => hostile::hostile(bench),
             Self::Overload => overload::of_the_cpu(bench),
@@ -168,7 +175,7 @@ pub struct Request {
     changes: Option<u64>,
     /// The objects on a full node, each two entries and a block. Each million takes up to 6 GB of disk [default: 5
     /// million, as far as the disk has room]. For `old-desktops`, the objects on each: a million take 80 GB in all
-    /// [default: 1.2 million, likewise].
+    /// [default: 1.2 million, likewise]. For `large-bucket`, those in the largest: a million take 1 GB [default: 10 million].
     #[arg(long)]
     objects: Option<u64>,
     /// How many of the light groups run side by side [default: one for every 8 cores].
@@ -257,7 +264,7 @@ impl<'a> Bench<'a> {
             true => "That is the full size".to_owned(),
             false => format!("THAT IS SCALED DOWN from the whole peak, {FULL_NODES} nodes and {FULL_CHANGES} changes"),
         };
-        let by_name = "Only by name: `full-node`, `old-desktops`, `hostile`, `operations`, `ceiling`.";
+        let by_name = "Only by name: `full-node`, `large-bucket`, `old-desktops`, `hostile`, `operations`, `ceiling`.";
         let others = "To compare another store, run again with --store.";
         Ok(format!("On {}: {sizes}; light groups {at_once} at a time.\n{verdict}.\n{by_name}\n{others}", machine()?))
     }

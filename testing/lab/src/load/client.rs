@@ -65,7 +65,16 @@ pub struct Client {
 struct Page {
     #[serde(default)]
     contents: Vec<Listed>,
+    #[serde(default)]
+    common_prefixes: Vec<Folder>,
     is_truncated: bool,
+    next_continuation_token: Option<String>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct Folder {
+    prefix: String,
 }
 
 #[derive(Deserialize)]
@@ -139,6 +148,25 @@ impl Client {
             Ok((listed.key, u64::from_str_radix(digits, 16)?))
         });
         Ok(Answer::Listed { found: found.collect::<Result<_>>()?, truncated: page.is_truncated })
+    }
+
+    /// The first `count` keys, or else folders, in as many pages as that takes.
+    pub async fn first_names(&self, bucket: &str, prefix: &str, of_folders: bool, count: usize) -> Result<Vec<String>> {
+        let (mut names, mut token) = (Vec::new(), Some(String::new()));
+        while let Some(from) = token.filter(|_| names.len() < count) {
+            let (delimiter, left) = (if of_folders { "delimiter=%2F&" } else { "" }, count - names.len());
+            let query = format!("{from}{delimiter}list-type=2&max-keys={left}&prefix={}", urlencoding::encode(prefix));
+            let reply = self.exchange(Method::GET, &format!("/{bucket}"), &query, Bytes::new()).await?;
+            let page: Page = quick_xml::de::from_reader(&reply[..])?;
+            names.extend(page.contents.into_iter().map(|it| it.key));
+            names.extend(page.common_prefixes.into_iter().map(|it| it.prefix));
+            token = page.next_continuation_token.map(|it| format!("continuation-token={}&", urlencoding::encode(&it)));
+        }
+        Ok(names)
+    }
+
+    pub async fn configure(&self, bucket: &str, query: &str, document: &'static str) -> Result<()> {
+        self.exchange(Method::PUT, &format!("/{bucket}"), query, document.into()).await.map(drop)
     }
 
     /// Returns the upload's id, ready for a query string.
