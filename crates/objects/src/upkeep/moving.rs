@@ -35,6 +35,8 @@ use crate::{
 const GOSSIP_TIME: Duration = Duration::from_secs(2);
 /// Lets the writes end that began in the old set. One that takes longer fails.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
+/// Lets the swaps that met the freeze learn from the old set what has become of them, before that is erased.
+const SHORTEST_COPYING: Duration = Duration::from_secs(8);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// The moves that this node is working on.
@@ -199,12 +201,14 @@ impl Objects {
                 self.freeze(bucket, moving, MOVERS_LIMIT).await?;
             }
             Stage::Copying => {
+                let swaps_end = sleep(SHORTEST_COPYING * u32::from(rule("old_set_outlasts_its_swaps")));
                 let copied = self.copy_all(bucket, moving).await;
                 if matches!(copied, Err(Error::Cluster(DiskFull))) && rule("stalled_move_erases_what_is_deleted") {
                     self.erase_deleted(bucket, moving).await?;
                 }
                 copied?;
                 self.resolve_attempts_in(bucket, GOSSIP_TIME).await?;
+                swaps_end.await;
                 self.enter(bucket, moving, Stage::Clearing).await?;
             }
             Stage::Clearing => {
