@@ -1,30 +1,37 @@
 //! Garbage collection of blocks: releasing the references of versions that were deleted, overwritten, or never
 //! committed.
 //!
-//! Nothing tells a block's replicas that an object has gone, so nothing can be lost on the way. Each of the three walks
+//! A block's replicas need not be told that an object has gone, so nothing can be lost on the way. Each of the three walks
 //! a third of the references that are past their deadlines, and asks one replica of each object about them, many at a
 //! time. Only for those that look dead does it gather the proof, from a quorum. It then writes the tombstone to its own
 //! disk, and repair spreads it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
-use cobble_host::DiskError;
+use cobble_host::{Class, DiskError};
 use cobble_model::{
-    Entry, Key, Kind, NodeId, PartitionId, Stamp, UploadId,
+    Entry, Format, Key, Kind, NodeId, PartitionId, Stamp, UploadId,
     mutation::{self, Limit},
     reference::Reference,
 };
+use cobble_peers::rpc::Call;
 use cobble_table::{
     coordinator::Fanout,
     replica::{Txn, rows},
 };
 use futures::{FutureExt, StreamExt, future::join_all, stream};
+use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
 use crate::{
     Blocks,
     calls::{MAX_BATCH, RuleOutClaims, ScreenClaims},
+    store::replaced::{Hint, hint},
 };
 
 /// References that are read at a time: a third of a full partition's. The more, the closer they lie on the disk.
@@ -45,23 +52,40 @@ pub(super) async fn run(blocks: Arc<Blocks>) {
     let time_per_live = MIN_TIME_PER_LIVE.max(delay / LIVE_PER_DELAY);
     loop {
         sleep(MIN_PAUSE.max(delay / 2)).await;
-        // A node that restarts every day must not walk the same first partitions every day.
-        let mut partitions: Vec<_> = (0..blocks.table.partitions()).map(PartitionId).collect();
-        partitions.rotate_left((blocks.peers.random() % u64::from(blocks.table.partitions())) as usize);
-        let mut overdue = Vec::new();
-        for partition in partitions {
-            let mut from = Some(Bytes::new());
-            while let Some(start) = from.take() {
-                match blocks.overdue_references(partition, &start, &mut overdue).await {
-                    Ok(next) => from = next,
-                    Err(error) => tracing::warn!("cannot read the references of partition {}: {error}", partition.0),
-                }
-                if overdue.len() >= MAX_IN_SWEEP.get() {
-                    sleep(time_per_live * blocks.release_dead(std::mem::take(&mut overdue)).await).await;
-                }
-            }
+        blocks.sweep(time_per_live, |_| true).await;
+    }
+}
+
+/// Since format 8.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HintReplaced(pub Vec<Hint>);
+
+impl Call for HintReplaced {
+    const ID: u8 = 163;
+    const CLASS: Class = Class::Repair;
+    type Reply = ();
+}
+
+/// Passes on this node's [hints](crate::store::replaced), and checks the references that all nodes' hints name.
+pub(super) async fn follow_hints(blocks: Arc<Blocks>) {
+    let (peers, replaced) = (&blocks.peers, &blocks.backlog.replaced);
+    loop {
+        sleep(MIN_PAUSE.max(blocks.settings.collection_delay / 2)).await;
+        let own = HintReplaced(replaced.take_own(|partition, upload| blocks.share_in(partition) == Some(upload.0 % 3)));
+        if !own.0.is_empty()
+            && peers.formats.state().format >= Format::RELEASE_0_4
+            && mutation::rule("sweep_follows_hints")
+        {
+            let nodes = blocks.table.layout().unwrap_or_default().nodes.iter().map(|node| node.id).collect::<Vec<_>>();
+            let calls = stream::iter(nodes).map(|node| blocks.while_answering(node, peers.call(node, &own)));
+            calls.buffer_unordered(MAX_CALLS).count().await;
         }
-        sleep(time_per_live * blocks.release_dead(overdue).await).await;
+        let (heard, mut led) = (replaced.take_heard(), BTreeSet::new());
+        if !heard.is_empty() {
+            let is_named = |upload| heard.get(&hint(upload)).inspect(|_| _ = led.insert(hint(upload))).is_some();
+            blocks.sweep(MIN_TIME_PER_LIVE, is_named).await;
+            replaced.keep(heard, &led);
+        }
     }
 }
 
@@ -81,25 +105,50 @@ fn batches<G: Ord + Copy>(
 }
 
 impl Blocks {
+    /// Checks this node's share of the references whose uploads are `wanted`.
+    async fn sweep(self: &Arc<Self>, time_per_live: Duration, mut wanted: impl FnMut(UploadId) -> bool) {
+        // A node that restarts every day must not walk the same first partitions every day.
+        let mut partitions: Vec<_> = (0..self.table.partitions()).map(PartitionId).collect();
+        partitions.rotate_left((self.peers.random() % u64::from(self.table.partitions())) as usize);
+        let mut overdue = Vec::new();
+        for partition in partitions {
+            let mut from = Some(Bytes::new());
+            while let Some(start) = from.take() {
+                match self.overdue_references(partition, &start, &mut wanted, &mut overdue).await {
+                    Ok(next) => from = next,
+                    Err(error) => tracing::warn!("cannot read the references of partition {}: {error}", partition.0),
+                }
+                if overdue.len() >= MAX_IN_SWEEP.get() {
+                    sleep(time_per_live * self.release_dead(std::mem::take(&mut overdue)).await).await;
+                }
+            }
+        }
+        sleep(time_per_live * self.release_dead(overdue).await).await;
+    }
+
+    /// Which third of the uploads is this node's to see to, if it is a replica.
+    fn share_in(&self, partition: PartitionId) -> Option<u64> {
+        let replicas = self.table.layout()?.placement(partition)?.replicas;
+        replicas.iter().position(|&node| node == self.peers.id()).map(|share| share as u64)
+    }
+
     /// Adds this replica's share of one page of references to `overdue`, and returns where the next page starts.
     async fn overdue_references(
         &self,
         partition: PartitionId,
         from: &[u8],
+        wanted: &mut impl FnMut(UploadId) -> bool,
         overdue: &mut Vec<Reference>,
     ) -> Result<Option<Bytes>, DiskError> {
-        let layout = self.table.layout();
-        let placement = layout.as_ref().and_then(|layout| layout.placement(partition));
-        let Some(share) = placement.and_then(|it| it.replicas.iter().position(|&node| node == self.peers.id())) else {
-            return Ok(None);
-        };
+        let Some(share) = self.share_in(partition) else { return Ok(None) };
         let (store, running) = (&*self.table.replica.store.background(), self.running_deadlines());
         let page = rows::scan_heads(store, partition, from, &[Kind::REFERENCE.0], PAGE.get()).await?;
         let next = page.last().filter(|_| page.len() == PAGE.get()).map(|(name, _)| rows::successor(name));
-        let is_due = |(UploadId(upload), deadline)| upload % 3 == share as u64 && !running.contains(&deadline);
+        let mut is_due =
+            |(upload, deadline): (UploadId, _)| upload.0 % 3 == share && wanted(upload) && !running.contains(&deadline);
         let live = page.into_iter().filter(|(_, head)| head.head.is_some());
         let mut due: Vec<_> = live.map(|(name, head)| (Key { partition, name }, head.stamp)).collect();
-        due.retain(|(key, _)| Reference::upload_and_deadline(key).is_some_and(is_due));
+        due.retain(|(key, _)| Reference::upload_and_deadline(key).is_some_and(&mut is_due));
         due.sort_unstable_by_key(|(_, stamp)| *stamp);
         let contents = match rows::contents(store, &due).await {
             Ok(contents) => contents,

@@ -98,6 +98,7 @@ impl Blocks {
         self.peers.spawn(resync::marks::run(self.clone()));
         self.peers.spawn(resync::rebuilding::run(self.clone()));
         self.peers.spawn(gc::run(self.clone()));
+        self.peers.spawn(gc::follow_hints(self.clone()));
         self.peers.spawn(resync::scrub::run(self.clone()));
     }
 }

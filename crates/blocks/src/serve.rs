@@ -39,6 +39,10 @@ pub fn routes(router: &mut Router<Blocks>) {
     router.on(fetch);
     router.on(|blocks, _, RelayBlock(block)| async move { Ok(stored(blocks.read_through_cache(block).await.ok())) });
     router.on(has);
+    router.on(|blocks, _, crate::gc::HintReplaced(hints)| async move {
+        blocks.backlog.replaced.hear(hints);
+        Ok(())
+    });
     router.on(screen);
     router.on(rule_out);
     router.on(crate::claimed::answer);

@@ -140,6 +140,7 @@ pub struct Backlog {
     owing: Notify,
     /// How long a released block is kept for those who are still reading it.
     pub(crate) keep_released: Duration,
+    pub(crate) replaced: super::replaced::Replaced,
 }
 
 /// The sole right to fetch a block.
@@ -159,6 +160,10 @@ impl Drop for Fetching<'_> {
 impl Observer for Backlog {
     fn watches(&self, key: &Key) -> bool {
         matches!(key.kind(), Kind::REFERENCE | Kind::LOSS)
+    }
+
+    fn version_replaced(&self, key: &Key, stamp: cobble_model::Stamp, head: &[u8]) {
+        self.replaced.note(key, stamp, head);
     }
 
     fn entry_changed(&self, key: &Key, entry: Option<&Entry>) {
@@ -183,7 +188,7 @@ impl Observer for Backlog {
 
 impl Backlog {
     pub fn new(keep_released: Duration) -> Self {
-        Self { notes: Mutex::default(), owing: Notify::new(), keep_released }
+        Self { notes: Mutex::default(), owing: Notify::new(), keep_released, replaced: Default::default() }
     }
 
     /// Notes that this node may have been meant to hold the block since `time`.

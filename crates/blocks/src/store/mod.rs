@@ -10,3 +10,4 @@ pub(crate) mod format;
 pub(crate) mod holdings;
 pub(crate) mod proof;
 pub(crate) mod references;
+pub(crate) mod replaced;

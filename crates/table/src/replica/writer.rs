@@ -61,6 +61,9 @@ pub trait Observer: Send + Sync {
     /// The replica has synced this watched entry, whoever sent it, and reads now find it. `None` if it was purged.
     fn entry_changed(&self, key: &Key, entry: Option<&Entry>);
 
+    /// A live entry is about to give way to one of another upload. It is only a hint, since the sync may yet fail.
+    fn version_replaced(&self, _key: &Key, _stamp: Stamp, _head: &[u8]) {}
+
     /// The replica has pulled back what it had forgotten of a partition, and is about to count there again.
     fn partition_refilled(&self, partition: PartitionId);
 }
@@ -110,6 +113,11 @@ impl Txn {
 
     pub(crate) fn replace(&mut self, key: &Key, entry: Option<&Entry>) {
         invariants::check_entry(self.held(key).map(|held| held.stamp), entry.map(|entry| entry.stamp));
+        if let (Some(Head { stamp, head: Some(head), .. }), Some(new)) = (self.held(key), entry)
+            && stamp.upload() != new.stamp.upload()
+        {
+            self.observer.version_replaced(key, *stamp, head);
+        }
         self.replace_held(key, entry, !self.has_lost_body(key));
     }
 
