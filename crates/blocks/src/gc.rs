@@ -52,7 +52,7 @@ pub(super) async fn run(blocks: Arc<Blocks>) {
     let time_per_live = MIN_TIME_PER_LIVE.max(delay / LIVE_PER_DELAY);
     loop {
         sleep(MIN_PAUSE.max(delay / 2)).await;
-        blocks.sweep(time_per_live, |_| true).await;
+        blocks.sweep(time_per_live, |_| mutation::rule("sweep_checks_every_reference")).await;
     }
 }
 

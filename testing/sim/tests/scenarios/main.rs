@@ -32,6 +32,7 @@ mod gossip;
 mod housekeeping;
 mod invitations;
 mod joins;
+mod large_buckets;
 mod last_look;
 mod late_copies;
 mod leases;
