@@ -49,6 +49,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [damaged-rows.md](damaged-rows.md): mending only what a bad sector touched, on all three replicas at once
 - [restored-folders.md](restored-folders.md): noticing, with no witness, that a folder came from a backup
 - [full-disks.md](full-disks.md): a full node that still starts, reads and deletes
+- [one-rule-for-the-reserve.md](one-rule-for-the-reserve.md): room counts as taken until the disk has it back, which mended four bugs of full disks
 - [stamp-clock.md](stamp-clock.md): keeping a write that failed from undoing later ones, whatever the wall clocks say
 - [outside-checks-of-the-last-fixes.md](outside-checks-of-the-last-fixes.md): attacks on the last fixes of lost data and wrong answers
 - [attempts-to-break-permits-and-sign-ins.md](attempts-to-break-permits-and-sign-ins.md): what broke and what held among completions by swaps, rebuilt references, fresh starts, priorities and sign-ins

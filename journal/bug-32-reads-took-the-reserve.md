@@ -19,6 +19,6 @@ So a node counts what these entries have taken since it last had room, and compa
 **The cost.** With one node full and a second site away, reads of what the full node has missed get 507 once their share is used. Before, they succeeded until the disk was at zero.
 The offer is a new variant of `Store`, so until an upgrade from 0.2 has ended every write-back insists. The floor holds even then.
 
-**What is left.** The count is in memory, so each restart lets reads take half of the rest. References to blocks are bookkeeping and have no rank: a full node still takes about 300 bytes for each new block of its partitions.
+**What is left.** The count was in memory, so each restart let reads take half of the rest, which was [mended later](one-rule-for-the-reserve.md). References to blocks are bookkeeping and have no rank: a full node still takes about 300 bytes for each new block of its partitions.
 
 **Tests.** The two scenarios of reads in `room.rs`. On real nodes: `test_a_listing_does_not_use_up_the_reserve_of_a_full_node`.

@@ -20,4 +20,4 @@ their number stays small. No flush waits for a compaction. After a flush has met
 The restart after a failed flush has no test of its own.
 
 **It is only narrowed.** That slow test passed once with this fix alone. On `bb3ad77`, with the other fixes for full disks, it failed: all nodes started, but 280 of 1,145 deletions got 507, and two disks had no room left.
-The cause has not been traced, and the test is marked as known issue 34 again.
+The cause was [traced and mended later](one-rule-for-the-reserve.md).

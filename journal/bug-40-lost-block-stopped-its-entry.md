@@ -9,10 +9,13 @@ A new upload, a copy and a completion still need their bytes.
 
 A long list of blocks is itself in blocks. At first, if every holder lacked a page of it, the blocks that it named were let go. **That lost data, and is undone.** A tester booted the holders once without their disks of blocks, and overwrote the key
 meanwhile. The page came back with the disks, and its blocks were freed. `tests/faults/test_absent_disks.py` shows that, and is slow. Its twin is `a_list_of_blocks_that_is_missing_for_a_while_loses_none_of_them`.
-Left to try: carry the old claim's references over without their list.
 
-**The cost.** None for other objects, and no format changed.
+**The references now stand in for the list** (`blocks/src/claimed.rs`). Each names its upload, and the entry's stamp does too. So a quorum of every partition is asked for the blocks of that upload, and those are claimed again.
+References are ordered by hash, so each replica reads all of its own, as its hourly audit does. An index by upload would spare that, and cost every block a row for an event that should never happen.
+The search counts only if it finds the pages' own references. It was not timed on full nodes.
 
-**What is left.** While one of a lost block's holders is away, the request gets 503. So it does for as long as a page is missing, which is known issue 40.
+**The cost.** None for other objects. The search is a call of format 8.
+
+**What is left.** While one of a lost block's holders is away, the request gets 503.
 
 **Tests.** The scenarios in `versions/lost_blocks.rs`, and two in `aftermath.rs`. On real nodes, and slow: `test_a_version_whose_block_is_lost_can_be_deleted_and_its_bucket_then_moves_on`.

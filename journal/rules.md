@@ -333,6 +333,9 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A replica that is back has time to begin catching up | `laggard_has_time_to_begin` | `nobody_pulls_old_entries_from_a_replica_that_takes_a_moment_to_resume` |
 | Deletions get a move out of a lack of room | `move_needs_room`, `move_passes_the_capacity`, `full_replica_lets_a_shard_go`, `stalled_move_erases_what_is_deleted`, `deletion_copies_without_room` | those in `versions/full_disks.rs` |
 | But a copied entry stays in the old set | `only_deleted_keys_are_erased_early` | the model `every_rule_of_a_shard_move_is_needed` |
+| Also through restarts | `floor_outlasts_a_restart` | `restarts_do_not_lower_that_floor` |
+| So do changes of tags | `tags_leave_room_for_deletions` | `changes_of_tags_on_full_disks_end_before_they_could_have_used_up_the_reserve` |
+| A lost list of blocks costs only its object | `references_stand_in_for_a_lost_list` | `a_key_can_be_written_although_its_list_of_blocks_is_lost` |
 | New tags stop no deletion | `amendment_needs_no_room` | `an_old_version_can_be_deleted_although_the_disks_filled_while_its_tags_were_changed` |
 | A lost block costs only its object | `lost_block_is_claimed` | those in `versions/lost_blocks.rs` |
 | Nor does it drop a bucket that was acknowledged | `new_bucket_is_known_to_most_sites` | `no_bucket_is_acknowledged_that_only_a_minority_of_the_sites_knows_of` |
