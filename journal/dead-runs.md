@@ -25,4 +25,6 @@ A replica now reads a run in 16 pages, and only the four wide rounds of a node s
 **The cost,** by arithmetic. A trip skips up to 32,768 names of a shard and 131,072 in all, where a page carried 2,000 and 8,192. Its answer has at most ten names. The replicas still read every row, so a listing's time still grows
 with the deleted keys before its first item, and a client can no longer spread that over several requests. A skipped row counts as 8 bytes, toward the end of a page and toward a stranger's debt.
 
-**Tests.** The model `dead_runs.rs`, the scenarios of that name, and `tests/test_short_pages.py`.
+Runs have since become part of [sketches](large-listings.md), and the call for them has gone.
+
+**Tests.** The model `listings.rs`, the scenarios in `dead_runs.rs`, and `tests/test_short_pages.py`.

@@ -42,7 +42,14 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | And no invitation | `confirmed_time_ends_untimed_invitations` | `nor_does_it_revive_an_invitation` |
 | One page of a listing costs little | `listing_ends_early`, `page_is_bounded_in_bytes` | `one_page_fetches_a_bounded_number_of_bytes_however_many_long_keys_were_deleted` |
 | Deleted keys cross no line | `listing_skips_dead_runs` | `deleted_keys_and_delete_markers_cross_no_line` |
-| But only those on which the replicas agree are skipped | `dead_run_is_agreed` | `a_key_that_one_replica_holds_as_deleted_is_not_skipped` |
+| But only those on which the replicas agree are skipped | `dead_run_is_agreed` | `a_deletion_that_only_one_replica_holds_is_written_back_and_not_skipped` |
+| A row crosses a line as a hash | `far_replica_sends_hashes` | `a_page_of_keys_brings_only_hashes_from_other_sites` |
+| But no hash hides a row | `sketch_ends_at_an_unknown_item` | `a_key_that_the_gateway_knows_only_by_its_hash_is_listed`, `a_key_that_one_replica_holds_as_deleted_is_not_skipped` |
+| Few shards send each folder | `found_folders_are_not_sent_again` | `each_folder_is_sent_by_few_shards_and_none_is_missed_even_if_no_replica_is_told_of_them` |
+| Long jobs are quick, and hold up no other | `long_jobs_go_in_bulk`, `long_pass_steps_aside` | those of thousands of objects in `large_buckets.rs`, `a_small_bucket_expires_while_long_passes_are_held_up` |
+| Deletions share only a look at their notice that began after their ballots | `shared_look_begins_after_the_ballot` | `nor_one_whose_first_trip_was_held_up_while_the_rest_of_its_batch_went_on` |
+| A move fails no swap that met its freeze | `old_set_outlasts_its_swaps` | `no_change_of_an_acl_fails_while_its_bucket_moves_over_the_longest_links` |
+| Hints free blocks soon, and the sweep frees the rest | `sweep_follows_hints`, `sweep_checks_every_reference` | `hints_alone_free_the_blocks_of_deleted_objects_and_so_does_the_sweep_alone` |
 | A run of them ends at a damaged range | `dead_run_ends_at_damage` | `a_run_is_listed_though_two_replicas_are_damaged_at_different_names` |
 | And the next goes on inside a folder | `marker_resumes_within_a_prefix` | `pages_that_end_among_deleted_keys_leave_out_no_key_and_no_folder` |
 | An object expires under whatever stamp it has | — | `an_object_expires_although_conditional_writes_were_refused_for_it` |
