@@ -81,7 +81,7 @@ fn a_key_that_one_replica_holds_as_deleted_is_not_skipped() {
 /// It is the judge that objects, if the listing skips the key and the read finds it.
 #[test]
 fn a_deletion_that_only_one_replica_holds_is_written_back_and_not_skipped() {
-    needs_rule_without("witness_sends_hashes", "dead_run_is_agreed", || {
+    needs_rule_without("far_replica_sends_hashes", "dead_run_is_agreed", || {
         Setup { partitions: 1, ..Setup::default() }.run(async |w| {
             let ([a, b, c], _stopped) = (w.replicas("k"), w.stop_repair());
             w.delete(a, "k").await.unwrap();

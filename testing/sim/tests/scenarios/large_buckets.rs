@@ -46,7 +46,7 @@ async fn first_page(w: &World, node: NodeId, bucket: &Arc<Bucket>, delimiter: &s
 
 #[test]
 fn a_page_of_keys_brings_only_hashes_from_other_sites() {
-    needs_rule("witness_sends_hashes", || {
+    needs_rule("far_replica_sends_hashes", || {
         Setup { partitions: 16, ..Setup::default() }.run(async |w| {
             let bucket = filled(w, "photos", 16, &keys(2000)).await;
             let (listed, bytes) = first_page(w, w.nodes()[1], &bucket, "").await;
@@ -88,7 +88,7 @@ fn each_folder_is_sent_by_few_shards_and_none_is_missed_even_if_no_replica_is_to
             w.wait(30).await;
             let expected = BTreeSet::from_iter(kept.iter().flat_map(|key| key.split_inclusive('/').next()));
 
-            let _all_sent_whole = mutation::without("witness_sends_hashes");
+            let _all_sent_whole = mutation::without("far_replica_sends_hashes");
             let (listed, bytes) = first_page(w, node, &bucket, "/").await;
             assert_eq!(listed, Vec::from_iter(expected));
             assert!(bytes < 300_000, "it took {bytes} bytes");

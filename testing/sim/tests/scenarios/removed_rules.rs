@@ -18,13 +18,20 @@ const KEYS: usize = 300;
 enum Doomed {
     Objects,
     Uploads,
+    UploadsWithPermits,
     CurrentVersions,
     OldVersions,
     Markers,
 }
 
-const ALL: [Doomed; 5] =
-    [Doomed::Objects, Doomed::Uploads, Doomed::CurrentVersions, Doomed::OldVersions, Doomed::Markers];
+const ALL: [Doomed; 6] = [
+    Doomed::Objects,
+    Doomed::Uploads,
+    Doomed::UploadsWithPermits,
+    Doomed::CurrentVersions,
+    Doomed::OldVersions,
+    Doomed::Markers,
+];
 
 impl Doomed {
     fn rules(self, prefix: &str) -> (Vec<Rule>, Vec<VersionRule>) {
@@ -33,7 +40,7 @@ impl Doomed {
             Self::Objects | Self::CurrentVersions => {
                 (vec![Rule { expiry: Some(Expiry::AfterDays(1)), ..filter }], vec![])
             }
-            Self::Uploads => (vec![Rule { abort_after_days: Some(1), ..filter }], vec![]),
+            Self::Uploads | Self::UploadsWithPermits => (vec![Rule { abort_after_days: Some(1), ..filter }], vec![]),
             Self::OldVersions => (vec![], vec![VersionRule { filter, keep_days: Some(1), ..VersionRule::default() }]),
             Self::Markers => {
                 (vec![], vec![VersionRule { filter, removes_lone_markers: true, ..VersionRule::default() }])
@@ -60,6 +67,9 @@ impl Scene<'_> {
                 // That spends its permit, so the abort's only swap is its deletion.
                 gateway.delete(bucket, &key).await.unwrap();
             }
+            Doomed::UploadsWithPermits => {
+                _ = gateway.begin_multipart(bucket, &key, None, None, &Attributes::default()).await.unwrap()
+            }
             Doomed::Markers => gateway.delete(bucket, &key).await.unwrap(),
             _ => {
                 for _ in 0..if self.doomed == Doomed::OldVersions { 2 } else { 1 } {
@@ -74,7 +84,9 @@ impl Scene<'_> {
         let (gateway, bucket) = (self.w.objects(self.member), &self.bucket);
         let request = ListRequest { limit: 1000, ..ListRequest::default() };
         match self.doomed {
-            Doomed::Uploads => gateway.list_multiparts(bucket, request, None).await.unwrap().items.len(),
+            Doomed::Uploads | Doomed::UploadsWithPermits => {
+                gateway.list_multiparts(bucket, request, None).await.unwrap().items.len()
+            }
             Doomed::Objects | Doomed::CurrentVersions => gateway.list(bucket, request).await.unwrap().items.len(),
             Doomed::Markers => gateway.list_versions(bucket, request, None).await.unwrap().page.items.len(),
             Doomed::OldVersions => gateway.list_versions(bucket, request, None).await.unwrap().page.items.len() - KEYS,
@@ -185,11 +197,11 @@ fn nor_does_a_change_of_an_object_finish_the_expiry_that_such_a_node_left_half_m
     scenario();
 }
 
-/// The first swap of a lone marker is not yet its deletion, so holding that up needs no burial.
+/// The first swap of a lone marker, or of an upload with a permit, is not yet its deletion, so holding that up needs no burial.
 fn needs_burial(scenario: impl AsyncFn(&Scene)) {
     for doomed in ALL {
         match doomed {
-            Doomed::Markers => in_mid_pass(doomed, &scenario),
+            Doomed::Markers | Doomed::UploadsWithPermits => in_mid_pass(doomed, &scenario),
             _ => needs_rule("recall_buries_deletions", || in_mid_pass(doomed, &scenario)),
         }
     }
@@ -202,6 +214,18 @@ fn nor_does_a_deletion_that_was_sent_in_time_and_is_held_up_on_its_way() {
         on_their_way.catches(3).await;
         s.change_rules(Default::default()).await;
         s.nothing_more_goes(async || on_their_way.release()).await;
+    });
+}
+
+#[test]
+fn nor_one_whose_first_trip_was_held_up_while_the_rest_of_its_batch_went_on() {
+    needs_rule("shared_look_begins_after_the_ballot", || {
+        in_mid_pass(Doomed::Objects, async |s| {
+            let on_their_way = s.w.net().hold(Calls::named("PrepareSwap").from(s.tidier));
+            on_their_way.catches(3).await;
+            s.change_rules(Default::default()).await;
+            s.nothing_more_goes(async || on_their_way.release()).await;
+        })
     });
 }
 

@@ -219,7 +219,7 @@ impl Table {
                     range,
                     skip,
                     hides_markers: *hides_markers,
-                    is_witness: false,
+                    wants_hashes: false,
                     salt,
                     has_folders,
                     reading_time,

@@ -57,11 +57,11 @@ impl Table {
         query: &ListQuery,
     ) -> Result<Step> {
         let mut votes = self.no_votes(shard)?;
-        // A hedge stands in for a witness if the replica that sends the items is too near to be the late one.
+        // A hedge sends hashes too, if the replica that sends the items is too near to be the late one.
         let is_near = |node| node == self.peers.id() || (self.peers.lines.is_in_site(node) && self.peers.is_up(node));
-        let witnesses = if votes.placement().voters().any(is_near) { 1..=usize::MAX } else { 1..=1 };
+        let hashing = if votes.placement().voters().any(is_near) { 1..=usize::MAX } else { 1..=1 };
         let request = |asked_before| Sketch {
-            is_witness: witnesses.contains(&asked_before) && rule("witness_sends_hashes"),
+            wants_hashes: hashing.contains(&asked_before) && rule("far_replica_sends_hashes"),
             has_folders: asked.has_folders && asked_before < super::TOLD_OF_FOLDERS,
             ..asked.clone()
         };

@@ -1,4 +1,4 @@
-//! A **sketch** is a page in fewer bytes. A run of deleted names is one digest. A **witness** sends only a hash of each
+//! A **sketch** is a page in fewer bytes. A run of deleted names is one digest. The second replica sends only a hash of each
 //! item, since the gateway has the item itself from a nearer replica.
 //!
 //! Invariant: the gateway makes of each sketch only a true beginning of that replica's page, without the runs that every
@@ -37,7 +37,7 @@ const MOST_SKIPPED: Limit = Limit::new(1 << 15, 8);
 const FIRST_RUN: Limit = Limit::new(64, 1);
 /// The deleted rows that a replica holds in memory at once.
 const DEAD_ROWS_PER_PAGE: Limit = Limit::new(256, 3);
-/// In microseconds. A witness sends a row whole while it is so young that the other replica may well lack it.
+/// In microseconds. A row is sent whole while it is so young that the other replica may well lack it.
 const YOUNG: u64 = 2_000_000;
 /// Likewise all of a range that has no more items than this.
 const FEW_ITEMS: Limit = Limit::new(8, 0);
@@ -50,7 +50,7 @@ pub(crate) struct Sketch {
     pub skip: u32,
     /// Whether delete markers count as deleted.
     pub hides_markers: bool,
-    pub is_witness: bool,
+    pub wants_hashes: bool,
     /// Drawn for each round, so that nobody can choose names whose hashes collide.
     pub salt: [u8; 8],
     /// Whether the gateway has sent its [`Folders`] under that number.
@@ -144,7 +144,7 @@ impl Sketch {
         let pack = |mut item: Item| {
             let is_unsure =
                 matches!(&item, Item::Row(row) if !row.reports_confirmed || now.abs_diff(row.stamp.time) < YOUNG);
-            if self.is_witness && is_long && !is_unsure {
+            if self.wants_hashes && is_long && !is_unsure {
                 return Sent::Hash(item.hash(self.salt));
             }
             let name = item.name_mut();
