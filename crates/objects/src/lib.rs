@@ -88,7 +88,7 @@ impl Objects {
     /// Also starts this node's share of the housekeeping.
     pub fn new(cluster: Arc<Cluster>) -> Arc<Self> {
         cluster.restamp_with(|head, stamp| schema::object::dated_head(head, stamp).ok());
-        let objects = Arc::new(Self {
+        let objects = Arc::new_cyclic(|objects| Self {
             cluster,
             transfers: Default::default(),
             queues: Default::default(),
@@ -99,7 +99,7 @@ impl Objects {
             ledger: Default::default(),
             rate_limits: Default::default(),
             bucket_names: Default::default(),
-            batches: Default::default(),
+            batches: upkeep::pace::Batches::new(objects.clone()),
             passes: Default::default(),
             account_lookups: Semaphore::new(accounts::MAX_LOOKUPS),
             uses: Default::default(),

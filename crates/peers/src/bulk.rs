@@ -12,6 +12,7 @@ use cobble_host::{
     Class,
     net::MAX_MESSAGE,
     priority::{Priority, Urgency},
+    runtime::extra_threads,
 };
 use cobble_model::{
     NodeId,
@@ -23,6 +24,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{Semaphore, oneshot},
+    task::JoinSet,
     time::sleep,
 };
 
@@ -52,6 +54,18 @@ tokio::task_local! {
 /// Only once the cluster has format 8.
 pub fn in_bulk<F: Future>(work: F) -> impl Future<Output = F::Output> {
     IN_BULK.scope((), Urgency::new(Priority::BACKGROUND).scope(work))
+}
+
+/// Does long work in a task of its own, if the node is busy enough to have extra threads.
+pub async fn apart<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    let Some(threads) = extra_threads() else { return work.await };
+    let mut task = JoinSet::new();
+    task.spawn_on(Urgency::current().scope(work), &threads);
+    match task.join_next().await {
+        Some(Ok(outcome)) => outcome,
+        // The node is stopping.
+        _ => std::future::pending().await,
+    }
 }
 
 pub fn is_bulk() -> bool {

@@ -183,9 +183,13 @@ impl Objects {
             let may_expire = bucket.fence.is_none() && bucket.settings.may_expire(&key, &summary, now);
             Ok(may_expire.then_some(Target::Object(key)))
         };
-        let expire_all = |rows: Arc<[Row]>| async move {
-            let expire = |bucket: Arc<Bucket>, row| async move { self.expire_if_due(&bucket, row, now).await };
-            self.apply_rules(bucket, &rows, target, expire).await
+        let expire_all = |objects: Arc<Self>, rows: Arc<[Row]>| {
+            let bucket = bucket.clone();
+            async move {
+                let objects = &objects;
+                let expire = |bucket: Arc<Bucket>, row| async move { objects.expire_if_due(&bucket, row, now).await };
+                objects.apply_rules(&bucket, &rows, target, expire).await
+            }
         };
         let scan = self.scan_bucket(bucket, Kind::OBJECT, prefix.as_bytes());
         self.work_off(|feed| feed.give_all(scan, |row| !matches!(target(bucket, row), Ok(None))), expire_all).await

@@ -227,36 +227,44 @@ impl Objects {
     /// copy.
     async fn copy_all(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
         let rank = if rule("move_passes_the_capacity") { Rank::Successor } else { Rank::New };
-        let failure = &Mutex::new(None);
+        let job = Arc::new((bucket.clone(), moving.clone(), Mutex::new(None)));
         // An entry that cannot be copied must not keep the others back, unless their claims would only take more of a full
         // disk, or the cause is not that entry.
-        let copy = |key: Key| async move {
-            match self.copy_entry(bucket, moving, &key, rank).await {
-                Err(error @ Error::Cluster(DiskFull | Overloaded)) => return Err(error),
-                Err(error) => *failure.lock() = Some(error),
-                Ok(()) => {}
+        let shared = job.clone();
+        let copy = move |objects: Arc<Self>, key: Key| {
+            let job = shared.clone();
+            async move {
+                let (bucket, moving, failure) = &*job;
+                match objects.copy_entry(bucket, moving, &key, rank).await {
+                    Err(error @ Error::Cluster(DiskFull | Overloaded)) => return Err(error),
+                    Err(error) => *failure.lock() = Some(error),
+                    Ok(()) => {}
+                }
+                Ok(())
             }
-            Ok(())
         };
         for kind in KINDS.into_iter().filter(|&kind| kind != ARCHIVED || rule("move_copies_old_versions")) {
             let is_old = |row: &Row| row.key.bucket() == Some(moving.other.prefix);
-            self.for_each_row(self.scan_bucket(bucket, kind, b""), is_old, copy).await?;
+            self.for_each_row(self.scan_bucket(bucket, kind, b""), is_old, copy.clone()).await?;
         }
-        failure.lock().take().map_or(Ok(()), Err)
+        job.2.lock().take().map_or(Ok(()), Err)
     }
 
     /// Makes room for a move that has run out of it, by erasing the old entries of keys that members have deleted.
     async fn erase_deleted(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
-        let erase_if_deleted = |key: Key| async move {
-            let over = self.cluster.read(&bucket.current_place(&key)).await?.entry;
-            if over.is_some_and(|over| shard_move::may_erase_early(over.content.is_none())) {
-                Ok(self.cluster.erase(&key).await?)
-            } else {
+        let bucket = Arc::new(bucket.clone());
+        let erase_if_deleted = move |objects: Arc<Self>, key: Key| {
+            let over = bucket.current_place(&key);
+            async move {
+                let over = objects.cluster.read(&over).await?.entry;
+                if over.is_some_and(|over| shard_move::may_erase_early(over.content.is_none())) {
+                    objects.cluster.erase(&key).await?;
+                }
                 Ok(())
             }
         };
         for kind in KINDS {
-            self.for_each_row(self.scan_set(&moving.other, kind), |_| true, erase_if_deleted).await?;
+            self.for_each_row(self.scan_set(&moving.other, kind), |_| true, erase_if_deleted.clone()).await?;
         }
         Ok(())
     }
@@ -269,7 +277,7 @@ impl Objects {
 
     /// Deletes the entries of a set that no request can use any more.
     pub(crate) async fn erase_set(&self, set: &ShardSet) -> Result<()> {
-        let erase = |key: Key| async move { Ok(self.cluster.erase(&key).await?) };
+        let erase = |objects: Arc<Self>, key: Key| async move { Ok(objects.cluster.erase(&key).await?) };
         let erase_kind = |kind| self.for_each_row(self.scan_set(set, kind), |_| true, erase);
         try_join_all(KINDS.map(erase_kind)).await.map(drop)
     }

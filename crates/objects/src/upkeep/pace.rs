@@ -4,11 +4,14 @@
 //! member's request does not. So their time tells how much room there is: a job has more batches under way for as long as
 //! they do not slow down, and fewer when they do. Jobs take turns at the node's one bound, so none waits for another's end.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use cobble_cluster::{
     Error::{NoQuorum, Overloaded},
-    bulk::{in_bulk, is_bulk},
+    bulk::{apart, in_bulk, is_bulk},
 };
 use cobble_model::{
     Format,
@@ -41,11 +44,15 @@ const SLOW: Duration = Duration::from_secs(10);
 const RETRIES: u32 = 5;
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-pub(crate) struct Batches(Semaphore);
+pub(crate) struct Batches {
+    turns: Semaphore,
+    /// For those that run in tasks of their own.
+    objects: Weak<Objects>,
+}
 
-impl Default for Batches {
-    fn default() -> Self {
-        Self(Semaphore::new(MAX_BATCHES))
+impl Batches {
+    pub(crate) fn new(objects: Weak<Objects>) -> Self {
+        Self { turns: Semaphore::new(MAX_BATCHES), objects }
     }
 }
 
@@ -95,20 +102,18 @@ impl Feed<Row> {
                 let mut scan = scan.clone();
                 async move { Ok((scan.rows(BATCHES_AHEAD.get() * ENTRIES_IN_BATCH.get()).await?, scan)) }
             };
-            (rows, scan) = patiently(self.may_go_in_bulk, next).await?;
+            (rows, scan) =
+                if self.may_go_in_bulk { patiently(|| in_bulk(next().boxed())).await } else { next().boxed().await }?;
         }
         Ok(())
     }
 }
 
 /// Bulk work is the first to be refused, and a day's pass must not end for that.
-async fn patiently<T, F: Future<Output = Result<T>> + Send>(goes_in_bulk: bool, work: impl Fn() -> F) -> Result<T> {
-    if !goes_in_bulk {
-        return work().boxed().await;
-    }
+async fn patiently<T, F: Future<Output = Result<T>>>(work: impl Fn() -> F) -> Result<T> {
     let mut failures = 0;
     loop {
-        match in_bulk(work().boxed()).await {
+        match work().await {
             Err(Error::Cluster(Overloaded | NoQuorum { .. })) if failures < RETRIES => failures += 1,
             outcome => return outcome,
         }
@@ -146,18 +151,21 @@ impl Objects {
     pub(crate) async fn work_off<T, S, F>(
         &self,
         source: impl FnOnce(Feed<T>) -> S,
-        work: impl Fn(Arc<[T]>) -> F,
+        work: impl Fn(Arc<Self>, Arc<[T]>) -> F,
     ) -> Result<()>
     where
         S: Future<Output = Result<()>>,
-        F: Future<Output = Result<()>> + Send,
+        F: Future<Output = Result<()>> + Send + 'static,
     {
         let may_go_in_bulk = self.cluster.format() >= Format::RELEASE_0_4 && rule("long_jobs_go_in_bulk");
         let ((batches, mut given), work) = (mpsc::channel::<Arc<[T]>>(BATCHES_AHEAD.get()), &work);
+        let objects = &self.batches.objects.upgrade().expect("it is in use");
         let run = |batch: Arc<[T]>, goes_in_bulk: bool| async move {
-            let _turn = if goes_in_bulk { self.batches.0.acquire().await.ok() } else { None };
+            let _turn = if goes_in_bulk { self.batches.turns.acquire().await.ok() } else { None };
             let began = Instant::now();
-            patiently(goes_in_bulk, || work(batch.clone())).await.map(|()| began.elapsed())
+            let work = || work(objects.clone(), batch.clone()).boxed();
+            if goes_in_bulk { patiently(|| apart(in_bulk(work()))).await } else { work().await }
+                .map(|()| began.elapsed())
         };
         let working = async move {
             let (mut window, mut running) = (Window { size: 1.0, fastest: SLOW }, FuturesUnordered::new());
@@ -186,12 +194,16 @@ impl Objects {
         &self,
         scan: Scan<'_>,
         wanted: impl Fn(&Row) -> bool,
-        work: impl Fn(cobble_model::Key) -> F + Sync,
+        work: impl Fn(Arc<Self>, cobble_model::Key) -> F + Send + Sync + 'static,
     ) -> Result<()> {
-        let work = &work;
-        let work_on_batch = |rows: Arc<[Row]>| async move {
-            let outcomes = futures::stream::iter(0..rows.len()).map(|index| work(rows[index].key.clone()));
-            outcomes.buffer_unordered(self.entries_at_once()).collect::<Vec<_>>().await.into_iter().collect()
+        let work = Arc::new(work);
+        let work_on_batch = |objects: Arc<Self>, rows: Arc<[Row]>| {
+            let work = work.clone();
+            async move {
+                let outcomes =
+                    futures::stream::iter(0..rows.len()).map(|at| work(objects.clone(), rows[at].key.clone()));
+                outcomes.buffer_unordered(objects.entries_at_once()).collect::<Vec<_>>().await.into_iter().collect()
+            }
         };
         self.work_off(|feed| feed.give_all(scan, wanted), work_on_batch).await
     }

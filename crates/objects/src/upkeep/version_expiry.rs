@@ -72,14 +72,20 @@ fn is_marker_due(settings: &BucketSettings, key: &str, marker: &Summary, now: Da
 
 impl Objects {
     pub(crate) async fn expire_versions(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
-        let expire = move |bucket: Arc<Bucket>, item: &(String, Versions)| {
-            let (key, versions) = item.clone();
-            async move { self.expire_versions_of(&bucket, &key, versions, now).await }
-        };
         let target = move |bucket: &Bucket, (key, versions): &(String, Versions)| {
             Ok(versions.may_be_due(&bucket.settings, key, now).then(|| Target::Object(key.clone())))
         };
-        let expire_all = |keys: Arc<[_]>| async move { self.apply_rules(bucket, &keys, target, expire).await };
+        let expire_all = |objects: Arc<Self>, keys: Arc<[(String, Versions)]>| {
+            let bucket = bucket.clone();
+            async move {
+                let objects = &objects;
+                let expire = |bucket: Arc<Bucket>, item: &(String, Versions)| {
+                    let (key, versions) = item.clone();
+                    async move { objects.expire_versions_of(&bucket, &key, versions, now).await }
+                };
+                objects.apply_rules(&bucket, &keys, target, expire).await
+            }
+        };
         self.work_off(|feed| self.find_due_versions(bucket, prefix, now, feed), expire_all).await
     }
 
@@ -195,9 +201,13 @@ impl Objects {
             let history = Head::decode(&row.head).ok().and_then(|head| head.history);
             history.is_some_and(|it| !it.removed.is_empty() || it.amended.is_some())
         };
-        let complete = |key: Key| async move {
-            let outcome = self.complete_writes(bucket, &names::parse_object(&key.name)?, true).await;
-            outcome.or_else(|error| if concerns_one_key(&error) { Ok(()) } else { Err(error) })
+        let shared = Arc::new(bucket.clone());
+        let complete = move |objects: Arc<Self>, key: Key| {
+            let bucket = shared.clone();
+            async move {
+                let outcome = objects.complete_writes(&bucket, &names::parse_object(&key.name)?, true).await;
+                outcome.or_else(|error| if concerns_one_key(&error) { Ok(()) } else { Err(error) })
+            }
         };
         self.for_each_row(self.scan_bucket(bucket, Kind::OBJECT, b""), is_undone, complete).await
     }

@@ -25,7 +25,7 @@ const OBJECTS: u64 = 10_000_000;
 const DELETED: u64 = 1_000_000;
 const LEFT: u64 = 10;
 /// In each bucket that is moved, expired or deleted.
-const WORKED_OFF: u64 = 300_000;
+const WORKED_OFF: u64 = 200_000;
 const BODY_BYTES: u64 = 16;
 const PAGE: usize = 1000;
 const TIMES: usize = 5;
@@ -33,7 +33,7 @@ const TIMES: usize = 5;
 const NOTICE: Duration = Duration::from_secs(8);
 const STRAGGLING: Duration = Duration::from_millis(250);
 /// A job is watched for no longer than this, with a GET and a PUT of its bucket this often.
-const WATCH: Duration = Duration::from_secs(40);
+const WATCH: Duration = Duration::from_secs(20);
 const PROBE_EVERY: Duration = Duration::from_millis(20);
 
 /// A bucket, whose `n`th of `objects` keys is `key(n, objects)`.
@@ -239,10 +239,9 @@ impl Trial<'_> {
         ])
     }
 
-    fn jobs(&self, [moved, expired, deleted]: [Shape; 3]) -> Result<Vec<Figure>> {
+    fn jobs(&self, [moved, expired, deleted]: [Shape; 3], mut note: impl FnMut(Vec<Figure>)) -> Result<()> {
         let began = Instant::now();
-        let mut figures =
-            vec![Figure::new("p99 of requests at rest", self.probe(moved, || began.elapsed() < NOTICE)?, "ms")];
+        note(vec![Figure::new("p99 of requests at rest", self.probe(moved, || began.elapsed() < NOTICE)?, "ms")]);
         let gone = |shape: Shape| match self.show(shape.name) {
             Err(_) if !self.cobble(&["bucket", "list"])?.contains(shape.name) => Ok(shape.objects),
             shown => Ok(shape.objects - shown?["usage"]["objects"].as_u64().context("a bucket has no count")?),
@@ -250,18 +249,18 @@ impl Trial<'_> {
         let rule = "<LifecycleConfiguration><Rule><Filter/><Status>Enabled</Status>\
             <Expiration><Date>2020-01-01T00:00:00Z</Date></Expiration></Rule></LifecycleConfiguration>";
         self.through(0, async |client| client.configure(expired.name, "lifecycle=", rule).await)?;
-        figures.extend(self.watch("expiry", moved, || gone(expired))?);
+        note(self.watch("expiry", moved, || gone(expired))?);
         self.cobble(&["bucket", "delete", deleted.name, "--yes", "--no-wait"])?;
-        figures.extend(self.watch("deletion by force", moved, || gone(deleted))?);
+        note(self.watch("deletion by force", moved, || gone(deleted))?);
         self.cobble(&["bucket", "move", moved.name, "--shards", "64"])?;
         let copied = || {
             let moving = &self.show(moved.name)?["shards"]["moving"];
             let is_over = moving.is_null() || moving["stage"] == "clearing";
             Ok(if is_over { moved.objects } else { moving["progress"]["done"].as_u64().unwrap_or(0) })
         };
-        figures.extend(self.watch("a split", moved, copied)?);
+        note(self.watch("a split", moved, copied)?);
         ensure!(gone(moved)? == 0, "the split has lost objects");
-        Ok(figures)
+        Ok(())
     }
 }
 
@@ -283,7 +282,7 @@ pub fn large_bucket(bench: &Bench) -> Result<Vec<Figure>> {
         }
         note(trial.pages(sites[SITES - 2], listed[1])?);
         note(trial.after_deletions(emptied, sites[0])?);
-        note(trial.jobs([moved, expired, deleted])?);
+        trial.jobs([moved, expired, deleted], note)?;
         Ok(figures)
     })
 }

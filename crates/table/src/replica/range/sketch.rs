@@ -156,7 +156,15 @@ impl Sketch {
     }
 }
 
-pub(super) async fn answer(
+/// A gateway's own shards would otherwise all be read by its one task.
+pub(super) async fn answer(table: Arc<Table>, gateway: NodeId, call: At<Sketch>) -> Result<Voted<Sketched>, Refusal> {
+    let is_long =
+        gateway == table.peers.id() && (call.1.has_folders || call.1.skip as usize > DEAD_ROWS_PER_PAGE.get());
+    let vote = Box::pin(vote(table, gateway, call));
+    if is_long { cobble_peers::bulk::apart(vote).await } else { vote.await }
+}
+
+async fn vote(
     table: Arc<Table>,
     gateway: NodeId,
     At(partition_epoch, asked): At<Sketch>,
