@@ -74,14 +74,16 @@ fn shows(key: &Key, is_live: bool) -> Shows {
 
 impl Objects {
     /// Runs a member's request once this site's line has room for it.
-    pub(crate) async fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(crate) fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
+        // Each function that passes it on would hold a copy, which made every connection's state ten times as large.
+        let request = Box::pin(request);
         let judged = async {
             match request.await {
                 Err(Error::Cluster(error)) => Err(error),
                 outcome => Ok(outcome),
             }
         };
-        self.cluster.admit(judged).await?
+        async { self.cluster.admit(judged).await? }
     }
 
     /// The key's newest entry, and where that lies.
