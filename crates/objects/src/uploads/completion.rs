@@ -16,7 +16,7 @@ use cobble_model::{
     completion::Permit,
     mutation::{reached, rule},
 };
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
@@ -76,11 +76,7 @@ impl Objects {
             let commit = |blocks| {
                 let assembly =
                     Completion::assemble(self, (&upload, condition), &head, (blocks, &segments), &references);
-                let run = Box::pin(assembly.and_then(Completion::run));
-                match rule("completion_keeps_its_place") {
-                    true => self.cluster.keeping_its_place(run).left_future(),
-                    false => run.right_future(),
-                }
+                Box::pin(assembly.and_then(Completion::run))
             };
             match references.adopt_beside(&blocks, commit(blocks.clone())).await? {
                 ControlFlow::Break(outcome) => outcome,
