@@ -212,6 +212,11 @@ row store writes each body into the page cache three times, as zeros, in the log
 **So release 0.2 costs a seventh more CPU than `6bdc213`, and misses the bar.** About half of that buys four times the load on a spinning disk. The rest could be bought back with memory and with longer naps, and
 both are scarcer than CPU: a node's share of the peak takes a quarter of one of these cores. [Release 0.2's runs](release-0.2.md#the-whole-peak) have the cost at the whole peak.
 
+## A sixth round: the size of a request
+
+`clippy::large_futures` showed that a read's state is 4 kB where it asks the quorum, and 42 kB one call further up. Each of the functions that pass it on to the line's admission held its own copies.
+So every connection, and every request on an extra thread, carried 46 kB. The read is now boxed before the first of them.
+
 ## Deleting a batch
 
 A batch of 1,000 keys was meant to take two trips: two halves of one trip each. It had never been timed. Of some 4,000 packets

@@ -63,7 +63,17 @@ A change of tags read the object only to judge rights and quota. Where the bucke
 ## What is left of known issue 56
 
 Completions of uploads in parts do not keep their place: each renews its permit with a lead of up to 1.9 s, and so makes plain writes late. Of 12 clients that kept completing one key, up to 3 of 57 uploads failed, and GET p99 was 10 to 11 trips.
-Beside three such clients, the p99 of plain writes was 7 to 17 trips. Untried: to run a completion in `keeping_its_place`, and to drop the lead.
+Beside three such clients, the p99 of plain writes was 7 to 17 trips. With completions in four trips those figures are no better: 3 to 7 of 60 to 77 fail, and plain writes take 10 to 19 trips.
+
+**Letting a completion keep its place made it worse.** It then holds the key's turn while it renews its permit, which others could have done meanwhile. Of the 12 clients' uploads, at equal and unequal distances, with
+every site up and one away:
+
+| | Made | Failed |
+|---|---|---|
+| As it is | 53, 52; 74, 73 | 7, 7; 3, 3 |
+| Keeping its place | 28, 26; 41, 46 | 12, 15; 5, 2 |
+
+One key takes a completion about every six trips, so twelve clients at 200 ms wait 14 s on average, of the 20 that a request has. Only a completion that may count as overwritten, and needs no turn, would end that.
 
 ## What it costs
 
@@ -75,9 +85,10 @@ Beside three such clients, the p99 of plain writes was 7 to 17 trips. Untried: t
 - Until an upgrade from 0.3 has ended, registers keep their turns by leads, without the jump and the shifted clock. An operator's change gets the greatest lead instead.
 - `table` has grown: the queue and the riders are more code than the leads were.
 
-## Not run yet
+## On real processes
 
-- The fix of the last wrong guess. Without it, `a_far_change_of_tags_gets_its_turn_among_near_writers_who_never_pause` fails under the shifts 2000 and 3000, and two plain writes failed beside completions.
-- The model of turns, with its corrected claim.
-- Any test with real processes, so neither the S3 path of tags in two trips nor an upgrade from 0.3.
-- `read_does_not_chase_completions` has no test that is known to fail without it. The random runs and the outside checker still have their excuses for waits among swaps.
+The first change of tags on a real node overflowed a thread's stack, in a build at optimisation level 1: its function had a frame of 1.2 MB. The simulator has no S3 front, and so never showed it.
+An `async fn` that takes a future holds it twice, and [such wrappers nest](cpu.md#a-sixth-round-the-size-of-a-request). The swap is now boxed first, and extra threads get the 8 MiB that the first one has.
+
+`read_does_not_chase_completions` has no test that is known to fail without it. The random runs and the outside checker still have their excuses for waits among swaps.
+Turns by leads lost their shifted clock, which format 7 still needs where ballots are far ahead: known issue 125.

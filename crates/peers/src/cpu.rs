@@ -112,10 +112,13 @@ impl Cpu {
 
     /// Waits until repair may work on one more page or block.
     pub async fn turn_of_repair(&self) {
-        if self.turn(Urgency::new(Priority::BACKGROUND)).await.is_err() {
+        while self.turn(Urgency::new(Priority::BACKGROUND)).await.is_err() {
             let _alone = self.refused_repair.lock().await;
             if !self.turns.lock().queue.is_empty() {
                 sleep(REPAIR_FLOOR).await;
+            }
+            if rule("repair_has_a_floor") {
+                break;
             }
         }
     }

@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc, time::Duration};
 
 use cobble_model::NodeId;
 use cobble_objects::{Bucket, Versioning};
-use cobble_sim::{Setup, World, needs_rule};
+use cobble_sim::{Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -166,6 +166,19 @@ fn reads_do_not_chase_the_changes_of_a_key() {
 fn nor_its_completions() {
     let seen = at_equal_distances(false, &[(Complete, 6), (Get, 6)]);
     assert!(seen[1].percentile(100) <= 15.0, "{seen:?}");
+}
+
+/// Known issue 56.
+#[test]
+fn twelve_sites_that_keep_completing_uploads_of_one_key_all_succeed() {
+    known_issue(Shows::OnSomeDraws, "completions failed", || {
+        let seen = Crowd { seconds: 60, round_trips: (200, 200), has_a_site_away: false }.run(&[
+            (Complete, 12),
+            (Get, 3),
+            (List, 2),
+        ]);
+        assert!(seen[0].failed == 0, "completions failed: {seen:?}");
+    });
 }
 
 #[test]

@@ -6,7 +6,7 @@ use cobble_cluster::Error;
 use cobble_model::NodeId;
 use cobble_sim::{Failure, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::{join, join_all};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::staging::set_round_trip;
 
@@ -102,6 +102,25 @@ fn a_flood_starves_no_other_member() {
             let (flood, quiet) = join(offer(w, nodes, capacity * 3, 6), offer(&w.for_member(1), nodes, 30, 6)).await;
             assert!(!flood.refused.is_empty());
             assert!(quiet.refused.is_empty() && longest(&quiet.served) < Duration::from_millis(1500));
+        });
+    });
+}
+
+#[test]
+fn repair_goes_on_through_a_flood() {
+    needs_rule("repair_has_a_floor", || {
+        run(async |w| {
+            let (capacity, nodes) = (capacity(w).await, &w.nodes());
+            let repair = w.on(nodes[0], |cluster| async move {
+                sleep(Duration::from_secs(5)).await;
+                let (end, mut turns) = (Instant::now() + Duration::from_secs(5), 0);
+                while timeout_at(end, cluster.cpu().turn_of_repair()).await.is_ok() && Instant::now() < end {
+                    turns += 1;
+                }
+                Ok::<_, Error>(turns)
+            });
+            let (flood, turns) = join(offer(w, nodes, capacity * 3, 12), repair).await;
+            assert!(!flood.refused.is_empty() && matches!(turns, Ok(10..=250)), "{turns:?}");
         });
     });
 }

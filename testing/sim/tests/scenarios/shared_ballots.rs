@@ -127,6 +127,7 @@ fn six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead() {
     needs_rule("oldest_ticket_goes_first", || take_turns_an_hour_ahead(Format::NEWEST));
 }
 
+/// Known issue 125.
 #[test]
 fn so_they_do_before_an_upgrade_has_ended() {
     known_issue(Shows::OnSomeDraws, "Overloaded", || take_turns_an_hour_ahead(Format::RELEASE_0_3));
