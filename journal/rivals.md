@@ -90,5 +90,9 @@ One key takes a completion about every six trips, so twelve clients at 200 ms wa
 The first change of tags on a real node overflowed a thread's stack, in a build at optimisation level 1: its function had a frame of 1.2 MB. The simulator has no S3 front, and so never showed it.
 An `async fn` that takes a future holds it twice, and [such wrappers nest](cpu.md#a-sixth-round-the-size-of-a-request). The swap is now boxed first, and extra threads get the 8 MiB that the first one has.
 
+**Deletions of the `null` version still starved,** for up to 54 s beside three writers, although their scenario passed. A key's last version goes in two steps. Each drew a new ticket, so a writer always came between them,
+and made a new last version. Both steps now share one ticket and one deadline, and a deletion that has been overtaken once takes up its place again straight after its first step.
+The slowest of three runs took 8, 8 and 13 s, in place of 53, 53 and 54 (`test_null_deletions.py`). We did not try the two halves apart.
+
 `read_does_not_chase_completions` has no test that is known to fail without it. The random runs and the outside checker still have their excuses for waits among swaps.
 Turns by leads lost their shifted clock, which format 7 still needs where ballots are far ahead: known issue 125.

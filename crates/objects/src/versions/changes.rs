@@ -1,9 +1,12 @@
 //! Adding and deleting versions. Each request reads the key's head, [updates its archive](Objects::update_archive), and takes
 //! effect at one [step](Objects::step). If another request's step comes first, it begins again.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
-use cobble_cluster::requester::note_progress;
+use cobble_cluster::{Swap, requester::note_progress};
 use cobble_model::{
     Stamp, Watermark,
     lock::{Authority, Locked},
@@ -213,21 +216,41 @@ impl Objects {
         // Oldest first, so that no version is promoted only to be deleted.
         let mut order: Vec<_> = ids.iter().copied().enumerate().collect();
         order.sort_by_key(|(_, id)| *id);
-        let mut outcomes = vec![Removal::Absent; ids.len()];
+        let outcomes = &Mutex::new(vec![None; ids.len()]);
         for some in order.chunks(REMOVALS_IN_STEP.get()) {
-            let mut left = some.to_vec();
-            while !left.is_empty() {
-                let doubted = Mutex::default();
-                let attempt = |seen| self.try_removal(seen, (&left, &doubted), &authorities, count, &condition);
-                let removals = self.change_versions(bucket, key, attempt).await?;
-                let mut removals = removals.into_iter();
-                left.retain(|(index, _)| removals.next().flatten().map(|it| outcomes[*index] = it).is_none());
-            }
+            let left = || Vec::from_iter(some.iter().copied().filter(|(index, _)| outcomes.lock()[*index].is_none()));
+            let (doubted, has_stepped) = (&Mutex::default(), &AtomicBool::new(false));
+            let (authorities, condition) = (&authorities, &condition);
+            let attempt = |seen| async move {
+                let ids = left();
+                let Attempt::Done(removals) =
+                    self.try_removal(seen, (&ids, doubted), authorities, count, condition).await?
+                else {
+                    return Ok(Attempt::Again);
+                };
+                ids.iter().zip(removals).for_each(|((index, _), removal)| outcomes.lock()[*index] = removal);
+                doubted.lock().clear();
+                if left().is_empty() {
+                    return Ok(Attempt::Done(()));
+                }
+                // A key's last version goes in two steps, and a new null version has come between them once already.
+                if has_stepped.swap(true, Relaxed) {
+                    Box::pin(self.queue_again(bucket, key)).await?;
+                }
+                Ok(Attempt::Again)
+            };
+            self.change_versions(bucket, key, attempt).await?;
         }
+        let outcomes: Vec<_> = outcomes.lock().iter().flatten().copied().collect();
         if outcomes.iter().any(|outcome| matches!(outcome, Removal::Removed { .. })) {
             self.follow_up(bucket, key).await;
         }
         Ok(outcomes)
+    }
+
+    /// Takes up the place among rivals that the request's last step has ended, by a swap that is refused.
+    async fn queue_again(&self, bucket: &Bucket, key: &str) -> Result<()> {
+        self.swap_in_turn(bucket, &bucket.object_key(key), Swap::idle(), None).await.map(drop)
     }
 
     /// A version without an outcome needs another attempt. `doubted` are those that an earlier step may have removed.
