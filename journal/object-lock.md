@@ -41,6 +41,17 @@ Delete markers are not locked, as in S3. So a thief can bring pruned files back,
   Allowing a second of slack would let wrong clocks end a lock early, so the deletion waits instead.
 - Signature version 2 covers neither `?retention` nor `?legal-hold`. So whoever had a presigned URL for an upload could add one, and lift a hold or lock the object for a century. Both now need version 4, and a unit test
   demands the same of every parameter that a later operation brings.
+- I took it that keeping every version was enough. A tester found no way to remove one in 23 kinds of request, but began an upload in parts and completed it later. S3 dates that by its start, so the guide's rescue
+  fetched the thief's bytes. In a bucket with object lock it is now dated by its completion.
+
+## What we measured
+
+| What | Result |
+|---|---|
+| The model, with holds, a rolling default and a stale null write | 1,334,201 states. Both broken variants are caught. It leaves out the bucket's register and time, which scenarios test |
+| `cobble-sim run --locks`, at `22d0504` | 400 of 400 seeds pass, 120 with `--shards`, and 60 with `--small-limits`. If a step need not follow the head that it read, 10 of 10 fail |
+| `faults.py locks`, with six absences of a site | 283 contested versions: 141 kept, 142 deleted, no breach |
+| Ceph's 39 tests | all pass |
 
 ## What is left
 

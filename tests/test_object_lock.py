@@ -3,6 +3,7 @@
 import datetime
 import json
 import sys
+import time
 import uuid
 
 import pytest
@@ -90,6 +91,17 @@ def test_a_new_version_has_the_lock_that_it_asks_for_or_else_the_default(cluster
     for kept in (own, plain):
         assert not any(works(cluster.s3(node).delete_object, **kept) for node in cluster.nodes)
         assert s3.get_object(**kept)["Body"].read() == b"hello"
+
+
+def test_an_upload_that_was_begun_long_ago_makes_no_version_in_the_past(s3, at):
+    upload = at | {"UploadId": s3.create_multipart_upload(**at)["UploadId"]}
+    parts = {"Parts": [{"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=b"pay us")["ETag"]}]}
+    time.sleep(2)
+    by_put(s3, at, {})
+    first, repeated = (s3.complete_multipart_upload(**upload, MultipartUpload=parts)["VersionId"] for _ in range(2))
+    late, honest = s3.list_object_versions(Bucket=at["Bucket"])["Versions"]
+    assert first == repeated == late["VersionId"]
+    assert s3.head_object(**at)["LastModified"] == late["LastModified"] >= honest["LastModified"]
 
 
 def test_compliance_can_only_be_made_longer_and_governance_yields_to_a_bypass(s3, at):
