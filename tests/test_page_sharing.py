@@ -199,6 +199,10 @@ def test_a_domain_is_added_only_once_its_dns_names_the_account(cluster, person, 
     person.wait_for("dialog table", host)
     assert visit_site(cluster, host) == b"home"
     assert [it["outcome"] for it in cluster.nodes[0].json("audit") if host in it["subject"]] == ["done"]
+    for action, answer in (("DeleteDomain", 403), ("AddDomain", b"home")):
+        fields = {"Action": action, "Bucket": person.bucket, "Host": host.upper()}
+        assert call(cluster.nodes[0], fields, person.key)[0] == 200
+        wait_for(action, lambda answer=answer: visit_site(cluster, host) == answer)
 
     zone |= {f"_cobble.{it}": [others] for it in ("store.localhost", "x.web.test", "other.test")}
     for wanted, where, why in [

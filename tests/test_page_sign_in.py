@@ -255,6 +255,9 @@ def test_signing_up_through_the_provider_never_leads_into_the_account_of_a_names
         pass_provider(person, f"Sign in at {provider}", login)
         person.wait_for(".empty", "Make your first one")
         names += person.texts(".account")
+        node, key = person.cluster.nodes[0], person.session_key()
+        [method] = re.findall("<Id>(.*?)</Id>", call(node, {"Action": "ListSignInMethods"}, key)[1])
+        assert call(node, {"Action": "DeleteSignInMethod", "Id": method}, key)[0] == 403
         person.forget_session()
     assert names[0] == "newcomer" and names[1] == names[2] and names[1].startswith(f"{person.name}-")
 

@@ -19,7 +19,7 @@ use cobble_cluster::{
     requester::regardless,
 };
 use cobble_model::{
-    Content, Entry, Key, Stamp, UploadId, Watermark,
+    Content, Entry, Key, Kind, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
     shard_move::{self, Access},
     swap::Lineage,
@@ -91,12 +91,14 @@ impl Objects {
             was_tested.store(true, Relaxed);
             test(held)
         };
+        let adds_or_removes_a_version = bucket.fence.is_some() && key.kind() == Kind::OBJECT && !claims.are_kept();
         let swap = Swap {
             keeps_blocks: claims.are_kept(),
             frees_room: matches!(claims, Claims::Kept | Claims::Promoted(_)),
             passes_fence: bucket.fence.is_some(),
             base: bounds.map(|it| it.latest_base).filter(|_| rule("completion_keeps_to_its_permit")),
             least: bounds.map(|it| it.above).unwrap_or_default(),
+            latest_step: (adds_or_removes_a_version && rule("step_heeds_a_later_seal")).then(|| bucket.state.step()),
             ..Swap::new(content, &test)
         };
         match self.swap_in_turn(bucket, key, swap, upload).await? {

@@ -55,7 +55,8 @@ impl Call<'_> {
     }
 
     pub(super) async fn remove_domain(&self) -> Result<String> {
-        let (objects, bucket, host) = (&self.context.objects, self.own_bucket().await?, self.get("Host")?);
+        let (objects, bucket, given) = (&self.context.objects, self.own_bucket().await?, self.get("Host")?);
+        let host = &cobble_names::host(given).unwrap_or_else(|_| given.into());
         // Any other host would get a record that nothing bounds.
         if !objects.domains_of(&bucket).iter().any(|own| own == host) {
             return Ok(String::new());

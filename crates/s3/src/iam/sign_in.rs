@@ -159,6 +159,13 @@ impl Call<'_> {
             // An earlier try may have removed it without reaching every node.
             return Ok(self.context.objects.remove_method(&self.signer.id, handle).await.map(|()| String::new())?);
         };
+        // Its holder could otherwise sign up again and again, each time with a new quota.
+        let is_its_origin = matches!(method.credential, Credential::Provider { .. }) && !method.was_added_by_a_key;
+        require!(
+            !(is_its_origin && self.context.names.settings().provider.signs_up),
+            AccessDenied,
+            "You joined with this identity, so only an operator's link can replace it."
+        );
         let removed = self.context.objects.remove_method(&self.signer.id, handle);
         self.record("remove sign-in", kind(&method.credential), removed).await
     }

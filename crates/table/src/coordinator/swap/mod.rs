@@ -52,12 +52,14 @@ pub struct Swap<'a> {
     pub passes_fence: bool,
     /// What its stamp must pass.
     pub least: Watermark,
+    /// The step of the bucket's record by whose settings it was made. A later seal refuses it, as a failed test does.
+    pub latest_step: Option<u64>,
 }
 
 impl<'a> Swap<'a> {
     pub fn new(content: Option<Content>, test: Test<'a>) -> Self {
         let (remake, base, keeps_blocks, frees_room, passes_fence, least) = Default::default();
-        Self { content, test, remake, base, keeps_blocks, frees_room, passes_fence, least }
+        Self { content, test, remake, base, keeps_blocks, frees_room, passes_fence, least, latest_step: None }
     }
 
     /// One that changes nothing, and so only finds out what the key holds.

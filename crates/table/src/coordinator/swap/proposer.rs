@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use cobble_model::{
     Ballot, Content, Entry, Key, Kind, NodeId, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
-    shard_move::{Access, refuses_plain_writes, refuses_writes, turns_writes_away},
+    shard_move::{self, Access, refuses_plain_writes, refuses_writes, turns_writes_away},
     swap::{Fate, FirstAttempt, Lineage, needs_a_second_look},
     verdict::Holding,
 };
@@ -158,7 +158,10 @@ impl<C> Proposer<'_, C> {
             {
                 Some(Swapped::Refused)
             }
-            Fate::NotMade => (!(self.swap.test)(base.live())).then_some(Swapped::Refused),
+            Fate::NotMade => {
+                let is_stale = self.swap.latest_step.is_some_and(|step| shard_move::number(base.seal) > step);
+                (!(self.swap.test)(base.live()) || is_stale).then_some(Swapped::Refused)
+            }
         }
     }
 

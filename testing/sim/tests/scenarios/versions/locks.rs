@@ -7,7 +7,7 @@ use cobble_model::{
     mutation,
 };
 use cobble_objects::{Bucket, DAY, Error, Quota, Removal, VersionId, VersionRule, Versioning};
-use cobble_sim::{Failure, Setup, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, Shows, known_issue, needs_rule};
 use futures::future::join;
 use tokio::time::{Duration, sleep};
 
@@ -138,6 +138,41 @@ fn a_new_default_holds_through_a_gateway_that_has_not_heard_of_it() {
             assert!(s.is_kept(s.w.put_version(s.far, &s.bucket, "k").await.unwrap()).await);
         })
     });
+}
+
+/// A deletion and a write have read their heads, and stall at this call while the bucket gets a rolling default.
+fn stalls_over_the_switch(call: &'static str) {
+    for deletes in [true, false] {
+        scene_in(calm(), async |s| {
+            let [_, id] = [s.put().await, s.put().await];
+            s.w.converge().await;
+            let stalled = s.w.net().hold(Calls::named(call).from(s.far));
+            let request = async {
+                match deletes {
+                    true => drop(s.w.delete_versions(s.far, &s.bucket, "k", &[id]).await),
+                    false => drop(s.w.put_version(s.far, &s.bucket, "k").await),
+                }
+            };
+            let switch = async {
+                stalled.catches(2).await;
+                s.set_default(Some(ROLLING)).await;
+                stalled.release();
+            };
+            join(request, switch).await;
+            assert!(s.is_kept(id).await, "the version that was current is unprotected");
+        })
+    }
+}
+
+#[test]
+fn a_step_that_read_its_head_before_a_rolling_default_goes_by_it() {
+    needs_rule("step_heeds_a_later_seal", || stalls_over_the_switch("PrepareSwap"));
+}
+
+/// Known issue 140.
+#[test]
+fn so_does_one_that_had_been_sent_already() {
+    known_issue(Shows::OnSomeDraws, "is unprotected", || stalls_over_the_switch("AcceptSwap"));
 }
 
 #[test]
