@@ -43,6 +43,9 @@ Delete markers are not locked, as in S3. So a thief can bring pruned files back,
   demands the same of every parameter that a later operation brings.
 - I took it that keeping every version was enough. A tester found no way to remove one in 23 kinds of request, but began an upload in parts and completed it later. S3 dates that by its start, so the guide's rescue
   fetched the thief's bytes. In a bucket with object lock it is now dated by its completion.
+- A step looked at the seal only when it read its head. The tester froze a gateway amid 120 requests and turned protection on: 15 of 33 deletions then removed a current version. The swap's prepare now heeds the seal too, at no cost.
+  An accept that is already on its way still passes (known issue 140). Refusing it needs the step in `AcceptSwap`, which is a new call. Even then, one that an absent replica took before the seal could surface later, as any failed write can.
+  Only a fence on all three replicas would stop that, and the switch would then not work with a site away.
 
 ## What we measured
 

@@ -453,6 +453,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Nor by a null version | `lock_keeps_versioning_enabled`, `null_version_heeds_the_lock` | `versioning_stays_enabled`, `a_gateway_that_takes_versioning_for_suspended_replaces_no_locked_null_version` |
 | Nor by wrong clocks | `locks_wait_for_the_proven_time` | `no_clock_ends_a_retention` |
 | A new default holds at once | `change_of_lock_seals_the_shards` | `a_new_default_holds_through_a_gateway_that_has_not_heard_of_it` |
+| Also for a step that has read its head | `step_heeds_a_later_seal` | `a_step_that_read_its_head_before_a_rolling_default_goes_by_it` |
 | A rolling default protects old files | `rolling_default_keeps_the_current_version`, `rolling_default_keeps_what_is_replaced`, `rolling_default_outlasts_its_end` | the two in `versions/locks.rs` that name it |
 
 ## Multipart uploads and copies
