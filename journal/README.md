@@ -179,6 +179,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [given-up-probes.md](given-up-probes.md): a request that was given up replaced a write of five minutes later, since TCP's probes prove nothing
 - [attempts-to-break-format-8.md](attempts-to-break-format-8.md): what broke and what held among the first fixes of disks, the S3 front and the admin API
 - [dead-runs.md](dead-runs.md): no listing has empty pages, and replicas skip runs of deleted keys on which they agree
+- [large-listings.md](large-listings.md): hashed shards against ranges, and listing 256 of them by hashes and scouts
+- [bulk-work.md](bulk-work.md): moves, expiry and erasure in bundles, and hints for the sweep
 - [bug-82-date-of-an-upload.md](bug-82-date-of-an-upload.md): an upload in parts was dated by its end
 - [bug-84-block-tied-to-its-partition.md](bug-84-block-tied-to-its-partition.md): a long upload failed with a site lost and a node full
 - [bug-secret-never-shown.md](bug-secret-never-shown.md): a rotation took effect and kept its secret, and an expired key's successor never expired

@@ -60,6 +60,8 @@ move can take effect sooner than about eight seconds after a load begins, and at
 35 times a node's share. A bucket that is filled as soon as it is made would be refused for that long. The price is one more move for every little
 bucket. A bucket that has shrunk and then meets such a load is still refused in part until it has spread.
 
+Little buckets have since [stopped shrinking](bulk-work.md#small-buckets-stay), and copies are now bulk work.
+
 ## What went wrong on the way
 
 - **The model found a wrong answer that the design and a review by reading had both missed.** At first a move could begin with one old replica

@@ -40,6 +40,7 @@ With that mended, 50 MiB were left, and one deletion still failed: the first, wh
 ## What it costs, and what is left
 
 On a full disk, removing tags or making an object private gets 507 once the quarter is used. Deleting the object still works. Until an upgrade has ended, the count is not saved.
+Tombstones themselves have no floor: deleting thousands of tiny objects with long keys can fill a disk whose index cannot be compacted.
 A second copy of a folder does not start if the disk has had no free byte since the first.
 
 **Tests.** The scenarios in [the list of rules](rules.md), `reclaiming_on_a_tight_disk_takes_no_room_where_keys_are_longer_than_values`, and four slow tests on real nodes:
