@@ -53,6 +53,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [stamp-clock.md](stamp-clock.md): keeping a write that failed from undoing later ones, whatever the wall clocks say
 - [outside-checks-of-the-last-fixes.md](outside-checks-of-the-last-fixes.md): attacks on the last fixes of lost data and wrong answers
 - [attempts-to-break-permits-and-sign-ins.md](attempts-to-break-permits-and-sign-ins.md): what broke and what held among completions by swaps, rebuilt references, fresh starts, priorities and sign-ins
+- [attempts-to-break-locks-and-stand-ins.md](attempts-to-break-locks-and-stand-ins.md): what broke and what held among object lock, rivals, bulk work, stand-ins and disks
 - [dates-while-stamps-lead.md](dates-while-stamps-lead.md): the dates of uploads in parts while stamps are ahead, and a folder that came back
 - [wrong-clocks.md](wrong-clocks.md): keeping fences from refusing writes, and collection and signatures going, when clocks jump
 - [planner.md](planner.md): planning a layout that moves the least
