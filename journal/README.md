@@ -21,7 +21,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [inline-size.md](inline-size.md): how large a body lives in its entry
 - [blocks.md](blocks.md): where blocks go, and when they may be freed
 - [homes.md](homes.md): putting a bucket near its members, before anybody knows who will use it
-- [popular-buckets.md](popular-buckets.md): when a bucket leaves its home by itself
+- [popular-buckets.md](popular-buckets.md): why a bucket that everybody uses does not yet leave its home by itself
 - [moving-shards.md](moving-shards.md): moving and splitting a bucket while it is in use
 - [objects.md](objects.md): buckets and objects in terms of entries
 - [conditional-writes.md](conditional-writes.md): compare-and-set from absence, in two trips, among plain writes

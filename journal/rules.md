@@ -410,7 +410,6 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | | `frozen_set_reopens` | `tags_can_be_changed_in_every_stage` |
 | No hold stays without need | `move_waits_for_its_replicas` | `a_move_that_cannot_begin_holds_up_nobodys_garbage` |
 | | `orphaned_holds_are_lifted` | `a_bucket_can_be_deleted_in_mid_move_only_if_both_sets_together_are_empty` |
-| A bucket that everybody uses leaves a full line, until they stop | `popular_bucket_leaves_its_home`, `popular_bucket_stays_away` | `a_bucket_leaves_a_home_whose_line_its_visitors_fill_and_returns_once_they_have_gone` |
 | A deletion that was left open stops no move | `move_ends_an_open_deletion` | `a_bucket_moves_although_a_deletion_is_open_that_has_sealed_nothing` |
 
 ## Versions

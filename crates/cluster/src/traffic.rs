@@ -4,7 +4,6 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_host::net::Congestion;
 use cobble_model::{BucketId, Site, shards::Traffic};
 use cobble_peers::rpc::{Call, Router};
 use futures::future::join_all;
@@ -18,6 +17,8 @@ use crate::{
 };
 
 const TICK: Duration = Duration::from_secs(5);
+/// The time constant of [`Traffic::lately`].
+const MEMORY: Duration = Duration::from_secs(3600);
 
 struct Meter {
     name: Box<str>,
@@ -46,7 +47,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
         let ask = |mate| timeout(LAN_TIMEOUT, cluster.peers.call(mate, &GetTraffic { bucket, of_whole_site: false }));
         let others = join_all(mates.map(ask)).await.into_iter().flatten().flatten();
         let own = cluster.meters.0.lock().get(&bucket).map(|meter| {
-            let fresh = meter.since_tick as f32 / Traffic::MEMORY.as_secs_f32();
+            let fresh = meter.since_tick as f32 / MEMORY.as_secs_f32();
             Traffic { lately: meter.traffic.lately + fresh, ..meter.traffic }
         });
         Ok(others.chain(own).sum())
@@ -57,7 +58,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
     loop {
         let began = Instant::now();
         sleep(TICK).await;
-        let (elapsed, memory) = (began.elapsed().as_secs_f32(), Traffic::MEMORY.as_secs_f32());
+        let (elapsed, memory) = (began.elapsed().as_secs_f32(), MEMORY.as_secs_f32());
         cluster.meters.0.lock().retain(|_, Meter { since_tick, traffic, .. }| {
             let count = std::mem::take(since_tick) as f32;
             *traffic =
@@ -90,14 +91,6 @@ impl Cluster {
 }
 
 impl Cluster {
-    /// Whether a site's line is turning third copies away, in either direction.
-    pub fn is_line_short_of_room(&self, site: &Site) -> bool {
-        self.peers.membership.in_site(site).first().is_some_and(|&node| {
-            let Congestion { up, down, .. } = self.peers.lines.congestion(node);
-            up.max(down) > Congestion::BUSY
-        })
-    }
-
     /// The bytes that each kind of call has taken over the site's line, to or from this node, since its start.
     pub fn line_bytes(&self, direction: crate::Direction) -> impl Iterator<Item = (&'static str, u64)> {
         self.peers.lines.bytes_by_call(direction).map(|(id, bytes)| (crate::message_name(&[id]), bytes))

@@ -171,16 +171,6 @@ pub struct Traffic {
     pub lately: f32,
 }
 
-impl Traffic {
-    /// The time constant of [`Self::lately`].
-    pub const MEMORY: Duration = Duration::from_secs(3600);
-
-    /// The requests of the last hour or so.
-    pub fn count(self) -> f32 {
-        self.lately * Self::MEMORY.as_secs_f32()
-    }
-}
-
 impl std::iter::Sum for Traffic {
     fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
         parts.fold(Self::default(), |sum, part| Self { now: sum.now + part.now, lately: sum.lately + part.lately })

@@ -111,7 +111,6 @@ impl Objects {
         objects.cluster.spawn(upkeep::reclaiming::run(objects.clone()));
         objects.cluster.spawn(upkeep::revival::run(objects.clone()));
         objects.cluster.spawn(upkeep::fitting::run(objects.clone()));
-        objects.cluster.spawn(upkeep::spreading::run(objects.clone()));
         objects.cluster.spawn(upkeep::forced_deletion::run(objects.clone()));
         objects.cluster.spawn(writes::inherited_uploads::end_all_before_the_switch(objects.clone()));
         objects

@@ -77,14 +77,14 @@ impl Objects {
 
     async fn move_if_better(self: &Arc<Self>, bucket: &Bucket, count: usize) -> Result<()> {
         let layout = self.cluster.layout().ok_or(cobble_cluster::Error::NoLayout)?;
-        let is_due = |home: &Option<Site>, fresh: &[_]| {
+        let home = bucket.home.as_deref().map(Site::from);
+        let is_due = |fresh: &[_]| {
             count != bucket.shards().len() || shards::have_strayed(&layout, home.as_ref(), bucket.shards(), fresh)
         };
-        if is_due(&bucket.home.as_deref().map(Site::from), &[]) && self.can_move(bucket) {
-            let home = self.home_for_now(bucket, &layout).await;
+        if is_due(&[]) && self.can_move(bucket) {
             let fresh = self.choose_shards(home.clone(), count as u16).await?;
             let current = self.current(bucket).await?;
-            if is_due(&home, &fresh) && current.state == bucket.state {
+            if is_due(&fresh) && current.state == bucket.state {
                 self.begin_move(&current, fresh).await?;
             }
         }

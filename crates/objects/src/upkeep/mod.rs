@@ -10,5 +10,4 @@ pub(crate) mod notice;
 pub(crate) mod pace;
 pub(crate) mod reclaiming;
 pub(crate) mod revival;
-pub(crate) mod spreading;
 pub(crate) mod version_expiry;

@@ -60,7 +60,6 @@ mod shard_moves;
 mod shared_ballots;
 mod short_pages;
 mod spinning;
-mod spreading;
 mod staging;
 mod stamp_clock;
 mod swaps;
