@@ -21,7 +21,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cobble_host::net::{Class, Congestion, NetError, Path as Measured, Service, Transport, Way};
+use cobble_host::net::{Carried, Class, Congestion, NetError, Pacing, Path as Measured, Service, Transport, Way};
 use cobble_model::NodeId;
 use futures::{
     FutureExt,
@@ -159,6 +159,14 @@ impl Transport for Guarded<dyn Transport> {
 
     fn measure(&self, own: Congestion) -> Vec<(NodeId, Measured)> {
         self.inner.measure(own)
+    }
+
+    fn carried(&self) -> Carried {
+        self.inner.carried()
+    }
+
+    fn pace(&self, pacing: Option<Pacing>) {
+        self.inner.pace(pacing);
     }
 
     fn addresses(&self) -> Vec<String> {

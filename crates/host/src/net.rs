@@ -76,6 +76,21 @@ pub struct Path {
     pub congestion: Congestion,
 }
 
+/// The bytes that a node has exchanged with other sites since its start, by [`Class`], with all headers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Carried {
+    pub sent: [u64; 3],
+    pub received: [u64; 3],
+}
+
+/// How fast a node may send long messages to all other sites together, in bytes a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Pacing {
+    /// For [`Class::Bulk`] and [`Class::Repair`] together, and for the second alone.
+    pub long: f64,
+    pub repair: f64,
+}
+
 /// How calls get to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
@@ -112,6 +127,11 @@ pub trait Transport: Send + Sync + 'static {
 
     /// Announces `own` from now on. Returns what was measured since the last call, for each known node that was heard.
     fn measure(&self, own: Congestion) -> Vec<(NodeId, Path)>;
+
+    fn carried(&self) -> Carried;
+
+    /// With `None`, long messages go as fast as the line's queue allows.
+    fn pace(&self, pacing: Option<Pacing>);
 
     /// Where others may find this node, each as `HOST:PORT` or another form that the transport understands.
     fn addresses(&self) -> Vec<String>;

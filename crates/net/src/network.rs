@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     Class, NetError, Service, Transport,
-    net::{Congestion, MAX_MESSAGE, Path},
+    net::{Carried, Congestion, MAX_MESSAGE, Pacing, Path},
     runtime::{expendable, extra_threads},
     uplink::{Lane, Uplink},
 };
@@ -202,6 +202,14 @@ impl Transport for Network {
     fn measure(&self, own: Congestion) -> Vec<(NodeId, Path)> {
         self.shared.act(Engine::follow_rates);
         self.shared.state.lock().engine.measure(own)
+    }
+
+    fn carried(&self) -> Carried {
+        self.shared.state.lock().engine.carried()
+    }
+
+    fn pace(&self, pacing: Option<Pacing>) {
+        self.shared.state.lock().engine.pace(pacing);
     }
 
     fn expect(&self, peer: NodeId, bytes: u32) {

@@ -268,6 +268,16 @@ pub enum Frame {
     },
 }
 
+impl Frame {
+    /// What is no part of a message leaves at once, as small calls do.
+    pub fn class(&self) -> Class {
+        match self {
+            Self::Request { fragment, .. } | Self::Reply(fragment) => class_of(fragment.call).unwrap_or(Class::Request),
+            _ => Class::Request,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Rate {
     /// In a second.

@@ -74,6 +74,7 @@ pub struct Peers {
 pub fn routes(router: &mut Router<Peers>) {
     bulk::routes(router);
     distances::routes(router);
+    lines::routes(router);
     silence::routes(router);
 }
 

@@ -81,9 +81,10 @@ impl LinkEstimate {
 
     /// On that site's line, by its own account.
     pub(crate) fn congestion(&self, now: Instant) -> Congestion {
-        let announced = self.announced.filter(|&(_, at)| now - at < ANNOUNCEMENT_LIFE).map(|(it, _)| it);
-        let is_saturated = self.saturated_at.is_some_and(|at| now - at < SATURATED_FOR);
-        Congestion { is_saturated, ..announced.unwrap_or_default() }
+        let announced = self.announced.filter(|&(_, at)| now - at < ANNOUNCEMENT_LIFE);
+        let Some((announced, heard)) = announced else { return Congestion::default() };
+        // A site that is spared is seldom heard, so only its own word ends that.
+        Congestion { is_saturated: self.saturated_at.is_some_and(|at| heard - at < SATURATED_FOR), ..announced }
     }
 }
 
@@ -106,6 +107,17 @@ mod tests {
         assert!(link_after(spell()).is_queued());
         assert!(link_after(spell().chain([(410, 100)])).is_queued());
         assert_eq!(link_after(spell().chain([(1400, 100)])).round_trip(), Some(Duration::from_millis(100)));
+    }
+
+    #[test]
+    fn a_saturated_site_stays_so_until_it_says_otherwise() {
+        let (mut link, start) = (LinkEstimate::default(), Instant::now());
+        let saturated = Path { congestion: Congestion { is_saturated: true, ..Default::default() }, ..Path::default() };
+        link.note(&[&saturated], start);
+        let later = start + SATURATED_FOR * 5;
+        assert!(link.congestion(later).is_saturated && !link.congestion(start + ANNOUNCEMENT_LIFE).is_saturated);
+        link.note(&[&Path::default()], later);
+        assert!(!link.congestion(later).is_saturated);
     }
 
     #[test]

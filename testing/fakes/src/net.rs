@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     Class, NetError, Service, Transport,
-    net::{Congestion, Leg, MAX_MESSAGE, MAX_STRANGER_MESSAGE, Path},
+    net::{Carried, Congestion, Leg, MAX_MESSAGE, MAX_STRANGER_MESSAGE, Pacing, Path},
 };
 use cobble_model::{NodeId, Site};
 use futures::future::BoxFuture;
@@ -54,6 +54,7 @@ struct Endpoint {
     process: Arc<Process>,
     service: Option<Arc<dyn Service>>,
     congestion: Congestion,
+    carried: Carried,
     /// Since they were last taken.
     paths: BTreeMap<NodeId, Path>,
 }
@@ -101,7 +102,14 @@ impl Network {
     pub fn attach(self: &Arc<Self>, id: NodeId, site: Site, process: Arc<Process>) -> Arc<dyn Transport> {
         self.state.lock().endpoints.insert(
             id,
-            Endpoint { site, process, service: None, congestion: Congestion::default(), paths: BTreeMap::new() },
+            Endpoint {
+                site,
+                process,
+                service: None,
+                congestion: Congestion::default(),
+                carried: Carried::default(),
+                paths: BTreeMap::new(),
+            },
         );
         self.mended.notify_waiters();
         Arc::new(Socket { network: self.clone(), id })
@@ -264,10 +272,14 @@ impl Network {
     }
 
     /// Notes what a message that has arrived shows: its own way, and for a reply that of its request.
-    fn note_arrival(&self, message: Message, inward: Leg, outward: Leg, round_trip: Duration) {
+    fn note_arrival(&self, (message, len): (Message, usize), inward: Leg, outward: Leg, round_trip: Duration) {
         let ((sender, receiver), mut state) = (message.ends(), self.state.lock());
         let congestion = state.endpoints[&sender].congestion;
+        let is_wan = state.endpoints[&sender].site != state.endpoints[&receiver].site;
+        let (class, bytes) = (message.class as usize, if is_wan { len as u64 } else { 0 });
+        state.endpoints.entry(sender).and_modify(|endpoint| endpoint.carried.sent[class] += bytes);
         let Some(endpoint) = state.endpoints.get_mut(&receiver) else { return };
+        endpoint.carried.received[class] += bytes;
         let path = endpoint.paths.entry(sender).or_default();
         (path.congestion, path.round_trip) = (congestion, Some(round_trip));
         for (sum, leg) in [(&mut path.inward, inward), (&mut path.outward, outward)] {
@@ -307,7 +319,7 @@ impl Network {
         let luck = &self.luck_of(message);
         let (time, out, there) = self.send(message, luck, &request)?;
         self.travel(message, luck, time).await?;
-        self.note_arrival(message, there, Leg::default(), out * 2);
+        self.note_arrival((message, request.len()), there, Leg::default(), out * 2);
         let Some(reply) = self.answer(message, request).await else {
             self.miss(message.callee, luck).await;
             return Err(unreachable("the node is down"));
@@ -316,7 +328,7 @@ impl Network {
         let luck = &self.luck_of(message);
         let (time, home, back) = self.send(message, luck, reply.as_deref().unwrap_or_default())?;
         self.travel(message, luck, time).await?;
-        self.note_arrival(message, back, there, out + home);
+        self.note_arrival((message, reply.as_ref().map_or(0, Bytes::len)), back, there, out + home);
         reply.ok_or_else(|| unreachable("the request was dropped"))
     }
 
@@ -377,7 +389,7 @@ impl Transport for Socket {
             let (time, out, there) =
                 network.send(message, luck, &request).ok().filter(|(.., there)| there.lost == 0)?;
             network.travel(message, luck, time).await.ok()?;
-            network.note_arrival(message, there, Leg::default(), out * 2);
+            network.note_arrival((message, request.len()), there, Leg::default(), out * 2);
             network.answer(message, request).await
         }));
     }
@@ -398,6 +410,13 @@ impl Transport for Socket {
         endpoint.congestion = own;
         std::mem::take(&mut endpoint.paths).into_iter().collect()
     }
+
+    fn carried(&self) -> Carried {
+        self.network.state.lock().endpoints.get(&self.id).map(|endpoint| endpoint.carried).unwrap_or_default()
+    }
+
+    /// Classes queue apart here, so long messages hold up no small ones.
+    fn pace(&self, _: Option<Pacing>) {}
 
     fn addresses(&self) -> Vec<String> {
         vec![format!("{:?}:1", self.id)]

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cobble_host::net::{Congestion, Path};
+use cobble_host::net::{Carried, Congestion, Pacing, Path};
 use cobble_model::NodeId;
 
 use super::{Alarm, Engine};
@@ -37,8 +37,9 @@ const MAX_BACKLOG: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Line {
-    loss: f64,
-    packets: f64,
+    /// Of the packets that met no overload, and of all. The first stands still on a busy line, so the second must agree.
+    noise: Loss,
+    loss: Loss,
     pub congestion: Congestion,
     /// The sessions that have measured something since [`Engine::measure`].
     pub heard: foldhash::HashSet<SessionId>,
@@ -81,11 +82,26 @@ impl Meter {
     }
 }
 
+#[derive(Default)]
+struct Loss {
+    share: f64,
+    packets: f64,
+}
+
+impl Loss {
+    fn note(&mut self, missed: f64) {
+        self.packets = (self.packets + 1.0).min(*LOSS_PACKETS.end());
+        self.share += (missed - self.share) / self.packets.max(*LOSS_PACKETS.start());
+    }
+}
+
 impl Line {
     /// `missed` is the number of packets that one which has arrived shows to be lost, or -1 if it was thought lost.
-    pub fn note_loss(&mut self, missed: f64) {
-        self.packets = (self.packets + 1.0).min(*LOSS_PACKETS.end());
-        self.loss += (missed - self.loss) / self.packets.max(*LOSS_PACKETS.start());
+    pub fn note_loss(&mut self, missed: f64, is_noise: bool) {
+        self.loss.note(missed);
+        if is_noise {
+            self.noise.note(missed);
+        }
     }
 
     pub fn state(&self, now: Instant, route: Route) -> LineState {
@@ -93,7 +109,7 @@ impl Line {
             if self.is_capped(route) { meter.backlog(now).saturating_sub(ALLOWANCE) } else { Duration::ZERO }
         };
         LineState {
-            lossy: self.loss > LOSSY,
+            lossy: self.noise.share.min(self.loss.share) > LOSSY,
             congestion: self.congestion,
             sending: excess(&self.sending),
             receiving: excess(&self.receiving),
@@ -121,6 +137,14 @@ impl Engine {
             Some((session.peer, std::mem::take(&mut session.link.path)))
         };
         self.line.heard.drain().filter_map(take).collect()
+    }
+
+    pub fn carried(&self) -> Carried {
+        self.hurrying.rates.lock().carried
+    }
+
+    pub fn pace(&self, pacing: Option<Pacing>) {
+        self.hurrying.rates.lock().pacer.pacing = pacing;
     }
 
     pub fn set_cap(&mut self, cap: Cap, neighbours: Vec<NodeId>) {

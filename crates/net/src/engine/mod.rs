@@ -278,10 +278,9 @@ impl Engine {
             return self.settle(now, id, out);
         }
         let missed = if counter < newest { -1.0 } else { (counter - newest).saturating_sub(1).min(MAX_MISSED).into() };
-        if session.link.note_loss(missed, now - session.heard) && node {
-            self.line.note_loss(missed);
-        }
+        let is_noise = session.link.note_loss(missed, now - session.heard);
         if node {
+            self.line.note_loss(missed, is_noise);
             self.line.heard.insert(id);
         }
         (session.node, session.link.line) = (node, self.line.state(now, route));

@@ -12,6 +12,7 @@
 //! Invariant: this only ever adds to what a window allows, and for no more than a round trip once a queue has formed.
 
 mod estimate;
+mod pacer;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +20,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cobble_host::net::Congestion;
+use cobble_host::{
+    Class,
+    net::{Carried, Congestion},
+};
 use cobble_model::{NodeId, Site};
 use parking_lot::Mutex;
 
@@ -112,6 +116,8 @@ pub struct Rates {
     ticked: Option<Instant>,
     /// For the neighbours.
     pub reports: Vec<Frame>,
+    pub carried: Carried,
+    pub pacer: pacer::Pacer,
 }
 
 /// What the other end of a session allows one message.
@@ -217,6 +223,19 @@ impl Wan {
         Self { rates, site, peer, offer, counted, offered, told, outward, inward }
     }
 
+    pub fn count_sent(&self, class: Class, bytes: u64) {
+        self.rates.lock().carried.sent[class as usize] += bytes;
+    }
+
+    pub fn count_received(&self, class: Class, bytes: u64) {
+        self.rates.lock().carried.received[class as usize] += bytes;
+    }
+
+    /// When the node's pacing lets one more fragment of this class leave.
+    pub fn book(&self, now: Instant, class: Class) -> Instant {
+        self.rates.lock().pacer.book(now, class)
+    }
+
     pub fn on_offer(&mut self, now: Instant, kilobytes: u32) {
         self.offer = Some((f64::from(kilobytes) * 1e3, now));
     }
@@ -265,9 +284,10 @@ impl Wan {
     }
 
     /// Counts a fragment of any long message, hurried or not. Returns [`Mark::on_line`] for it.
-    pub fn on_sent(&mut self, now: Instant, bytes: u64, leave: Option<Leave>) -> u64 {
+    pub fn on_sent(&mut self, now: Instant, (class, bytes): (Class, u64), leave: Option<Leave>) -> u64 {
         self.counted.iter_mut().for_each(|counted| counted.sent += bytes);
         let mut rates = self.rates.lock();
+        rates.pacer.on_sent(now, class);
         rates.count_sent(now, &self.site, PACKET, if let Some(Leave::Share(share)) = leave { share } else { 1.0 });
         let enough = REPORT_AFTER.1.max((rates.up.spare(now) * REPORT_AFTER.0.as_secs_f64()) as u64);
         let (has_queue, other) = (rates.up.has_queue, rates.other(&self.site));

@@ -52,8 +52,26 @@ struct Lane {
     last_lost: Option<u32>,
     /// When the next fragment may be hurried.
     hurry_at: Option<Instant>,
+    /// The time that it has booked under the node's pacing.
+    booked: Option<Instant>,
     /// Runs of fragments to send. Lost ones go to the front.
     queue: VecDeque<(MessageId, std::ops::Range<u32>)>,
+}
+
+impl Lane {
+    /// When the next fragment may leave, but for the node's pacing.
+    fn ready_at(&self) -> Option<Instant> {
+        self.window.ready_at().into_iter().chain(self.hurry_at).min()
+    }
+
+    /// The next fragment has left.
+    fn advance(&mut self) {
+        self.booked = None;
+        self.queue.pop_front_if(|(_, run)| {
+            run.start += 1;
+            run.start == run.end
+        });
+    }
 }
 
 struct Sent {
@@ -83,8 +101,13 @@ impl Window {
 
 impl Flow {
     pub fn new(now: Instant) -> Self {
-        let lane =
-            |class| Lane { window: Window::new(now, class), last_lost: None, hurry_at: None, queue: VecDeque::new() };
+        let lane = |class| Lane {
+            window: Window::new(now, class),
+            last_lost: None,
+            hurry_at: None,
+            booked: None,
+            queue: VecDeque::new(),
+        };
         let lanes = CLASSES.map(lane);
         Self {
             messages: BTreeMap::new(),
@@ -169,8 +192,8 @@ impl Flow {
         }
         for lane in &mut self.lanes {
             for _ in 0..MAX_BURST {
-                let Some((id, fragments)) = lane.queue.front_mut() else { break };
-                let (Some((message, _)), index) = (self.messages.get(id), fragments.start) else { break };
+                let Some((id, index)) = lane.queue.front().map(|(id, run)| (*id, run.start)) else { break };
+                let Some((message, _)) = self.messages.get(&id) else { break };
                 let leave;
                 (leave, lane.hurry_at) = lane.window.leave_for(message, now, sender.link).unzip();
                 if leave.is_some() {
@@ -179,6 +202,12 @@ impl Flow {
                 let is_thumbnail = message.class == Class::Bulk && message.fragments() <= MOST_STARTING_FREELY;
                 if index == 0 && is_thumbnail && sender.link.is_free {
                     lane.window.start_freely(now, round_trip);
+                }
+                if let Some(wan) = &sender.link.wan
+                    && lane.ready_at().is_some_and(|at| at <= now)
+                    && *lane.booked.get_or_insert_with(|| wan.book(now, message.class)) > now
+                {
+                    break;
                 }
                 let hurried = match &sender.link.wan {
                     _ if lane.window.admit(now, round_trip) => None,
@@ -190,12 +219,11 @@ impl Flow {
                 let (counter, before) = (sender.link.cipher.next(), sender.link.traffic.sent);
                 sender.send_fragment(message, index);
                 let bytes = sender.link.traffic.sent - before;
-                let on_line = sender.link.wan.as_mut().map_or(0, |wan| wan.on_sent(now, bytes, leave));
+                let on_line = sender.link.wan.as_mut().map_or(0, |wan| wan.on_sent(now, (message.class, bytes), leave));
                 self.in_flight
-                    .insert(counter, Sent { at: now, class: message.class, message: *id, index, hurried, on_line });
+                    .insert(counter, Sent { at: now, class: message.class, message: id, index, hurried, on_line });
                 sender.expect_answer();
-                fragments.start += 1;
-                lane.queue.pop_front_if(|(_, fragments)| fragments.start == fragments.end);
+                lane.advance();
             }
         }
     }
@@ -203,7 +231,7 @@ impl Flow {
     /// When [`Flow::pump`] next has something to do.
     pub fn deadline(&self, delay: &Delay) -> Option<Instant> {
         let waiting = self.lanes.iter().filter(|lane| !lane.queue.is_empty());
-        waiting.flat_map(|lane| [lane.window.ready_at(), lane.hurry_at]).flatten().chain(self.next_loss(delay)).min()
+        waiting.filter_map(|lane| lane.booked.max(Some(lane.ready_at()?))).chain(self.next_loss(delay)).min()
     }
 
     /// When the oldest fragment in flight counts as lost: sooner if a later packet is known to have arrived.

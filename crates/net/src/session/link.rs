@@ -126,7 +126,8 @@ impl Link {
         let bytes = HEADERS + (size_of::<SessionId>() + size_of_val(&counter) + sealed.len()) as u64;
         self.traffic.received += bytes;
         self.latest = (now.checked_sub(waited).unwrap_or(now), bytes, inward);
-        let ((notice, frame), payload) = postcard::take_from_bytes(rest).ok()?;
+        let ((notice, frame), payload) = postcard::take_from_bytes::<(_, Frame)>(rest).ok()?;
+        self.wan.iter().for_each(|wan| wan.count_received(frame.class(), bytes));
         let Notice { lossy, lost, congestion } = Notice::from_bytes(notice);
         (self.peer_is_lossy, self.path.congestion) = (lossy, congestion);
         let is_saturated = congestion.is_saturated || self.line.congestion.is_saturated;
@@ -163,6 +164,7 @@ impl Sender<'_> {
         let len = self.out.send(link.route, |buffer| link.cipher.seal(link.remote, plain, buffer));
         link.path.outward.packets = link.path.outward.packets.saturating_add(1);
         link.traffic.sent += HEADERS + len as u64;
+        link.wan.iter().for_each(|wan| wan.count_sent(frame.class(), HEADERS + len as u64));
     }
 
     pub fn send_fragment(&mut self, message: &Message, index: u32) {

@@ -1,4 +1,5 @@
-//! The congestion level on one direction of a line: it rises fast while the line's queue is long, and falls slowly.
+//! The congestion level on one direction of a line: it rises fast while the line's queue is long, and falls slowly. On a
+//! line with a budget, it follows the load instead.
 //!
 //! The lower levels only route bodies around the line, which is free, so a short queue is enough to raise them. Each of
 //! the upper levels leaves a tenth of the third copies to repair. The nodes of a site see the same queue, and so agree.
@@ -7,7 +8,10 @@ use std::time::Duration;
 
 use cobble_host::net::Congestion;
 
-use super::gauge::LONG_QUEUE;
+use super::{
+    budget::Budget,
+    gauge::{LONG_QUEUE, Reading},
+};
 
 /// The highest level at which every third copy is sent.
 const STEERING: f64 = Congestion::BUSY as f64;
@@ -25,6 +29,12 @@ const FALL: f64 = 0.8;
 const SLOW_FALL: f64 = 0.3;
 /// By this factor, since members wait for those.
 const DETOURS_END_SOONER: f64 = 3.0;
+/// Under a budget, in levels a second for a whole line of excess. A level is a twentieth of a line's load or more, and shows
+/// after half a second, so with much more the load would swing.
+const GAIN: f64 = 10.0;
+const GAIN_IN_OVERFLOW: f64 = 50.0;
+/// Members go out of their way only for a line that their own calls and blocks fill beyond this.
+const TOO_FULL: f64 = 0.85;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Level(f64);
@@ -41,6 +51,29 @@ impl Level {
             _ if queue > SHORT_QUEUE => by(SLOW_RISE).min(STEERING),
             _ => by(-SLOW_FALL).max(0.0),
         };
+    }
+
+    /// Where the line has a budget, the load decides what gives way. A queue may be of repair's making, or one burst's.
+    pub(super) fn follow_budget(&mut self, budget: Budget, reading: Reading, elapsed: Duration) {
+        let gain = if reading.overflows() { GAIN_IN_OVERFLOW } else { GAIN };
+        let fastest_fall = if self.0 > SHEDDING { FALL * DETOURS_END_SOONER } else { FALL / 2.0 };
+        let by = |excess: f64| self.0 + (gain * excess).max(-fastest_fall) * elapsed.as_secs_f64();
+        self.0 = match budget.excess {
+            _ if self.0 > SHEDDING => by(budget.members - TOO_FULL).min(MOST),
+            excess if budget.members > TOO_FULL => by(excess).clamp(STEERING, MOST),
+            excess if excess > 0.0 => by(excess).clamp(STEERING, SHEDDING),
+            excess if self.0 > STEERING => by(excess).max(STEERING),
+            _ => return self.follow(reading.queue.min(LONG_QUEUE), elapsed),
+        };
+    }
+
+    /// Each node sums up its own errors, so a site's levels would drift apart.
+    pub(super) fn approach(&mut self, hundredths: f64) {
+        self.0 += ((hundredths / 100.0).min(MOST) - self.0) / 8.0;
+    }
+
+    pub(super) fn hundredths(self) -> u16 {
+        (self.0 * 100.0).round() as u16
     }
 
     /// Whether third copies are being turned away.

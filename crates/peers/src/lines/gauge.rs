@@ -16,6 +16,8 @@ use tokio::time::Instant;
 
 /// How long a site's packets say something about this line.
 const MEMORY: Duration = Duration::from_secs(2);
+/// And about the queue that stands on it now.
+const JUST_NOW: Duration = Duration::from_millis(250);
 /// The quickest is looked for among this many packets of each site.
 const SAMPLES: usize = 4;
 const LOSS_HALF_LIFE: Duration = Duration::from_millis(500);
@@ -35,6 +37,8 @@ const RUINOUS_LOSS: f64 = 0.25;
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Reading {
     pub queue: Duration,
+    /// What even the quickest packets of every site have just met. Other sites' queues have no part in it.
+    pub standing: Duration,
     /// A share of the packets.
     pub loss: f64,
 }
@@ -95,6 +99,8 @@ impl Gauge {
         let recent = |&(queue, at): &(Duration, Instant)| (now - at < MEMORY).then_some(queue);
         let typical = median(self.0.values().filter_map(|site| site.queue.as_ref().and_then(recent)));
         let quickest = median(self.0.values().filter_map(|site| site.samples.iter().filter_map(recent).min()));
+        let latest = || self.0.values().filter_map(|site| site.queue.filter(|(_, at)| now - *at < JUST_NOW));
+        let standing = latest().map(|(queue, _)| queue).min().filter(|_| latest().count() >= 2).unwrap_or_default();
         let worst = self.0.iter().max_by(|(_, a), (_, b)| a.lost.total_cmp(&b.lost)).map(|(name, _)| name.clone());
         let (mut packets, mut lost) = (0.0, 0.0);
         let kept = 0.5_f64.powf(elapsed.div_duration_f64(LOSS_HALF_LIFE));
@@ -106,6 +112,7 @@ impl Gauge {
         }
         let reading = |(typical, quickest): (Duration, Duration)| Reading {
             queue: typical.min(quickest.max(LONG_QUEUE)),
+            standing,
             loss: lost / f64::max(packets, FEWEST_PACKETS),
         };
         typical.zip(quickest).map(reading).unwrap_or_default()

@@ -3,6 +3,9 @@
 //! The transport times every packet. From that, a `gauge` finds the queue on this site's own line, which sets its
 //! `congestion` in each direction. Every packet announces that congestion level, so all sites know each other's.
 //!
+//! A queue also shows the line's `capacity`. From then on, and for as long as small calls are much of its load, the site
+//! goes by a `budget` of its nodes' `loads`. That keeps the line just short of full, where it has no queue.
+//!
 //! As the congestion level on a line rises, things give way in this order:
 //!
 //! 1. What costs nobody anything: bodies are sent by other sites, and the site fetches a small body once for all nodes.
@@ -14,26 +17,34 @@
 //! Invariant: all of this only chooses among ways that are each correct. A wrong belief costs time, or a refusal.
 
 mod admission;
+mod budget;
+mod capacity;
 mod congestion;
 mod gauge;
+mod loads;
 mod meter;
 mod pages;
+#[cfg(test)]
+mod tests;
 mod throttle;
 mod transfers;
 mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_host::net::{Congestion, Path};
-use cobble_model::{NodeId, Site};
+use cobble_host::net::{Carried, Congestion, Pacing, Path};
+use cobble_model::{Format, NodeId, Site};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::{
     admission::Admission,
+    budget::{Budget, Load},
+    capacity::Capacity,
     congestion::Level,
     gauge::{Gauge, Reading},
+    loads::{Loads, Report, ReportLoad},
     meter::Meter,
     pages::Pacer,
     throttle::Throttle,
@@ -42,6 +53,7 @@ use self::{
 use crate::{
     Peers, Result,
     links::{LinkEstimate, SLACK},
+    rpc::Router,
 };
 
 pub use self::pages::MAX_PAGE;
@@ -54,6 +66,8 @@ const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
 /// A downlink that has reached this congestion level counts as thin, even after saving bytes has relieved it.
 const THIN_LEVEL: u8 = 3;
 const THIN_FOR: Duration = Duration::from_secs(600);
+/// A relayed body takes up to a trip longer, so an uplink gives up nearly all third copies first.
+const RELAY_LEVEL: u8 = 10;
 /// The wait that one congestion level counts as, when replicas are compared.
 const COST_PER_LEVEL: Duration = Duration::from_millis(4);
 /// The longer wait that a writer takes on to spare a downlink that has no room at all: the longest round trip.
@@ -85,6 +99,9 @@ struct LinesState {
     gauges: [Gauge; 2],
     readings: [Reading; 2],
     levels: [Level; 2],
+    capacities: [Capacity; 2],
+    budgets: [Option<Budget>; 2],
+    loads: Loads,
     thin_until: Option<Instant>,
     is_saturated: bool,
 }
@@ -94,6 +111,39 @@ impl LinesState {
         let [up, down] = self.levels.map(Level::announced);
         Congestion { up, down, is_saturated: self.is_saturated }
     }
+
+    /// Works out the budget from what this node and its neighbours have measured.
+    fn plan(&mut self, direction: Direction, elapsed: Duration) -> Option<Budget> {
+        let (reports, reading) = (self.loads.of_neighbours(direction), self.readings[direction as usize]);
+        let others = reports.clone().map(|report| report.load.map(f64::from));
+        let loads: Vec<_> = [self.loads.own(direction)].into_iter().chain(others).collect();
+        let capacity = &mut self.capacities[direction as usize];
+        capacity.follow(direction, reading, Load::sum(&loads).total(), elapsed);
+        if capacity.is_out_of_hand() {
+            return None;
+        }
+        let rate = mean(reports.clone().filter_map(|report| report.capacity.map(f64::from)).chain(capacity.rate()))?;
+        mean(reports.map(|report| report.level.into()))
+            .inspect(|&level| self.levels[direction as usize].approach(level));
+        Budget::of(rate, &loads)
+    }
+
+    /// For the neighbours, if it matters and it is time to tell them.
+    fn report(&mut self, nodes_in_site: usize) -> Option<ReportLoad> {
+        let reports = [Direction::Out, Direction::In].map(|direction| Report {
+            load: self.loads.own(direction).map(|rate| rate as u32),
+            capacity: self.capacities[direction as usize].rate().map(|rate| rate as u32),
+            level: self.levels[direction as usize].hundredths(),
+        });
+        let matters = |report: &Report| report.matters(nodes_in_site);
+        (reports.iter().any(matters) && self.loads.take_turn_to_report(nodes_in_site, Instant::now()))
+            .then_some(ReportLoad(reports))
+    }
+}
+
+fn mean(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let (sum, count) = values.fold((0.0, 0.0), |(sum, count), value| (sum + value, count + 1.0));
+    (count > 0.0).then(|| sum / count)
 }
 
 impl Lines {
@@ -114,7 +164,7 @@ impl Lines {
     }
 
     /// Takes what the transport has measured in the last `elapsed`.
-    fn update(&self, paths: &[(NodeId, Path)], elapsed: Duration, nodes_in_site: usize) {
+    fn update(&self, paths: &[(NodeId, Path)], carried: Carried, elapsed: Duration, nodes_in_site: usize) {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
         let mut by_site = BTreeMap::<&Site, Vec<&Path>>::new();
         for (node, path) in paths {
@@ -134,13 +184,25 @@ impl Lines {
         self.admission.follow(state.readings, nodes_in_site);
         state.is_saturated = self.admission.is_saturated();
         let members_wait = self.admission.has_waiters();
+        state.loads.note(carried, nodes_in_site, now);
         for direction in [Direction::Out, Direction::In] {
+            let budget = state.plan(direction, elapsed);
+            state.budgets[direction as usize] = budget;
             let (reading, level) = (state.readings[direction as usize], &mut state.levels[direction as usize]);
             // Holding members back shortens the queue, which must not be taken for room.
             let is_short_of_room = members_wait && level.is_shedding();
-            level.follow(if is_short_of_room { Duration::MAX } else { reading.queue }, elapsed);
+            match budget {
+                _ if is_short_of_room => level.follow(Duration::MAX, elapsed),
+                Some(budget) if !reading.is_ruinous() => level.follow_budget(budget, reading, elapsed),
+                _ => level.follow(reading.queue, elapsed),
+            }
             let carried = self.bytes_by_call(direction).map(|(_, bytes)| bytes).sum();
-            self.throttles[direction as usize].tick(elapsed, is_short_of_room || reading.is_long(), carried);
+            self.throttles[direction as usize].tick(
+                elapsed,
+                is_short_of_room || reading.is_long(),
+                carried,
+                budget.map(|it| it.repair),
+            );
         }
         if state.own_congestion().down >= THIN_LEVEL {
             state.thin_until = Some(now + THIN_FOR);
@@ -215,7 +277,7 @@ impl Lines {
     /// Whether a body for two other sites should go to `to` by way of `from`: this site's uplink has a long queue, and
     /// that of `from` has not.
     pub fn should_relay(&self, from: NodeId, to: NodeId) -> bool {
-        let is_full = self.state.lock().levels[Direction::Out as usize].is_shedding();
+        let is_full = self.state.lock().own_congestion().up >= RELAY_LEVEL;
         is_full && !self.is_in_site(from) && !self.is_in_site(to) && self.congestion(from).up <= Congestion::BUSY
     }
 
@@ -233,15 +295,25 @@ impl Lines {
         }
     }
 
-    /// Whether this site's downlink is turning third copies away.
-    fn is_shedding(&self) -> bool {
-        self.state.lock().levels[Direction::In as usize].is_shedding()
+    /// Whether this site's downlink has a budget, or is turning third copies away.
+    fn is_rationed(&self) -> bool {
+        let state = self.state.lock();
+        state.levels[Direction::In as usize].is_shedding() || state.budgets[Direction::In as usize].is_some()
     }
 
     /// Runs a member's small request if this site's line has room for it. It may be dropped before its end.
     pub async fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         self.admission.small(request).await
     }
+}
+
+pub(crate) fn routes(router: &mut Router<Peers>) {
+    router.on(|peers, from, report: ReportLoad| async move {
+        if peers.lines.is_in_site(from) {
+            peers.lines.state.lock().loads.hear(from, report);
+        }
+        Ok(())
+    });
 }
 
 /// Reads the transport's measurements for ever, and acts on them.
@@ -251,7 +323,16 @@ pub async fn run(peers: Arc<Peers>) {
         sleep(tick).await;
         let own = lines.state.lock().own_congestion();
         let paths = peers.net.measure(own);
-        lines.update(&paths, tick, peers.membership.in_site(peers.site()).len());
+        // Until all neighbours report their loads, a node cannot know the site's.
+        let has_reports = peers.formats.state().format >= Format::RELEASE_0_4;
+        let (carried, mates) = (if has_reports { peers.net.carried() } else { Carried::default() }, peers.site_mates());
+        lines.update(&paths, carried, tick, mates.len() + 1);
+        let (uplink, report) = {
+            let mut state = lines.state.lock();
+            (state.budgets[Direction::Out as usize], state.report(mates.len() + 1))
+        };
+        peers.net.pace(uplink.map(|Budget { long, repair, .. }| Pacing { long, repair }));
+        report.inspect(|report| mates.iter().for_each(|&mate| peers.tell(mate, report)));
         let is_full = lines.is_full();
         peers.health.follow(lines.state.lock().links.iter(), is_full);
         if adjusted.elapsed() >= transfers::ADJUST_EVERY {

@@ -119,7 +119,7 @@ impl Lines {
     pub async fn admit_page(&self, source: NodeId, wanted: usize, since: Instant) -> Page<'_> {
         let since = if rule("oldest_copy_comes_first") { since } else { Instant::now() };
         let mut page = self.pacer.turn(source, wanted, since).await;
-        if self.is_shedding() && !self.is_in_site(source) {
+        if self.is_rationed() && !self.is_in_site(source) {
             self.admit_repair_from(source, page.bytes as u32, since).await;
             (page.began, page.throttle) = (Instant::now(), Some(&self.throttles[Direction::In as usize]));
         }

@@ -3,7 +3,7 @@
 //! The transport makes each long transfer yield to members. But many at their slowest still fill a thin line, and a
 //! small block is over before it has learnt anything. So while the line's queue is long, repair gets less than it has
 //! been using, and otherwise more. It always has a tenth of what this node moves over the line, and what has been
-//! missing for longest goes first.
+//! missing for longest goes first. On a line with a [budget](super::budget), that sets the rate.
 
 use std::time::Duration;
 
@@ -12,13 +12,11 @@ use cobble_model::{BLOCK_SIZE, NodeId, mutation::rule};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::{Direction, Lines, waiting::Waiting};
+use super::{Direction, Lines, budget::LEAST_REPAIR_SHARE, waiting::Waiting};
 
 /// In bytes a second. At the least, ten nodes take a quarter of the thinnest line. The most is over twice the fastest.
 const LEAST: f64 = BLOCK_SIZE as f64 / 15.0;
 const MOST: f64 = 64e6;
-/// The share of this node's bytes on the line that repair gets however full that is.
-const LEAST_SHARE: f64 = 0.1;
 /// On a saturated line, a byte counts as this many.
 const COST_WHEN_SATURATED: u32 = 8;
 /// In a second. So repair keeps its rate unless the queue is long for over half of the time.
@@ -54,7 +52,7 @@ impl Default for Throttle {
 
 impl Throttle {
     /// `total` is all that this node has moved in this direction since its start.
-    pub(super) fn tick(&self, elapsed: Duration, is_queue_long: bool, total: u64) {
+    pub(super) fn tick(&self, elapsed: Duration, is_queue_long: bool, total: u64, budget: Option<f64>) {
         let Bucket { rate, credit, used, traffic, carried } = &mut *self.bucket.lock();
         let (seconds, kept) = (elapsed.as_secs_f64(), (-elapsed.div_duration_f64(USE_TIME)).exp());
         *traffic = *traffic * kept + (total - std::mem::replace(carried, total)) as f64 / USE_TIME.as_secs_f64();
@@ -65,9 +63,11 @@ impl Throttle {
             *rate * GROWTH.powf(seconds)
         };
         *rate = changed
-            .max(if is_queue_long && rule("repair_has_its_share") { *traffic * LEAST_SHARE } else { 0.0 })
+            .max(if is_queue_long && rule("repair_has_its_share") { *traffic * LEAST_REPAIR_SHARE } else { 0.0 })
             .clamp(LEAST, MOST);
-        *credit = (*credit + *rate * seconds).min(*rate * BURST.max(elapsed).as_secs_f64());
+        *rate = budget.unwrap_or(*rate);
+        let burst = if budget.is_some() { elapsed } else { BURST.max(elapsed) };
+        *credit = (*credit + *rate * seconds).min(*rate * burst.as_secs_f64());
         *used *= kept;
         self.fetches.wake_first();
     }
@@ -122,7 +122,7 @@ mod tests {
     /// The blocks that repair gets in so many seconds.
     fn blocks(throttle: &Throttle, seconds: usize, is_long: impl Fn(usize) -> bool) -> usize {
         let tick = |tick: usize| {
-            throttle.tick(Duration::from_millis(100), is_long(tick / 10), 0);
+            throttle.tick(Duration::from_millis(100), is_long(tick / 10), 0, None);
             std::iter::from_fn(|| throttle.admits(BLOCK_SIZE as u32).then_some(())).count()
         };
         (0..seconds * 10).map(tick).sum()

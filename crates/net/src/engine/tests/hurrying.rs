@@ -1,6 +1,6 @@
 //! Transfers that start at the rate which their lines have shown before.
 
-use cobble_host::net::Congestion;
+use cobble_host::net::{Congestion, Pacing};
 use cobble_model::Site;
 
 use super::*;
@@ -140,4 +140,17 @@ fn nothing_is_hurried_beyond_a_cap() {
         pass(&mut world, SECOND);
         assert!(transfer(&mut world, &[(0, 1, PHOTO, 0)]).0 > 9.0);
     }
+}
+
+#[test]
+fn all_of_a_nodes_transfers_together_keep_to_its_pacing_and_blocks_do_not_wait_behind_repair() {
+    let mut world = with_known_line(&[0, 1, 2, 3], 3, 20);
+    world.nodes[0].engine.pace(Some(Pacing { long: 1e6, repair: 0.2e6 }));
+    let (start, before) = (world.now, world.nodes[0].engine.carried().sent);
+    let _repair = [1, 2, 3].map(|to| world.start(0, to, Class::Repair, request(1, MIB, 0)));
+    let (_, queue) = transfer(&mut world, &[1, 2, 3].map(|to| (0, to, MIB, 0)));
+    let (seconds, after) = ((world.now - start).as_secs_f64(), world.nodes[0].engine.carried().sent);
+    let [blocks, repair] = [1, 2].map(|class| (after[class] - before[class]) as f64 / seconds);
+    assert!((0.7e6..0.82e6).contains(&blocks) && (0.18e6..0.21e6).contains(&repair), "{blocks} and {repair}");
+    assert!(queue < Duration::from_millis(5), "{queue:?}");
 }

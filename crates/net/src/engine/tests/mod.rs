@@ -158,6 +158,25 @@ fn on_a_lossy_line_parity_spares_small_calls_the_second_round_trip() {
 }
 
 #[test]
+fn parity_ends_with_the_loss_although_the_line_stays_busy() {
+    let mut world = warm(2);
+    let packets_of_calls = |world: &mut World, calls| {
+        world.sent.clear();
+        (0..calls).for_each(|_| _ = world.call(0, 1).unwrap());
+        world.sent.len()
+    };
+    world.loss = 0.02;
+    packets_of_calls(&mut world, 1000);
+    world.loss = 0.0;
+    for node in &mut world.nodes {
+        node.engine.measure(cobble_host::net::Congestion { down: 9, ..Default::default() });
+    }
+    assert_eq!(packets_of_calls(&mut world, 10), 40);
+    packets_of_calls(&mut world, 3000);
+    assert_eq!(packets_of_calls(&mut world, 10), 20);
+}
+
+#[test]
 fn a_stranger_may_only_ask_briefly_and_a_bad_request_is_refused() {
     let mut world = World::new(2, 0);
     let mut call = |node, request| {
