@@ -32,7 +32,7 @@ const DETOURS_END_SOONER: f64 = 3.0;
 /// Under a budget, in levels a second for a whole line of excess. A level is a twentieth of a line's load or more, and shows
 /// after half a second, so with much more the load would swing.
 const GAIN: f64 = 10.0;
-const GAIN_IN_OVERFLOW: f64 = 50.0;
+const GAIN_BEHIND_A_QUEUE: f64 = 50.0;
 /// Members go out of their way only for a line that their own calls and blocks fill beyond this.
 const TOO_FULL: f64 = 0.85;
 
@@ -55,7 +55,7 @@ impl Level {
 
     /// Where the line has a budget, the load decides what gives way. A queue may be of repair's making, or one burst's.
     pub(super) fn follow_budget(&mut self, budget: Budget, reading: Reading, elapsed: Duration) {
-        let gain = if reading.overflows() { GAIN_IN_OVERFLOW } else { GAIN };
+        let gain = if reading.is_long() { GAIN_BEHIND_A_QUEUE } else { GAIN };
         let fastest_fall = if self.0 > SHEDDING { FALL * DETOURS_END_SOONER } else { FALL / 2.0 };
         let by = |excess: f64| self.0 + (gain * excess).max(-fastest_fall) * elapsed.as_secs_f64();
         self.0 = match budget.excess {

@@ -62,6 +62,8 @@ const TICK: Duration = Duration::from_millis(100);
 /// While so few peers are heard that no line can be in trouble.
 const IDLE_TICK: Duration = Duration::from_millis(500);
 const IDLE_PEERS: usize = 3;
+/// After a budget, repair takes this long to grow into the line.
+const RATIONED_FOR: Duration = Duration::from_secs(3);
 const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
 /// A downlink that has reached this congestion level counts as thin, even after saving bytes has relieved it.
 const THIN_LEVEL: u8 = 3;
@@ -103,6 +105,7 @@ struct LinesState {
     budgets: [Option<Budget>; 2],
     loads: Loads,
     thin_until: Option<Instant>,
+    rationed_until: Option<Instant>,
     is_saturated: bool,
 }
 
@@ -185,6 +188,13 @@ impl Lines {
         state.is_saturated = self.admission.is_saturated();
         let members_wait = self.admission.has_waiters();
         state.loads.note(carried, nodes_in_site, now);
+        if state.budgets[Direction::In as usize].is_some() {
+            state.rationed_until = Some(now + RATIONED_FOR);
+            // A busy line that is cut has not become free. It will be busier than ever when it returns.
+            if by_site.keys().all(|&site| *site == self.own_site) {
+                return;
+            }
+        }
         for direction in [Direction::Out, Direction::In] {
             let budget = state.plan(direction, elapsed);
             state.budgets[direction as usize] = budget;
@@ -295,10 +305,10 @@ impl Lines {
         }
     }
 
-    /// Whether this site's downlink has a budget, or is turning third copies away.
+    /// Whether this site's downlink has lately had a budget, or is turning third copies away.
     fn is_rationed(&self) -> bool {
         let state = self.state.lock();
-        state.levels[Direction::In as usize].is_shedding() || state.budgets[Direction::In as usize].is_some()
+        state.levels[Direction::In as usize].is_shedding() || state.rationed_until > Some(Instant::now())
     }
 
     /// Runs a member's small request if this site's line has room for it. It may be dropped before its end.

@@ -137,3 +137,15 @@ async fn a_queue_that_somebody_else_makes_leaves_no_budget_behind() {
     home.run(15).await;
     assert!(home.run(10).await.used > 0.9 && !has_budget(&home));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_line_returns_from_a_cut_as_it_was() {
+    let mut home = Home::new(7.5e6, 4.5e6);
+    home.run(20).await;
+    for _ in 0..3000 {
+        sleep(TICK).await;
+        home.nodes.iter().for_each(|(lines, carried)| lines.update(&[], *carried, TICK, NODES));
+    }
+    let [small, repair] = home.ask(&home.nodes[0].0).map(|bytes| bytes * NODES as f64 / TICK.as_secs_f64());
+    assert!(home.nodes[0].0.is_rationed() && small + repair < home.rate * 1.05, "{small} and {repair}");
+}
