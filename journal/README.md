@@ -82,6 +82,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
 - [returning-site.md](returning-site.md): why requests failed when a site returned, and the bodies that crossed a line twice
 - [whole-peak.md](whole-peak.md): what each line must carry at the whole peak, and how members come first
+- [line-budget.md](line-budget.md): what stood in the lines' queues, and the budget that keeps them short
 - [late-copies.md](late-copies.md): how much has only two copies, for how long, and what bounds it
 - [rows.md](rows.md): entries in RocksDB
 - [spinning-disks.md](spinning-disks.md): a log of our own for small bodies, against RocksDB used well

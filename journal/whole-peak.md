@@ -93,7 +93,7 @@ No run gave a wrong answer. We have no run at full size without it. With it, `ev
 **The wrong guess** was that third copies make the queues. The nodes' traces show repair at its least share and levels at 11 to 15 for most of the time, and queues that still leap from 2 ms to 60 or 100 within
 half a second, on wide lines too. Something arrives in bursts, and we have not found what. Members' blocks, each with a first window of 86 kB, and nodes that stall and then send all at once are the suspects. Each burst
 then starts detours, which are useless when every line is full. The two worst spells are the start with empty caches, and the seconds after a site returns, when `Store` calls carry three to four times their usual bytes.
-**So the whole peak is not carried yet**, although the lines allow it.
+**So the whole peak is not carried yet**, although the lines allow it. The causes were [found later](line-budget.md).
 
 ## Old against new
 

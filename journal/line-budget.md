@@ -1,0 +1,79 @@
+# A budget for each line
+
+**The problem.** At [the whole peak](whole-peak.md), what members wait for fills the thin lines to 70%, and yet their queues leapt from 2 to 100 ms. Pacing by a shorter queue had not helped.
+
+## What stood in the queues
+
+A throwaway build (the branch `peak-trace`) logged every packet with its kind of call, and every call with its request. We replayed the packets through the lab's FIFO lines: once all, and once only small reads and writes,
+which gives the floor. This is `homes --nodes 36 --shrink 0.5 --slow-motion 3.5` before any change, with Gdansk cut unless it says healthy. Loads are in % of the line.
+
+| Line | Load | Queue p99, ms | Its floor | Level | In the tenths of a second over 110%: small calls, members' blocks, repair |
+|---|---|---|---|---|---|
+| Reykjavik, down | 98 | 98 | 8 | 14.7 | 68, 10, **40** |
+| Athens, down | 96 | 74 | 5 | 14.5 | 63, 11, **47** |
+| Montreal, down | 97 | 75 | 4 | 13.6 | 61, 15, **39** |
+| Porto, up, healthy | 85 | 100 | 31 | 12.4 | 64, **59**, 17 |
+| Pune, up, healthy | 88 | 100 | 14 | 12.1 | 75, **34**, 21 |
+| Denver, up | 71 | 4 | 2 | 3.1 | none |
+
+There were five causes.
+
+1. **On downlinks, repair outranked members.** It took whatever kept the queue just long. That held the level at 14, so third copies were dropped and members' writes made detours, and repair fetched those copies into the room that they left.
+2. **On thin uplinks, several members' blocks at once.** Each is over within its first window, so no window ever reacts.
+3. **Parity latched.** After an overflow a line could pass for lossy, and that estimate stood still for as long as the line was busy. Parity then took 10 to 15% of it, both ways.
+4. **A choked site was trusted again and again.** Its word that it is saturated lapsed after a second, and a site that is spared is seldom heard. Some 0.1% of requests waited a second for it.
+5. **The test machine.** When it is short of CPU, the nodes stall and then send all at once, and the queues of nearly all lines leap in the same moment, wide ones too. One build took 1.24 trips in one run and 8.88 in the next,
+   on shared cores. With data on a shared disk and a shrink of 0.35 it took 1.47, and 1.16 to 1.25 in memory at 0.5. Much of what earlier runs showed was this.
+
+1.25% of small requests took over 1.1 trips in that run. Of those points, 0.47 were queues, 0.42 hedges after a late call (most in the second of the cut), 0.11 a second trip, 0.11 the machine or a relay, and 0.09 a lost packet.
+
+## The design
+
+Delay is a poor signal for a line that should be 85% full: a wide line has no queue at 95%, and a full buffer soon after 105%. Load is a good one, but it needs the line's rate and the whole site's traffic.
+
+- **The rate** is what gets through while even the quickest packets from every site meet a queue. In the traces, most lines had it to within a tenth two seconds after their first overflow. A thin uplink was once a quarter too low.
+- **The nodes tell each other their loads** over the LAN, ten times a second or less, and each works out the same budget.
+- **Small calls get room to spare.** For random arrivals of about 8 kB, that is their share of the line times 4 Mbit/s whatever its rate, and we add 15% of their load.
+- **The transport spaces out blocks and repair** on the uplink, over all sessions. On the downlink, repair asks for no more than its rate.
+- **The level follows the load.** Third copies give way until repair has its tenth. Bodies are relayed once nearly all of those are gone, and writes make detours only if members alone fill 85%.
+
+| Option | |
+|---|---|
+| A target of 10 or 5 ms for the queue | [Failed](whole-peak.md#what-failed-pacing-by-a-queue-of-10-ms) |
+| An imaginary queue at 90% of the rate, as for an operator's cap | It would drive the same controllers, which double in a second and so overshoot a margin of 10%. Not built |
+| Credit that a receiver grants for members' blocks | A trip more for each. Not built, so bursts of blocks remain on the two thinnest downlinks: 45 to 98 ms at the p99, shrunk to a half |
+| The operator states the rate | Homes share their lines, and few know it. Not built |
+| **A measured rate and a shared budget** | Built |
+
+## What it gains
+
+Small GET/PUT p99 in trips. `3bf67bf8` against the same with this, alternately on 32 idle cores, untuned: `homes --nodes 48 --slow-motion 2.2 --seconds 12 --load-only --scratch /dev/shm`.
+That is the whole peak on lines of their full size. No run failed a request or gave a wrong answer. Slow motion says nothing about CPU, and `--load-only` checks no convergence.
+
+| | Healthy | Cut | Healed | Choked | Healthy PUT p50, ms | Choked PUT p99.9, ms |
+|---|---|---|---|---|---|---|
+| Without | 1.07/1.13 | 0.97/1.02 | 1.07/1.18 | 1.04/1.10 | 115 | 1,126 |
+| | 1.09/1.13 | 0.97/1.00 | 1.14/1.22 | 1.06/**1.16** | 115 | 1,167 |
+| | 1.07/1.13 | 0.95/0.99 | 1.07/1.19 | 1.04/1.08 | 114 | 1,119 |
+| With | 1.00/1.03 | 0.94/0.96 | 1.16/1.19 | 0.99/1.02 | 87 | 376 |
+| | 1.01/1.05 | 0.94/0.95 | 1.16/1.19 | 0.97/1.01 | 95 | 371 |
+| | 1.00/1.04 | 0.95/0.98 | 1.20/**1.29** | 0.97/1.00 | 89 | 349 |
+
+**The budget by itself,** with causes 3 and 4 mended on both sides, in one run each at a shrink of 0.5: healthy from 1.16/1.27 to 1.04/1.07, and choked from 1.07/1.13 to 1.04/1.07. That includes the later relays.
+With two fifths more room for small calls it gave the same. We have no figure for the mend of 3 or 4 alone.
+
+**It made the healed phase worse.** We took the reasons to be that lines now carry more third copies when the surge comes, and that the returning site had lost its budget. So a line that is cut now keeps its level and
+its budget, and the level rises five times faster behind a long queue.
+
+## What we got wrong
+
+- **The level fell as fast as it rose.** On Reykjavik's downlink a level is 12% of the line, and it swung every three seconds.
+- **We forgot a rate once the line had carried a quarter more.** Blocks that had piled up behind a low estimate then left at once, and overflowed the line.
+- **A queue that the home's other traffic makes** looks like a rate that falls with every cut. So a budget ends when a queue has stood for five seconds in spite of it.
+
+## What it costs
+
+No trip, no sync and no byte on the WAN. On a busy line each node sends its neighbours up to 70 packets a second, and each packet between sites takes one more lock. CPU for a request stayed within the runs' range.
+
+**It replaces no code.** While there is a budget it stands in for the level's and repair's rules of delay. But those still serve a line whose rate is unknown, one that is choked, and one with under 15% of small calls, as in
+`photos` or a catch-up. The line's admission still goes by the order of arrival, and not by the request's priority.
