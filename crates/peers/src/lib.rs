@@ -18,6 +18,7 @@ mod generation;
 mod health;
 pub mod lines;
 mod links;
+mod load_reports;
 mod nodes;
 pub mod paxos;
 pub mod quorum;
@@ -74,7 +75,7 @@ pub struct Peers {
 pub fn routes(router: &mut Router<Peers>) {
     bulk::routes(router);
     distances::routes(router);
-    lines::routes(router);
+    load_reports::routes(router);
     silence::routes(router);
 }
 

@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::{Direction, budget::Load};
-use crate::rpc::Call;
 
 /// A load is the mean over this time: a hundred small bodies on the thinnest line.
 const SPAN: Duration = Duration::from_millis(400);
@@ -24,12 +23,7 @@ const REPORT_LIFE: Duration = Duration::from_millis(600);
 
 /// By [`Direction`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) struct ReportLoad(pub [Report; 2]);
-
-impl Call for ReportLoad {
-    const ID: u8 = 135;
-    type Reply = ();
-}
+pub(crate) struct ReportLoad(pub(super) [Report; 2]);
 
 /// Rates are in bytes a second.
 #[derive(Clone, Copy, Serialize, Deserialize)]

@@ -44,7 +44,7 @@ use self::{
     capacity::Capacity,
     congestion::Level,
     gauge::{Gauge, Reading},
-    loads::{Loads, Report, ReportLoad},
+    loads::{Loads, Report},
     meter::Meter,
     pages::Pacer,
     throttle::Throttle,
@@ -53,9 +53,9 @@ use self::{
 use crate::{
     Peers, Result,
     links::{LinkEstimate, SLACK},
-    rpc::Router,
 };
 
+pub(crate) use self::loads::ReportLoad;
 pub use self::pages::MAX_PAGE;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -219,6 +219,12 @@ impl Lines {
         }
     }
 
+    pub(crate) fn hear(&self, from: NodeId, report: ReportLoad) {
+        if self.is_in_site(from) {
+            self.state.lock().loads.hear(from, report);
+        }
+    }
+
     fn reading(&self, direction: Direction) -> Reading {
         self.state.lock().readings[direction as usize]
     }
@@ -315,15 +321,6 @@ impl Lines {
     pub async fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         self.admission.small(request).await
     }
-}
-
-pub(crate) fn routes(router: &mut Router<Peers>) {
-    router.on(|peers, from, report: ReportLoad| async move {
-        if peers.lines.is_in_site(from) {
-            peers.lines.state.lock().loads.hear(from, report);
-        }
-        Ok(())
-    });
 }
 
 /// Reads the transport's measurements for ever, and acts on them.
