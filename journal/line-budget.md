@@ -65,6 +65,21 @@ With two fifths more room for small calls it gave the same. We have no figure fo
 **It made the healed phase worse.** We took the reasons to be that lines now carry more third copies when the surge comes, and that the returning site had lost its budget. So a line that is cut now keeps its level and
 its budget, and the level rises five times faster behind a long queue.
 
+With those two, and `photos` running beside it on the same machine, again no request failed. The world map's choked phase was not run again, and we have no run of the continent without the budget.
+
+| | Healthy | Cut | Healed | Choked |
+|---|---|---|---|---|
+| World | 1.01/1.03 | 0.94/0.96 | 1.05/1.08 | |
+| | 1.00/1.03 | 0.95/0.96 | 1.04/1.05 | |
+| | 1.08/1.11 | 0.95/0.96 | 1.04/1.06 | |
+| Continent, phases of 10 s | 1.15/1.18 | 0.83/0.83 | **1.35/1.38** | 0.80/0.81 |
+| | 1.14/1.17 | 0.81/0.82 | **1.32/1.35** | 0.80/0.82 |
+| | **1.31/1.32** | 0.82/0.84 | **1.32/1.36** | 0.81/0.82 |
+
+The continent's trip is 205 ms when healthy and 229 when healed, and its waits are about 240 at best, so the bar leaves 15 and 45 ms. We did not trace its misses. A shrunk run of it on a busy machine failed 81,218 requests, which we put down to a lack of CPU.
+
+The level can overshoot. Two tests of a model line miss their bounds, and are marked as known issue 130: writes make detours for 2.3% of the time where they should make none, and a shared line's queue is long for 1.2% and not 1%.
+
 ## What we got wrong
 
 - **The level fell as fast as it rose.** On Reykjavik's downlink a level is 12% of the line, and it swung every three seconds.
@@ -74,6 +89,10 @@ its budget, and the level rises five times faster behind a long queue.
 ## What it costs
 
 No trip, no sync and no byte on the WAN. On a busy line each node sends its neighbours up to 70 packets a second, and each packet between sites takes one more lock. CPU for a request stayed within the runs' range.
+
+In three alternate runs of `photos --nodes 24 --seconds 30 --until cut`, small requests' p99 and the photos' medians stayed about as they were. **With a site cut, the photos' p99 rose:** uploads from between 1.6 and 2.0 s to between 2.6 and 3.3,
+and downloads from between 1.3 and 1.5 to between 1.5 and 1.9. Healthy uploads went from between 2.0 and 4.4 to between 1.7 and 2.2. For uploads that is the fourth or fifth slowest, and we did not trace it.
+We have no undisturbed run of a catch-up, a refill or `lines`.
 
 **It replaces no code.** While there is a budget it stands in for the level's and repair's rules of delay. But those still serve a line whose rate is unknown, one that is choked, and one with under 15% of small calls, as in
 `photos` or a catch-up. The line's admission still goes by the order of arrival, and not by the request's priority.

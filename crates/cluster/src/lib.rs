@@ -116,7 +116,7 @@ impl Cluster {
         peers.spawn(heartbeat::run(cluster.clone()));
         peers.spawn(gossip::catch_up::run(cluster.clone()));
         peers.spawn(gossip::leases::run(cluster.clone()));
-        peers.spawn(lines::run(peers.clone()));
+        peers.spawn(lines::run(peers.clone(), Peers::tell));
         peers.spawn(traffic::run(cluster.clone()));
         layout::start(&cluster);
         table.start(cluster.clone());

@@ -23,7 +23,7 @@ const REPORT_LIFE: Duration = Duration::from_millis(600);
 
 /// By [`Direction`].
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct ReportLoad(pub(super) [Report; 2]);
+pub struct ReportLoad(pub(super) [Report; 2]);
 
 /// Rates are in bytes a second.
 #[derive(Clone, Copy, Serialize, Deserialize)]

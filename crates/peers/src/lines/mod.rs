@@ -55,7 +55,7 @@ use crate::{
     links::{LinkEstimate, SLACK},
 };
 
-pub(crate) use self::loads::ReportLoad;
+pub use self::loads::ReportLoad;
 pub use self::pages::MAX_PAGE;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -324,7 +324,7 @@ impl Lines {
 }
 
 /// Reads the transport's measurements for ever, and acts on them.
-pub async fn run(peers: Arc<Peers>) {
+pub async fn run(peers: Arc<Peers>, send_report: fn(&Arc<Peers>, NodeId, &ReportLoad)) {
     let (lines, mut tick, mut adjusted) = (&peers.lines, IDLE_TICK, Instant::now());
     loop {
         sleep(tick).await;
@@ -339,7 +339,7 @@ pub async fn run(peers: Arc<Peers>) {
             (state.budgets[Direction::Out as usize], state.report(mates.len() + 1))
         };
         peers.net.pace(uplink.map(|Budget { long, repair, .. }| Pacing { long, repair }));
-        report.inspect(|report| mates.iter().for_each(|&mate| peers.tell(mate, report)));
+        report.inspect(|report| mates.iter().for_each(|&mate| send_report(&peers, mate, report)));
         let is_full = lines.is_full();
         peers.health.follow(lines.state.lock().links.iter(), is_full);
         if adjusted.elapsed() >= transfers::ADJUST_EVERY {
