@@ -61,6 +61,8 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [leases.md](leases.md): leases on rights, so that no cut or delay lets a node obey a revoked key
 - [stolen-node.md](stolen-node.md): taking the cluster back from a thief, and the design that a review sank
 - [stand-ins.md](stand-ins.md): getting a dead node's votes back within the hour
+- [contacts.md](contacts.md): telling the right volunteer, once
+- [changing-disks.md](changing-disks.md): adding, draining and losing a disk
 - [operating.md](operating.md): telling a volunteer whether the data is safe
 - [members-page.md](members-page.md): one committed file, kept apart from members' files on the same host, with a traded key and uploads that resume by MD5
 - [signing-in.md](signing-in.md): invitations, passkeys, a provider and shared links, with keys that are derived and cost no gossip

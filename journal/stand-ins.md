@@ -47,7 +47,24 @@ A learner starts from nothing, since what it kept may have been deleted and purg
 So it **mirrors** one owner while it has no vote, and once more under the placement in which it enters. After that it is like any learner that has pulled. The second pass is a few trips, in which the partition has no replica to spare.
 In the simulator, a node with 624 entries that had missed 32 fetched 1,017 bytes of entries, against 12,335 without the mirror, and 4,250 bytes for the 4,096 of blocks that it had missed.
 
+## Collection while a site is away
+
+A reference is released only once all three replicas of its object are done with it. In the simulator, with one of 12 sites away, 30 of 100 deleted blocks stayed. The entries of only 23 were in that site. The other 7 were in the third of the
+references that the absent replica walks, which the next one now takes over. So an absence ties up about a quarter of what is deleted, on three disks. At 1 TB deleted a day, two weeks were 12.6 TB of the 540, and would now be 9.7.
+But stand-ins end that after 12 hours, at about 0.5 TB, and in the simulator all was then freed. With three sites nothing can stand in, and nothing is freed.
+
+`status` adds up what the collector has had to pass over, which there was exact. It leaves out small objects, and those deleted within about two hours of their upload.
+
 ## Checks
+
+The model of moves has the mirror. No read is wrong when a node returns while tombstones are collected (14 million states), while a disk is lost (14 million), or halfway (3.6 million). A mirror that only merges brings a dead put back.
+Nor is one wrong when a second node has a stand-in, or the stand-in dies (17 million each), but those finish only if each move waits for the last. A search for what goes wrong without the second mirror
+did not finish in five minutes, so its need rests on the argument above. 270 random runs passed, in six mixes.
+
+`cobble-lab run dead-node --nodes 84 --scale 0.02`, on 10 shared cores, gives both sites that lose a node 9 or 10 nodes. Of 150,389 requests none failed at a connected site, none was wrong, and all replicas agreed at the end. `af9fc2a` failed 228 during
+the first cut alone. Each is one run. With 120 nodes at a tenth of the peak those cores were overloaded, and tens of thousands failed, so nothing is known of that size.
+
+**Wrong guesses.** All voters proposed at once in the first run, each with a whole layout, so now they take turns. And we had taken "hung" to cover a dead disk. One that answers with errors left its node up, and was never replaced at all (`tests/faults/test_stand_ins.py`).
 
 `cobble-sim run --deaths` has a node die, or be cut off, before each bout of faults. In a spell, requests must succeed promptly once it has stand-ins. In a storm it keeps returning and dying.
 

@@ -10,7 +10,7 @@ import time
 from harness import Node, eventually, need, slow, with_control
 from injector import Disk as InjectedDisk
 from injector import findings, hold_the_same
-from steps import add_setting, kill, run
+from steps import FOUR_SITES, add_setting, kill, run
 from test_restores import show_a_generation
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -164,3 +164,26 @@ def test_status_tries_full_packets_on_every_node_of_a_site(new_cluster):
         assert lyon.status()["safety"] != "safe", lyon.headline()
     run("nft", "delete table inet line")
     assert eventually(cluster.is_whole, 60)
+
+
+def test_a_node_that_loses_a_disk_takes_a_smaller_share_by_itself_and_the_whole_when_it_returns(new_cluster):
+    cluster = new_cluster(zones=FOUR_SITES, tuning='shrink_after = "3s"', capacity="900TB")
+    lyon, _, porto, _ = cluster.nodes
+    (disk := cluster.root / "disk").mkdir()
+    # It is far larger than the test's real disk, and takes memory only for what it holds.
+    run("mount", "-t", "tmpfs", "-o", "size=1000T", "tmpfs", disk)
+    try:
+        need(porto.cli("disk", "add", disk), "a second disk")
+        objects, own = lyon.store("large", 20, 200_000), porto.cli("id").strip()
+        share = lambda: next(node["partitions"] for node in lyon.status()["nodes"] if node["id"] == own)
+        need(share() == 12, "an equal share")
+        noted = lambda: json.loads((porto.dir / "meta/share").read_text().splitlines()[0])["largest_size"]
+        need(eventually(lambda: noted() > 10**15, 30), "the node to measure its disks")
+        need(porto.cli("disk", "drain", disk, "--force"), "the disk to go")
+        assert eventually(lambda: share() == 0, 60)
+        assert eventually(lambda: lyon.status()["moving_partitions"] == 0, 60) and not lyon.wrong_reads(objects)
+        need(porto.cli("disk", "add", disk), "the disk to return")
+        assert eventually(lambda: share() == 12, 60)
+    finally:
+        kill(porto)
+        run("umount", "--lazy", disk)

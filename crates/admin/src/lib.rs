@@ -24,10 +24,10 @@ use tokio::net::TcpListener;
 
 use crate::health::{Progress, Sampled, Verdict};
 
-pub use alerts::Webhook;
+pub use alerts::webhook::Webhook;
 pub use client::{Client, ClientError, escaped};
 pub use front::Front;
-pub use health::History;
+pub use health::{AilingDisk, History};
 
 /// What only the real node can tell: the cluster knows its disks and network through narrower interfaces.
 pub trait Machine: Send + Sync + 'static {
@@ -39,6 +39,16 @@ pub trait Machine: Send + Sync + 'static {
     fn save_history(&self, history: &History);
 
     fn disks(&self) -> Vec<api::Disk>;
+
+    fn block_disks(&self) -> Vec<api::BlockDisk>;
+
+    /// This and the next block their thread. They return the disk's path as it is listed, or what is wrong.
+    fn add_disk(&self, disk: api::NewDisk) -> Result<String, String>;
+
+    fn drain_disk(&self, drain: api::Drain) -> Result<String, String>;
+
+    /// By their latest SMART values.
+    fn ailing_disks(&self) -> Vec<AilingDisk>;
 
     /// Since this node started, headers included.
     fn bytes_sent_to(&self, peer: NodeId) -> u64;
@@ -108,7 +118,12 @@ impl Admin {
     }
 
     pub fn alert_through(self: &Arc<Self>, webhook: Webhook) {
-        self.cluster.spawn(alerts::run(self.clone(), webhook));
+        self.cluster.spawn(alerts::webhook::run(self.clone(), webhook));
+    }
+
+    /// Has sites' contacts told of what has lasted this long.
+    pub fn tell_contacts_after(self: &Arc<Self>, delay: Duration) {
+        self.cluster.spawn(alerts::contacts::run(self.clone(), delay));
     }
 
     pub async fn save_history(self: &Arc<Self>) {

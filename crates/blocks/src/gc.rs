@@ -4,11 +4,14 @@
 //! A block's replicas need not be told that an object has gone, so nothing can be lost on the way. Each of the three walks
 //! a third of the references that are past their deadlines, and asks one replica of each object about them, many at a
 //! time. Only for those that look dead does it gather the proof, from a quorum. It then writes the tombstone to its own
-//! disk, and repair spreads it.
+//! disk, and repair spreads it. While one of the three is away, the next walks its third too.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -47,12 +50,21 @@ const LIVE_PER_DELAY: u32 = 100_000;
 const MIN_TIME_PER_LIVE: Duration = Duration::from_millis(1);
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 
+/// The bytes of blocks whose references look dead, and cannot be released since a replica of their object is away.
+#[derive(Default)]
+pub(super) struct Uncollected {
+    in_last_sweep: AtomicU64,
+    so_far: AtomicU64,
+}
+
 pub(super) async fn run(blocks: Arc<Blocks>) {
     let delay = blocks.settings.collection_delay;
     let time_per_live = MIN_TIME_PER_LIVE.max(delay / LIVE_PER_DELAY);
     loop {
         sleep(MIN_PAUSE.max(delay / 2)).await;
-        blocks.sweep(time_per_live, |_| mutation::rule("sweep_checks_every_reference")).await;
+        let Uncollected { in_last_sweep, so_far } = &blocks.uncollected;
+        blocks.sweep(time_per_live, |_| mutation::rule("sweep_checks_every_reference"), so_far).await;
+        in_last_sweep.store(so_far.swap(0, Relaxed), Relaxed);
     }
 }
 
@@ -83,7 +95,7 @@ pub(super) async fn follow_hints(blocks: Arc<Blocks>) {
         let (heard, mut led) = (replaced.take_heard(), BTreeSet::new());
         if !heard.is_empty() {
             let is_named = |upload| heard.get(&hint(upload)).inspect(|_| _ = led.insert(hint(upload))).is_some();
-            blocks.sweep(MIN_TIME_PER_LIVE, is_named).await;
+            blocks.sweep(MIN_TIME_PER_LIVE, is_named, &AtomicU64::new(0)).await;
             replaced.keep(heard, &led);
         }
     }
@@ -105,8 +117,18 @@ fn batches<G: Ord + Copy>(
 }
 
 impl Blocks {
+    /// In this node's share of the references, counting one copy of each block.
+    pub fn uncollected_bytes(&self) -> u64 {
+        self.uncollected.in_last_sweep.load(Relaxed).max(self.uncollected.so_far.load(Relaxed))
+    }
+
     /// Checks this node's share of the references whose uploads are `wanted`.
-    async fn sweep(self: &Arc<Self>, time_per_live: Duration, mut wanted: impl FnMut(UploadId) -> bool) {
+    async fn sweep(
+        self: &Arc<Self>,
+        time_per_live: Duration,
+        mut wanted: impl FnMut(UploadId) -> bool,
+        uncollected: &AtomicU64,
+    ) {
         // A node that restarts every day must not walk the same first partitions every day.
         let mut partitions: Vec<_> = (0..self.table.partitions()).map(PartitionId).collect();
         partitions.rotate_left((self.peers.random() % u64::from(self.table.partitions())) as usize);
@@ -119,11 +141,11 @@ impl Blocks {
                     Err(error) => tracing::warn!("cannot read the references of partition {}: {error}", partition.0),
                 }
                 if overdue.len() >= MAX_IN_SWEEP.get() {
-                    sleep(time_per_live * self.release_dead(std::mem::take(&mut overdue)).await).await;
+                    sleep(time_per_live * self.release_dead(std::mem::take(&mut overdue), uncollected).await).await;
                 }
             }
         }
-        sleep(time_per_live * self.release_dead(overdue).await).await;
+        sleep(time_per_live * self.release_dead(overdue, uncollected).await).await;
     }
 
     /// Which third of the uploads is this node's to see to, if it is a replica.
@@ -144,8 +166,14 @@ impl Blocks {
         let (store, running) = (&*self.table.replica.store.background(), self.running_deadlines());
         let page = rows::scan_heads(store, partition, from, &[Kind::REFERENCE.0], PAGE.get()).await?;
         let next = page.last().filter(|_| page.len() == PAGE.get()).map(|(name, _)| rows::successor(name));
-        let mut is_due =
-            |(upload, deadline): (UploadId, _)| upload.0 % 3 == share && wanted(upload) && !running.contains(&deadline);
+        let is_away = |&other: &u64| {
+            let replica = self.table.layout().and_then(|it| Some(it.placement(partition)?.replicas[other as usize]));
+            replica.is_some_and(|node| self.peers.is_away(node)) && mutation::rule("absent_replicas_third_is_walked")
+        };
+        let shares = [Some(share), Some((share + 2) % 3).filter(is_away)];
+        let mut is_due = |(upload, deadline): (UploadId, _)| {
+            shares.contains(&Some(upload.0 % 3)) && wanted(upload) && !running.contains(&deadline)
+        };
         let live = page.into_iter().filter(|(_, head)| head.head.is_some());
         let mut due: Vec<_> = live.map(|(name, head)| (Key { partition, name }, head.stamp)).collect();
         due.retain(|(key, _)| Reference::upload_and_deadline(key).is_some_and(&mut is_due));
@@ -163,12 +191,13 @@ impl Blocks {
     }
 
     /// Releases those of the references that a quorum proves dead. Returns how many stay.
-    async fn release_dead(self: &Arc<Self>, references: Vec<Reference>) -> u32 {
+    async fn release_dead(self: &Arc<Self>, references: Vec<Reference>, uncollected: &AtomicU64) -> u32 {
         let count = references.len();
         let by_node = batches(references, |reference| self.nearest_replica(reference.claim.object.partition));
         let screened = stream::iter(by_node).map(|(node, batch)| self.screen(node, batch)).buffer_unordered(MAX_CALLS);
         let by_partition = batches(screened.concat().await, |reference| Some(reference.claim.object.partition));
-        let proving = stream::iter(by_partition).map(|(partition, batch)| self.prove_dead(partition, batch));
+        let proving =
+            stream::iter(by_partition).map(|(partition, batch)| self.prove_dead(partition, batch, uncollected));
         let dead = proving.buffer_unordered(MAX_CALLS).concat().await;
         for batch in dead.chunks(MAX_BATCH.get()) {
             self.release(batch.iter().map(Reference::key).collect()).await;
@@ -190,14 +219,23 @@ impl Blocks {
         references.into_iter().zip(look_dead).filter(|(_, dead)| *dead).map(|(reference, _)| reference).collect()
     }
 
-    async fn prove_dead(self: &Arc<Self>, partition: PartitionId, mut references: Vec<Reference>) -> Vec<Reference> {
+    async fn prove_dead(
+        self: &Arc<Self>,
+        partition: PartitionId,
+        mut references: Vec<Reference>,
+        uncollected: &AtomicU64,
+    ) -> Vec<Reference> {
         if !mutation::rule("release_needs_quorum") {
             return references;
         }
         // Should two replicas be lost, whatever the third holds is live again. So it too must be done with the version.
         let owners = self.table.layout().and_then(|layout| Some(layout.placement(partition)?.owners()));
         for node in owners.into_iter().flatten().filter(|_| mutation::rule("release_waits_for_the_third")) {
-            references = if self.peers.is_up(node) { self.screen(node, references).await } else { Vec::new() };
+            if !self.peers.is_up(node) {
+                uncollected.fetch_add(references.iter().map(|it| u64::from(it.block.len)).sum(), Relaxed);
+                return Vec::new();
+            }
+            references = self.screen(node, references).await;
             if references.is_empty() {
                 return references;
             }

@@ -65,6 +65,7 @@ pub struct Blocks {
     steering: Steering,
     concurrency: resync::concurrency::ConcurrencyLimit,
     strays: resync::strays::Strays,
+    uncollected: gc::Uncollected,
     rebuilding: resync::rebuilding::Rebuilding,
     searching: tokio::sync::Mutex<()>,
 }
@@ -85,6 +86,7 @@ impl Blocks {
             steering: Default::default(),
             concurrency: Default::default(),
             strays: Default::default(),
+            uncollected: Default::default(),
             rebuilding: Default::default(),
             searching: Default::default(),
         })

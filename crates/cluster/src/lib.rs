@@ -21,7 +21,10 @@ mod traffic;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, LazyLock},
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -61,6 +64,9 @@ pub struct Cluster {
     blocks: Arc<Blocks>,
     host: Host,
     settings: Settings,
+    /// In bytes: the most that this node stores, and the capacity that it gossips. Both begin as the setting.
+    ceiling: Arc<AtomicU64>,
+    weight: AtomicU64,
     gossip: Gossip,
     /// Held while an invitation is being used. It has those that were made since the start.
     admitting: Mutex<BTreeMap<[u8; 16], membership::Invited>>,
@@ -87,8 +93,9 @@ impl Cluster {
         let peers =
             Peers::new(host.runtime.clone(), host.net.clone(), settings.id, settings.site.clone(), generation, formats);
         let backlog = Arc::new(Backlog::new(settings.tuning.collection_delay));
-        let (disks, capacity) = (host.clone(), settings.capacity);
-        let room = move || disks.room(capacity);
+        let ceiling = Arc::new(AtomicU64::new(settings.capacity));
+        let (disks, capacity) = (host.clone(), ceiling.clone());
+        let room = move || disks.room(capacity.load(Relaxed));
         let table = Table::open(peers.clone(), host.store.clone(), settings.of_table(), room, backlog.clone()).await?;
         let blocks = Blocks::new(table.clone(), host.blocks.clone(), backlog, settings.of_blocks());
         host.store = table.replica.store.clone();
@@ -97,6 +104,8 @@ impl Cluster {
             table: table.clone(),
             blocks,
             host,
+            ceiling,
+            weight: settings.capacity.into(),
             settings,
             gossip,
             admitting: Mutex::default(),

@@ -22,6 +22,11 @@ impl Cluster {
         }
     }
 
+    /// The room, on all three replicas, that this node would have freed if no node were away.
+    pub fn uncollected_bytes(&self) -> u64 {
+        self.blocks.uncollected_bytes().saturating_mul(3)
+    }
+
     pub fn problems(&self) -> Problems {
         let (room, state) = (self.room(), self.table.replica.state());
         let mut lacking = self.blocks.lacking_blocks();

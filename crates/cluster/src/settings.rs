@@ -84,6 +84,10 @@ pub struct Tuning {
     pub replace_node_after: Duration,
     /// The same for the nodes of a site in which none answers.
     pub replace_site_after: Duration,
+    /// How long a node's disks stay shrunk before it takes a smaller share.
+    pub shrink_after: Duration,
+    /// How long trouble with a node or a disk lasts before its site's contact is told.
+    pub contact_after: Duration,
     /// How often all of a node's rows are read and checked.
     pub row_scrub_interval: Duration,
     /// The same for its blocks.
@@ -116,6 +120,8 @@ impl Default for Tuning {
             stand_in_for_site_after: DAY / 2,
             replace_node_after: 3 * DAY,
             replace_site_after: 14 * DAY,
+            shrink_after: DAY,
+            contact_after: Duration::from_secs(10 * 60),
             row_scrub_interval: 7 * DAY,
             block_scrub_interval: 30 * DAY,
             least_read_time: Duration::ZERO,

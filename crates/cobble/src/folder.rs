@@ -145,11 +145,16 @@ impl Folder {
 
     /// Replaces the settings by what `edit` makes of their text, if that is valid.
     pub fn edit_settings(&self, edit: impl FnOnce(&str) -> String) -> Result<()> {
+        write_private(&self.settings_file(), &self.try_settings(edit)?)?;
+        self.hand_to_owner()
+    }
+
+    /// The same, but it only returns the text.
+    pub fn try_settings(&self, edit: impl FnOnce(&str) -> String) -> Result<String> {
         let file = self.settings_file();
         let text = edit(&fs::read_to_string(&file)?);
         Settings::parse(&text).with_context(|| format!("cannot change {}: edit it by hand", file.display()))?;
-        write_private(&file, &text)?;
-        self.hand_to_owner()
+        Ok(text)
     }
 
     pub fn key(&self) -> Result<NodeKey> {

@@ -1,14 +1,17 @@
 //! The real network and disks of a node.
 
-use std::{fs, iter, net::SocketAddr, sync::Arc, time::Duration};
+use std::{fs, iter, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cobble_admin::{History, Machine, api::Disk};
+use cobble_admin::{
+    AilingDisk, History, Machine,
+    api::{BlockDisk, Disk, Drain, NewDisk},
+};
 use cobble_cluster::Cluster;
-use cobble_disk::{BlockDisks, DiskState, Owner, Probe, Reserve, RocksStore, StagedBlocks, is_labelled, is_one_disk};
+use cobble_disk::{BlockDisks, Owner, Probe, Reserve, RocksStore, StagedBlocks, is_labelled};
 use cobble_host::{
-    Batch, Host, RealRuntime, Room, Rows, Scan, Store,
+    Batch, Host, RealRuntime, Rows, Scan, Store,
     disk::{LARGE_TABLE, LOST_TABLE},
     uplink::Uplink,
 };
@@ -17,6 +20,7 @@ use cobble_net::{Cap, Network, NodeKey};
 use tokio::sync::watch;
 
 use crate::{
+    disks::Disks,
     folder::{Folder, read_checked, write_checked},
     lineage, memory, rot,
     serve::port_advice,
@@ -26,6 +30,8 @@ use crate::{
 };
 
 const HOST_NAME_FILE: &str = "/proc/sys/kernel/hostname";
+const SMART_REPORTS: &str = "/run/cobble-smart";
+const SMART_READ_EVERY: Duration = Duration::from_secs(5);
 /// In `meta/`.
 const HISTORY_FILE: &str = "history";
 const NEIGHBOURS_CHECKED_EVERY: Duration = Duration::from_secs(2);
@@ -45,9 +51,10 @@ pub struct RealMachine {
     host_name: String,
     network: Arc<Network>,
     store: Arc<TimedStore>,
-    blocks: Arc<BlockDisks>,
+    pub disks: Arc<Disks>,
     staged: StagedBlocks,
     reserve: Arc<Reserve>,
+    ailing_disks: watch::Receiver<Vec<AilingDisk>>,
 }
 
 impl RealMachine {
@@ -77,12 +84,8 @@ impl RealMachine {
         let blocks = BlockDisks::open_as(&disks, Some(owner))
             .with_context(|| format!("cannot open {}: check its disk", folder.blocks().display()))?;
         let (store, blocks) = (Arc::new(store), Arc::new(blocks));
-        if !settings.data_disks.is_empty() && is_one_disk(&folder.meta(), &folder.blocks()) {
-            let (share, store) = (Room::entries_share(settings.capacity.as_u64()), store.clone());
-            blocks.share_first_with_rows(move || share.saturating_sub(store.size()));
-            tokio::spawn(blocks.clone().keep_clearing_first(settings.partitions));
-        }
-        let staged = StagedBlocks::open(store.clone(), blocks.clone()).await;
+        let disks = Disks::start(folder, settings, blocks.clone(), store.clone());
+        let staged = StagedBlocks::open(store.clone(), blocks).await;
         let staged = staged.map_err(|error| rot::diagnose(error, store.has_asked_for_salvage()))?;
         let restored = spare_layout::restore_if_lost(folder, &*store).await;
         restored.map_err(|error| rot::diagnose(error, store.has_asked_for_salvage()))?;
@@ -93,7 +96,9 @@ impl RealMachine {
         tokio::spawn(watch_for_death(Probe::new(&folder.rows().join("index")), store.clone()));
         let of_kernel = || fs::read_to_string(HOST_NAME_FILE).unwrap_or_default().trim().to_owned();
         let host_name = settings.host_name.clone().unwrap_or_else(of_kernel);
-        Ok(Self { folder: folder.clone(), host_name, network, store, blocks, staged, reserve })
+        let (tell, ailing_disks) = watch::channel(Vec::new());
+        tokio::spawn(follow_smart_reports(settings.smart_reports.clone().unwrap_or(SMART_REPORTS.into()), tell));
+        Ok(Self { folder: folder.clone(), host_name, network, store, disks, staged, reserve, ailing_disks })
     }
 
     pub fn rows(&self) -> &RocksStore {
@@ -105,7 +110,7 @@ impl RealMachine {
     pub async fn doubt_contents(&self) -> Result<()> {
         let reserve = self.reserve.clone();
         tokio::task::spawn_blocking(move || reserve.release_all()).await?;
-        self.blocks.doubt().await;
+        self.disks.blocks.doubt().await;
         let (from, until) = (Bytes::from_static(&[LARGE_TABLE]), Bytes::from_static(&[LARGE_TABLE + 1]));
         let first = self.rows().scan(Scan { from, until: until.clone(), max_rows: 1, max_bytes: 1 }).await;
         if first.is_ok_and(|rows| rows.is_empty()) {
@@ -160,6 +165,18 @@ impl RealMachine {
     }
 }
 
+async fn follow_smart_reports(folder: PathBuf, tell: watch::Sender<Vec<AilingDisk>>) {
+    let read = move || {
+        let files = fs::read_dir(&folder).into_iter().flatten().flatten().map(|file| file.path());
+        let reports = files.filter(|path| path.extension().is_some_and(|it| it == "json")).flat_map(fs::read);
+        reports.filter_map(|report| AilingDisk::from_report(&report)).collect()
+    };
+    while let Ok(found) = tokio::task::spawn_blocking(read.clone()).await {
+        tell.send_replace(found);
+        tokio::time::sleep(SMART_READ_EVERY).await;
+    }
+}
+
 async fn size_caches(store: Arc<RocksStore>) {
     let mut size = memory::limit();
     loop {
@@ -192,6 +209,10 @@ async fn watch_for_death(mut probe: Probe, store: Arc<TimedStore>) {
     }
 }
 
+fn in_words(outcome: Result<PathBuf>) -> Result<String, String> {
+    outcome.map(|path| path.display().to_string()).map_err(|error| format!("{error:#}"))
+}
+
 impl Machine for RealMachine {
     fn host_name(&self) -> &str {
         &self.host_name
@@ -208,17 +229,25 @@ impl Machine for RealMachine {
     }
 
     fn disks(&self) -> Vec<Disk> {
-        let describe = |DiskState { path, used, free, set_aside, errors, recent_error }| Disk {
-            path: path.display().to_string(),
-            used,
-            free,
-            problem: set_aside,
-            errors,
-            recent_error,
-        };
         let (path, used, free) = (self.folder.meta().display().to_string(), self.store.size(), self.store.free());
         let meta = Disk { path, used, free, problem: self.store.problem(), ..Disk::default() };
-        iter::once(meta).chain(self.blocks.disks().into_iter().map(describe)).collect()
+        iter::once(meta).chain(self.disks.list().into_iter().map(|it| it.disk)).collect()
+    }
+
+    fn block_disks(&self) -> Vec<BlockDisk> {
+        self.disks.list()
+    }
+
+    fn add_disk(&self, disk: NewDisk) -> Result<String, String> {
+        in_words(self.disks.add(disk))
+    }
+
+    fn drain_disk(&self, drain: Drain) -> Result<String, String> {
+        in_words(self.disks.drain(drain))
+    }
+
+    fn ailing_disks(&self) -> Vec<AilingDisk> {
+        self.ailing_disks.borrow().clone()
     }
 
     fn bytes_sent_to(&self, peer: NodeId) -> u64 {

@@ -3,6 +3,7 @@
 mod cap;
 mod commands;
 mod dev;
+mod disks;
 mod folder;
 mod generation;
 mod init;
@@ -15,6 +16,7 @@ mod rot;
 mod runtime;
 mod serve;
 mod settings;
+mod share;
 mod spare_layout;
 mod timed_store;
 mod trust_list;
@@ -76,6 +78,8 @@ enum Command {
     Reclaim(On<reclaim::Reclaim>),
     /// Show or change which nodes hold the data
     Layout(On<layout::Layout>),
+    /// Add, list and drain this node's disks, with no restart
+    Disk(On<commands::disks::Disk>),
     /// Finish an upgrade, once the nodes run the new release
     Upgrade(On<upgrade::Upgrade>),
     /// Vouch for the clocks, after most sites were off for long or had a wrong time
@@ -90,6 +94,8 @@ enum Command {
     Audit(On<suspensions::Audit>),
     /// Show or change what is set for the whole cluster, such as its domain
     Settings(On<name::Settings>),
+    /// Try whether a site's contact can be reached
+    Contact(On<name::Contact>),
     /// Check where the cluster's name leads, and its delegation
     Name(On<name::Name>),
     /// See and renew the certificates for HTTPS
@@ -117,6 +123,7 @@ impl Command {
             Self::Expel(On { command, folder }) => command.run(&folder.client()?),
             Self::Reclaim(On { command, folder }) => command.run(&folder),
             Self::Layout(On { command, folder }) => command.run(&folder.client()?),
+            Self::Disk(On { command, folder }) => command.run(&folder.client()?),
             Self::Upgrade(On { command, folder }) => command.run(&folder.client()?),
             Self::ConfirmTime(On { command, folder }) => command.run(&folder.client()?),
             Self::Account(On { command, folder }) => command.run(&folder.client()?),
@@ -124,6 +131,7 @@ impl Command {
             Self::Bucket(On { command, folder }) => command.run(&folder.client()?),
             Self::Audit(On { command, folder }) => command.run(&folder.client()?),
             Self::Settings(On { command, folder }) => command.run(&folder.client()?),
+            Self::Contact(On { command, folder }) => command.run(&folder.client()?),
             Self::Name(On { command, folder }) => command.run(&folder.client()?),
             Self::Certificate(On { command, folder }) => command.run(&folder.client()?),
             Self::Inspect(On { command, folder }) => command.run(&folder.client()?),

@@ -122,6 +122,8 @@ impl Serve {
         tokio::spawn(crate::spare_layout::keep_saved(folder.clone(), machine.host().store, cluster.clone()));
         tokio::spawn(rot::release_orphans(machine.clone(), cluster.clone()));
         tokio::spawn(keep_label(cluster.clone(), folder.clone(), labelled_format));
+        let (disks, delay) = (machine.disks.clone(), settings.tuning.shrink_after);
+        tokio::spawn(crate::share::follow_disks(cluster.clone(), disks, meta.join("share"), delay));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
         tokio::spawn(remember_peers(cluster.clone(), machine.clone(), folder.clone(), trust_list.clone()));
         tokio::spawn(machine.clone().follow_sites(crate::cap::follow(folder.clone(), &settings), cluster.clone()));
@@ -143,6 +145,7 @@ impl Serve {
             &mut registry,
         );
         let admin = Admin::new(cluster.clone(), objects, Front { names, certificates }, machine.clone(), registry);
+        admin.tell_contacts_after(settings.tuning.contact_after);
         if let Some(url) = settings.webhook {
             admin.alert_through(Webhook { url, delay: settings.webhook_delay.unwrap_or(DEFAULT_WEBHOOK_DELAY) });
         }

@@ -35,6 +35,8 @@ pub struct Settings {
     join: Option<String>,
     #[serde(default)]
     pub data_disks: Vec<PathBuf>,
+    /// The folder with the disks' reports from `smartctl --json`, if not the one that the package fills.
+    pub smart_reports: Option<PathBuf>,
     /// With one, a virtual machine that is rolled back counts as a copy. It is off since some hypervisors change the id
     /// at every boot, and each power cut would then look like a rollback. Set it where only a rollback changes it. See
     /// `journal/bug-25-rolled-back-image.md`.

@@ -47,7 +47,7 @@ pub use self::{
     dns::delegation::Delegate,
     ports::{Arrivals, PublicPorts, listen},
     register::Register,
-    settings::{InvalidSetting, PageUrl, ProviderSettings, Settings, SiteSettings, Stored, host},
+    settings::{InvalidSetting, MailSettings, PageUrl, ProviderSettings, Settings, SiteSettings, Stored, host},
     sites::{Condition, Endpoint, HEALTH_PATH, healthy_body},
     tcp::{TcpInfo, has_hung_up},
 };

@@ -20,6 +20,7 @@ const DEFAULT_LINE_MBIT: u32 = 50;
 /// Leaves room for the name of a bucket, of up to 63 letters, and the label that follows it.
 const MAX_DOMAIN: usize = 180;
 const MAX_LABEL: usize = 63;
+const MAX_LINE: usize = 200;
 /// Room for a root certificate.
 const MAX_VALUE: usize = 8 << 10;
 
@@ -58,6 +59,16 @@ pub struct Settings {
     pub provider: ProviderSettings,
     /// For the proofs of members' domains, in place of the machine's own.
     pub resolver: Option<SocketAddr>,
+    pub mail: MailSettings,
+}
+
+/// The server through which sites' contacts get e-mail. The admin API, which sends it, also checks these values.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct MailSettings {
+    pub url: Option<String>,
+    pub from: Option<String>,
+    pub user: Option<String>,
+    pub password: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -86,6 +97,12 @@ pub struct SiteSettings {
     pub line_mbit: Option<u32>,
     /// Where members reach it, if not where its nodes' packets come from.
     pub addresses: Vec<Ipv4Addr>,
+    /// Who looks after it, in words for `doctor`.
+    pub contact: Option<String>,
+    /// With either, that person hears of a dead node or disk within 15 minutes. They are off since only operators can name
+    /// an address. Set one for every site. See `journal/contacts.md`.
+    pub email: Option<String>,
+    pub ntfy: Option<String>,
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -112,6 +129,7 @@ impl Default for Settings {
             page_url: None,
             provider: ProviderSettings::default(),
             resolver: None,
+            mail: MailSettings::default(),
         }
     }
 }
@@ -164,6 +182,10 @@ impl Settings {
             "oidc_client_secret" => self.provider.client_secret = Some(value),
             "oidc_root" => self.provider.root = Some(root()?),
             "oidc_sign_up" => self.provider.signs_up = flag()?,
+            "smtp_url" => self.mail.url = Some(value),
+            "smtp_from" => self.mail.from = Some(value),
+            "smtp_user" => self.mail.user = Some(value),
+            "smtp_password" => self.mail.password = Some(value),
             "resolver" => self.resolver = Some(parse(&value, "an address with its port, such as 192.0.2.1:53")?),
             _ => {
                 let unknown = "there is no such setting; `cobble settings --help` lists them";
@@ -174,6 +196,9 @@ impl Settings {
                     match what {
                         "line_mbit" => site.line_mbit = Some(parse(&value, "a whole number")?),
                         "addresses" => site.addresses = list(&value, |word| parse(word, "an IPv4 address"))?,
+                        "contact" => site.contact = Some(one_line(&value)?),
+                        "email" => site.email = Some(value.clone()),
+                        "ntfy" => site.ntfy = Some(value.clone()),
                         _ => return Err(unknown.into()),
                     }
                 }
@@ -222,6 +247,11 @@ fn plain_label(site: &str) -> String {
 
 fn insist(value: &str, holds: bool, advice: &str) -> Result<String, String> {
     if holds { Ok(value.to_owned()) } else { Err(advice.to_owned()) }
+}
+
+fn one_line(text: &str) -> Result<String, String> {
+    let is_short = (1..=MAX_LINE).contains(&text.chars().count());
+    insist(text, is_short && !text.contains(char::is_control), &format!("give one line of up to {MAX_LINE} characters"))
 }
 
 fn parse<T: FromStr>(word: &str, what: &str) -> Result<T, String> {
@@ -291,6 +321,7 @@ mod tests {
             ("oidc_issuer", "http://id.example.org"),
             ("site.lyon.line_mbit", "fast"),
             ("site.lyon.colour", "1"),
+            ("site.lyon.contact", "two\nlines"),
             ("acme_root", "root.pem"),
         ];
         for (key, value) in slips {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::words::{about, counted, listed};
+use crate::words::{about, counted, listed, short};
 
 /// Whether the data is safe, and whether it would be if another site failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -62,6 +62,9 @@ pub struct Status {
     pub setback_seconds: u64,
     /// Over all nodes that answered. Absent while every third copy is made promptly.
     pub late_copies: Option<LateCopies>,
+    /// About how much room deleted objects take, on all disks together, because a replica of their entries is away.
+    #[serde(default)]
+    pub uncollected_bytes: u64,
     #[serde(rename = "zones")]
     pub sites: Vec<SiteStatus>,
     /// This node and every joined one. A removed node is listed until it is stopped.
@@ -268,6 +271,19 @@ pub struct Finding {
     pub severity: Severity,
     pub problem: String,
     pub advice: String,
+}
+
+impl Finding {
+    /// The one node that it is about, if any.
+    pub fn node<'a>(&self, status: &'a Status) -> Option<&'a NodeStatus> {
+        status.nodes.iter().find(|node| self.name.split(':').nth(1) == Some(short(&node.id)))
+    }
+
+    /// The site in which somebody could put it right.
+    pub fn site<'a>(&self, status: &'a Status) -> Option<&'a String> {
+        let named = || status.sites.iter().map(|it| &it.site).find(|site| self.name.split(':').nth(1) == Some(site));
+        self.node(status).map(|node| &node.site).or_else(named)
+    }
 }
 
 /// A catch-up or a move.

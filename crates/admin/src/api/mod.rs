@@ -5,6 +5,7 @@
 mod access;
 mod accounts;
 mod audit;
+mod disks;
 mod health;
 mod layout;
 mod name;
@@ -12,6 +13,7 @@ mod name;
 pub use access::*;
 pub use accounts::*;
 pub use audit::*;
+pub use disks::*;
 pub use health::*;
 pub use layout::*;
 pub use name::*;

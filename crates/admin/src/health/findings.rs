@@ -417,6 +417,7 @@ mod tests {
             unproven_seconds: 0,
             setback_seconds: 0,
             late_copies: None,
+            uncollected_bytes: 0,
             summary: String::new(),
             safety: Safety::Safe,
             node_id: "lyon".into(),

@@ -11,6 +11,7 @@ mod report;
 mod requests;
 mod safety;
 mod sampling;
+mod smart;
 mod trends;
 
 use std::{
@@ -22,7 +23,7 @@ use cobble_cluster::{Depth, WeakPaths};
 use cobble_model::{Layout, NodeId, safety::Seen};
 use tokio::time::Instant;
 
-pub use self::history::History;
+pub use self::{history::History, smart::AilingDisk};
 use self::{progress::Backlog, report::Report};
 pub(crate) use self::{
     progress::Progress,
@@ -76,15 +77,21 @@ impl Admin {
         let reports = self.survey(Depth::Full).await;
         let status = self.status_given(&reports).await;
         let links = self.links(&reports, &status);
+        let of_disks = |node: &NodeStatus| {
+            let report = reports.get(&node.id.parse().ok()?)?.as_ref()?;
+            Some(report.tail.ailing_disks.iter().map(|disk| disk.finding(node)).collect::<Vec<_>>())
+        };
+        let ailing: Vec<Finding> = status.nodes.iter().filter_map(of_disks).flatten().collect();
         let vitals = reports
             .into_iter()
             .filter_map(|(node, report)| Some((node.to_string(), report?.details?.vitals)))
             .collect();
         let mut findings =
-            [findings::diagnose(&status, &vitals, &links), self.front_findings(&status, &vitals)].concat();
+            [findings::diagnose(&status, &vitals, &links), self.front_findings(&status, &vitals), ailing].concat();
         let layout = self.cluster.layout().unwrap_or_default();
         findings.extend(layout::findings(&layout, &self.cluster.nodes(), &self.cluster.weak_paths()));
         findings.sort_by_key(|finding| finding.severity);
+        findings.iter_mut().for_each(|finding| self.name_contact(finding, &status));
         Overview {
             findings,
             work: self.progress.lock().observe(backlogs(&status, &vitals), Instant::now()),
@@ -92,6 +99,16 @@ impl Admin {
             status,
             vitals,
             links,
+        }
+    }
+
+    fn name_contact(&self, finding: &mut Finding, status: &Status) {
+        let names = &self.front.names;
+        if let Some(site) = finding.site(status)
+            && let Some(settings) = names.settings().sites.get(&names.label(site))
+            && let Some(contact) = settings.contact.as_ref().or(settings.email.as_ref())
+        {
+            finding.advice += &format!(" The contact for {site} is {contact}.");
         }
     }
 
@@ -180,7 +197,16 @@ impl Admin {
             unproven_seconds: times.proven.map_or(0, |proven| times.earlier().since(proven).as_secs()),
             setback_seconds: times.remembered.map_or(0, |time| time.since(times.median.max(times.steady)).as_secs()),
             summary: if join_problem.is_some() { "This node has not joined its cluster.".into() } else { summary },
-            late_copies: reports.values().flatten().filter_map(|report| report.late_copies).reduce(LateCopies::and),
+            late_copies: reports
+                .values()
+                .flatten()
+                .filter_map(|report| report.tail.late_copies)
+                .reduce(LateCopies::and),
+            uncollected_bytes: reports
+                .values()
+                .flatten()
+                .map(|it| it.tail.uncollected_bytes)
+                .fold(0, u64::saturating_add),
             join_problem,
             safety,
             node_id: self.cluster.id().to_string(),

@@ -7,7 +7,7 @@ use cobble_cluster::{Depth, Survey};
 use cobble_model::{Date, Format, record, safety::Problems};
 use serde::{Deserialize, Serialize};
 
-use super::{RELEASE, Reports};
+use super::{AilingDisk, RELEASE, Reports};
 use crate::{
     Admin,
     api::{Behind, LateCopies, Link, Vitals},
@@ -20,7 +20,7 @@ const UNPROVEN_SHOWN: usize = 100;
 const QUEUED_READ: Duration = Duration::from_millis(150);
 
 record!(const REPORT: Report = "survey report");
-record!(const LATE_COPIES: LateCopies = "late copies");
+record!(const TAIL: Tail = "tail of a survey report");
 
 /// The API types in it are part of the format too.
 #[derive(Serialize, Deserialize)]
@@ -31,18 +31,26 @@ pub(super) struct Report {
     pub details: Option<Details>,
     /// It follows as a record of its own, from format 8 on.
     #[serde(skip)]
+    pub tail: Tail,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Tail {
     pub late_copies: Option<LateCopies>,
+    pub ailing_disks: Vec<AilingDisk>,
+    pub uncollected_bytes: u64,
 }
 
 impl Report {
     fn encode(&self) -> Bytes {
-        REPORT.encode_with_tail(self, &self.late_copies.map(|late| LATE_COPIES.encode(&late)).unwrap_or_default())
+        REPORT
+            .encode_with_tail(self, &if self.tail == Tail::default() { Bytes::new() } else { TAIL.encode(&self.tail) })
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let (report, tail) = REPORT.decode_with_tail(bytes).ok()?;
-        let late_copies = (!tail.is_empty()).then(|| LATE_COPIES.decode(tail)).transpose().ok()?;
-        Some(Self { late_copies, ..report })
+        let tail = if tail.is_empty() { Tail::default() } else { TAIL.decode(tail).ok()? };
+        Some(Self { tail, ..report })
     }
 }
 
@@ -56,9 +64,11 @@ pub(super) struct Details {
 impl Admin {
     pub(crate) fn report(&self, depth: Depth) -> Option<Bytes> {
         let mut report = self.own_report(depth);
-        report.late_copies.take_if(|_| self.cluster.format() < Format::RELEASE_0_4);
+        if self.cluster.format() < Format::RELEASE_0_4 {
+            report.tail = Tail::default();
+        }
         let has_news = report.problems != Problems::default() || report.behind.is_some() || report.details.is_some();
-        (has_news || report.late_copies.is_some()).then(|| report.encode())
+        (has_news || report.tail != Tail::default()).then(|| report.encode())
     }
 
     /// A report that this release cannot read counts as no answer.
@@ -72,7 +82,11 @@ impl Admin {
         Report {
             problems: self.cluster.problems(),
             behind: self.behind(),
-            late_copies: self.late_copies(),
+            tail: Tail {
+                late_copies: self.late_copies(),
+                ailing_disks: self.machine.ailing_disks(),
+                uncollected_bytes: self.cluster.uncollected_bytes(),
+            },
             details: (depth == Depth::Full).then(|| Details { vitals: self.vitals(), links: self.own_links() }),
         }
     }
@@ -146,8 +160,13 @@ pub(super) fn round_trip_ms(link: &cobble_cluster::Link) -> Option<f64> {
 #[test]
 fn late_copies_travel_behind_the_report_and_are_summed_into_a_sentence() {
     let sent = |late_copies| {
-        let report = Report { problems: Problems::default(), behind: None, details: None, late_copies };
-        Report::decode(&report.encode()).unwrap().late_copies
+        let report = Report {
+            problems: Problems::default(),
+            behind: None,
+            details: None,
+            tail: Tail { late_copies, ..Tail::default() },
+        };
+        Report::decode(&report.encode()).unwrap().tail.late_copies
     };
     let late = [(700, 0, 30), (50, 1, 250)].map(|(entries, blocks, seconds)| LateCopies { entries, blocks, seconds });
     assert_eq!(

@@ -3,6 +3,8 @@
 mod accounts;
 mod audit;
 mod buckets;
+mod contacts;
+mod disks;
 mod health;
 mod invitations;
 mod keys;
@@ -83,6 +85,8 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .merge(nodes::routes())
         .merge(layout::routes())
         .merge(name::routes())
+        .merge(contacts::routes())
+        .merge(disks::routes())
         .merge(accounts::routes())
         .merge(invitations::routes())
         .merge(keys::routes())

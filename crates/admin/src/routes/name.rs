@@ -9,6 +9,7 @@ use utoipa_axum::routes;
 use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
+    alerts::channel::check_setting,
     api::{Certificate, ClusterSettings, Name, Renewal, SettingsChange},
 };
 
@@ -29,6 +30,9 @@ async fn change_settings(
     State(admin): State<Arc<Admin>>,
     Json(change): Json<SettingsChange>,
 ) -> Answer<ClusterSettings> {
+    for (key, value) in change.0.iter().filter_map(|(key, value)| Some((key, value.as_ref()?))) {
+        check_setting(key, value).map_err(|why| Refusal::bad_request(format!("cannot set `{key}`: {why}")))?;
+    }
     match admin.front.names.change(&change.0).await {
         Ok(stored) => Ok(Json(ClusterSettings(stored))),
         Err(ChangeError::Invalid(error)) => Err(Refusal::bad_request(error.to_string())),

@@ -77,6 +77,9 @@ fn kind_of<'a>(route: &'a str, body: &Value) -> Option<(&'a str, Log, Order)> {
         "buckets/{name}/domains" => ("set domain", Log::Main, LogFirst),
         "buckets/{name}/move" => ("move bucket", Log::Main, Urgent),
         "settings" => ("change settings", Log::Main, Urgent),
+        "contacts/{site}/test" => ("test contact", Log::Main, Urgent),
+        "disks" => ("add disk", Log::Main, Urgent),
+        "disks/drain" => ("drain disk", Log::Main, Urgent),
         "certificates/renew" => ("renew certificate", Log::Main, Urgent),
         "invitations" => ("invite", Log::Main, Urgent),
         "nodes/{id}/remove" => ("remove node", Log::Main, Urgent),
@@ -206,7 +209,8 @@ fn name_target(admin: &Admin, route: &str, given: &str) -> String {
 
 /// Such as `account="ada" name="laptop"`. Each value is cut by itself, so a long one cannot hide the next.
 fn fields(Understood { query, body, .. }: &Understood) -> String {
-    let is_secret = |name: &str| ["secret", "password", "token"].iter().any(|word| name.contains(word));
+    let is_secret =
+        |name: &str| ["secret", "password", "token", "ntfy", "smtp_url"].iter().any(|word| name.contains(word));
     let fields =
         body.as_object().into_iter().flatten().filter(|(name, _)| !["reason", "shown"].contains(&name.as_str()));
     let all: Vec<_> = fields

@@ -35,6 +35,8 @@ pub(crate) struct Strays {
     handed_over: Mutex<BTreeSet<PartitionId>>,
     /// The partitions with strays.
     waiting: Mutex<BTreeSet<PartitionId>>,
+    /// The same, with those that are being looked at.
+    known: Mutex<BTreeSet<PartitionId>>,
     found: Notify,
 }
 
@@ -55,6 +57,7 @@ impl Strays {
 
     pub(super) fn note(&self, partition: PartitionId) {
         self.waiting.lock().insert(partition);
+        self.known.lock().insert(partition);
         self.found.notify_one();
     }
 }
@@ -72,7 +75,9 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
         while !strays.waiting.lock().is_empty() {
             let (began, partitions) = (Instant::now(), std::mem::take(&mut *strays.waiting.lock()));
             for partition in partitions {
-                if !blocks.clear_strays(partition, &mut freed).await {
+                if blocks.clear_strays(partition, &mut freed).await {
+                    strays.known.lock().remove(&partition);
+                } else {
                     strays.waiting.lock().insert(partition);
                 }
             }
@@ -85,6 +90,10 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
 }
 
 impl Blocks {
+    pub fn partitions_with_strays(&self) -> BTreeSet<PartitionId> {
+        self.strays.known.lock().clone()
+    }
+
     /// Whether the replicas have taken all that is needed. They take only what has a reference, so a move proves nothing
     /// in a partition that has ever lost some. `None` if that cannot be found out now.
     pub(super) async fn is_all_handed_over(&self, partition: PartitionId) -> Option<bool> {

@@ -11,6 +11,7 @@ use std::{
 use cobble_model::{
     Layout, LayoutNode, NodeId, PartitionId,
     layout::{self, Plan},
+    mutation::rule,
 };
 use cobble_peers::rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
@@ -58,7 +59,17 @@ impl Call for AskIfFull {
     type Reply = bool;
 }
 
+/// The partitions of which a new node has found blocks on its disks. Release 0.3 does not answer.
+#[derive(Serialize, Deserialize)]
+struct AskFoundBlocks;
+
+impl Call for AskFoundBlocks {
+    const ID: u8 = 142;
+    type Reply = BTreeSet<PartitionId>;
+}
+
 pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, _, AskFoundBlocks| async move { Ok(cluster.blocks.partitions_with_strays()) });
     router.on(|cluster, _, AskUsage| async move { Ok(cluster.room().used()) });
     router.on(|cluster, _, AskIfFull| async move { Ok(!cluster.room().takes_objects()) });
 }
@@ -174,7 +185,13 @@ impl Cluster {
         let known: BTreeMap<NodeId, LayoutNode> =
             base.nodes.iter().cloned().chain(self.joined_nodes()).map(|node| (node.id, node)).collect();
         let wanted: Vec<LayoutNode> = known.into_values().filter(|node| self.is_wanted(base, node.id)).collect();
-        let geography = self.geography(&wanted, self.failing_together(base)).await;
+        let may_have_found =
+            |&id: &NodeId| base.version > 0 && base.node(id).is_none() && rule("heir_gets_what_it_found");
+        let (mut geography, found) = futures::join!(
+            self.geography(&wanted, self.failing_together(base)),
+            self.poll(wanted.iter().map(|node| node.id).filter(may_have_found).collect::<Vec<_>>(), &AskFoundBlocks)
+        );
+        geography.found_blocks = found.into_iter().filter(|(_, found)| !found.is_empty()).collect();
         Ok(layout::plan_with(&geography, Some(base), &wanted, self.partitions(), stored)?)
     }
 

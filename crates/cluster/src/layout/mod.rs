@@ -6,6 +6,7 @@
 //! a [`rebalancer`] notes in further epochs: its learners join, the old replicas stop voting, and those, now draining,
 //! [`leave`] once the blocks have followed. When two replicas are gone for good, an operator accepts the [`loss`].
 //! After a theft, the operators [`reclaim`] the layout. Long before a silent node is replaced, it gets [`relief`].
+//! A node whose disks have shrunk proposes its own [`resize`].
 
 mod agree;
 mod change;
@@ -16,6 +17,7 @@ mod rebalancer;
 mod reclaim;
 mod relief;
 mod replace;
+mod resize;
 mod upgrade;
 mod voter;
 

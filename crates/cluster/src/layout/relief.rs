@@ -6,7 +6,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -49,7 +49,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskRoom| async move {
         let room = cluster.room();
         let is_well = room.takes_objects() && !cluster.host.store.is_failing();
-        let free = room.rows.free.min(cluster.settings.capacity.saturating_sub(room.used()));
+        let free = room.rows.free.min(cluster.ceiling.load(Relaxed).saturating_sub(room.used()));
         // The other half is for its own partitions, so that standing in fills no disk.
         Ok(EntryRoom { used: room.rows.used, free: if is_well { free / 2 } else { 0 } })
     });

@@ -5,7 +5,7 @@
 //! fault may then be its own line's. Sites that were said to fail together count as one. Before it acts, a majority of the
 //! sites must also fail to reach the node. A wrong guess costs only a move: the node comes back as a draining replica.
 //!
-//! A node whose disk has hung still answers. So it times that itself, and asks a voter to replace it.
+//! A node whose disk has hung or failed still answers. So it times that itself, and asks a voter to replace it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -21,6 +21,7 @@ use cobble_model::{
     mutation::rule,
 };
 use cobble_peers::rpc::{self, Call, Router};
+use cobble_table::replica::Txn;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -207,7 +208,7 @@ async fn ask_if_hung(cluster: &Arc<Cluster>, limit: Duration, call: &impl Call<R
             patience = tick.max(POLL_LIMIT);
             if rule("hung_node_is_replaced") {
                 let outcome = ask_a_voter(cluster, call).await;
-                complaint.note("this node's disk has hung for long, but it cannot be replaced", outcome);
+                complaint.note("this node's disk has hung or failed for long, but it cannot be replaced", outcome);
             }
         }
     }
@@ -221,6 +222,14 @@ pub(super) async fn until_disks_work(cluster: &Cluster, tick: Duration) {
             Err(rpc::Refusal::Busy | rpc::Refusal::DiskBusy) => sleep(tick).await,
             _ => break,
         }
+    }
+    // A disk that answers with errors is as bad as one that hangs. Only a commit shows that it has stopped.
+    while cluster.room().rows.free > 0 && cluster.host.store.is_failing() {
+        let outcome = cluster.table.replica.update(Vec::new(), Txn::force_commit).await;
+        if outcome == Err(rpc::Refusal::DiskFull) || !cluster.host.store.is_failing() {
+            break;
+        }
+        sleep(tick).await;
     }
     while cluster.blocks.block_disk_time() > HUNG {
         sleep(tick).await;
@@ -248,19 +257,26 @@ async fn confirmed(cluster: &Arc<Cluster>, base: &Layout, mut dead: Vec<NodeId>)
 }
 
 async fn replace(cluster: &Arc<Cluster>, base: Arc<Layout>, dead: Vec<NodeId>) -> Result<()> {
-    let stored = cluster.stored_in_all().await;
     let rest: Vec<LayoutNode> = base.nodes.iter().filter(|node| !dead.contains(&node.id)).cloned().collect();
-    let geography = cluster.geography(&rest, base.fail_together.clone()).await;
-    let planned = layout::plan_with(&geography, Some(&base), &rest, cluster.partitions(), stored)?.layout;
-    let usable = planned.usable_capacity();
-    if usable < stored.saturating_add(stored / SPARE_DIVISOR) {
-        return Err(Refusal::TooLittleRoom { usable, stored }.into());
-    }
+    cluster.propose_nodes(base, &rest).await?;
     tracing::warn!("replacing nodes that have been dead for too long: {dead:?}");
-    cluster.propose_version(base, planned).await
+    Ok(())
 }
 
 impl Cluster {
+    /// Plans and proposes a version with these nodes, unless it would leave them too full. No operator has seen it.
+    pub(super) async fn propose_nodes(self: &Arc<Self>, base: Arc<Layout>, nodes: &[LayoutNode]) -> Result<()> {
+        let stored = self.stored_in_all().await;
+        let geography = self.geography(nodes, base.fail_together.clone()).await;
+        let planned = layout::plan_with(&geography, Some(&base), nodes, self.partitions(), stored)?.layout;
+        let usable = planned.usable_capacity();
+        let is_growth = nodes.len() == base.nodes.len() && usable >= base.usable_capacity();
+        if usable < stored.saturating_add(stored / SPARE_DIVISOR) && !is_growth {
+            return Err(Refusal::TooLittleRoom { usable, stored }.into());
+        }
+        self.propose_version(base, planned).await
+    }
+
     /// Another step may be decided instead.
     pub(super) async fn propose_version(self: &Arc<Self>, base: Arc<Layout>, next: Layout) -> Result<()> {
         let step = self.appoint_voters(next).await?;

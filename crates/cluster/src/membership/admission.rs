@@ -206,8 +206,7 @@ pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
         }
         let is_in = cluster.settings.origin.token.is_none() || cluster.node_count() > 1;
         if is_in && cluster.published_record(own.id).as_ref() != Some(&own) {
-            cluster.peers.enrol(own.clone());
-            let _ = cluster.publish_record(&own).await;
+            let _ = cluster.publish_own_record().await;
         }
         cluster.record_expulsions();
         cluster.save_gossip();

@@ -7,7 +7,7 @@ mod admission;
 mod expulsion;
 mod trust_list;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use crate::{
     Cluster, NodeRecord, Release, Result,
@@ -34,6 +34,12 @@ pub(crate) fn start(cluster: &Arc<Cluster>) {
 }
 
 impl Cluster {
+    /// A change would be gossiped within a second anyway.
+    pub async fn publish_own_record(self: &Arc<Self>) -> Result<()> {
+        self.peers.enrol(self.own_record());
+        self.publish_record(&self.own_record()).await
+    }
+
     async fn publish_record(self: &Arc<Self>, node: &NodeRecord) -> Result<()> {
         let name = name_of(MEMBER, node.id);
         self.publish(&name, self.gossip.version(&name).saturating_add(1), NODE_RECORD.encode(node)).await
@@ -45,6 +51,6 @@ impl Cluster {
             version: env!("CARGO_PKG_VERSION").into(),
             newest_format: self.settings.tuning.newest_format(),
         });
-        NodeRecord { id: self.id(), site: self.site().clone(), capacity: self.settings.capacity, addresses, release }
+        NodeRecord { id: self.id(), site: self.site().clone(), capacity: self.weight.load(Relaxed), addresses, release }
     }
 }

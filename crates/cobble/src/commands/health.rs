@@ -71,6 +71,12 @@ impl Status {
         if let Some(late) = status.late_copies {
             here += &format!("\n{}", style(late.sentence()).yellow());
         }
+        if status.uncollected_bytes > 0 {
+            let room = size(status.uncollected_bytes);
+            here += &format!(
+                "\nDeleted objects keep about {room} of the disks until absent nodes return, or others stand in."
+            );
+        }
         here += &format!("\n{}", describe_releases(status));
         if let Some(advice) = &status.format_mismatch {
             here += &format!("\n{}", style(advice).red());

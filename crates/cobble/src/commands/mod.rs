@@ -4,6 +4,7 @@
 
 pub mod accounts;
 pub mod buckets;
+pub mod disks;
 pub mod health;
 pub mod inspect;
 mod invitations;

@@ -1,10 +1,11 @@
-//! The cluster's settings, its name and its certificates.
+//! The cluster's settings, and what rests on them: its contacts, its name and its certificates.
 
 use anyhow::{Context, Result};
 use cobble_admin::{
     Client,
     api::{self, AddressState, ClusterSettings, NameServer, PublicAddress, Renewal, SettingsChange},
-    words::about,
+    escaped,
+    words::{about, listed},
 };
 use console::style;
 
@@ -16,6 +17,13 @@ Keys (a list has commas between its items):
   name_servers         The hosts that the parent zone delegates it to. SITE.ns.DOMAIN is that site's address
   site.SITE.line_mbit  What the site's line can send. Members are spread by it, and at 0 not sent there [default: 50]
   site.SITE.addresses  Where members reach the site, if not where its nodes' packets come from
+  site.SITE.contact    Who looks after the site, such as a name and a telephone number. `doctor` shows it
+  site.SITE.email      Where they are told of trouble with the site's nodes and disks
+  site.SITE.ntfy       The same as a push message: the URL of a topic, such as https://ntfy.sh/TOPIC
+  smtp_url             The server that sends e-mail: smtps://HOST, or smtp://HOST:587?tls=required
+  smtp_from            The address that it comes from
+  smtp_user            The name with which nodes sign in there [default: smtp_from]
+  smtp_password        The password that goes with it
   acme_email           With it the cluster gets its own certificates, and you accept the authority's terms of service
   acme_directory       The authority [default: Let's Encrypt]
   acme_root            A root certificate in PEM, if the authority's own server has no public one
@@ -174,4 +182,27 @@ fn certificate_row(certificate: &api::Certificate) -> [String; 3] {
         Some(left) => format!("in {}", about(left.unsigned_abs())),
     };
     [certificate.name.clone(), expires, certificate.problem.clone().unwrap_or_default()]
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Contacts are named with `cobble settings set`.")]
+pub struct Contact {
+    #[command(subcommand)]
+    action: ContactAction,
+}
+
+#[derive(clap::Subcommand)]
+enum ContactAction {
+    /// Send a test message from this node
+    Test { site: String },
+}
+
+impl Contact {
+    pub fn run(self, client: &Client) -> Result<()> {
+        let ContactAction::Test { site } = self.action;
+        let progress = spinner("Sending");
+        let ways: Vec<String> = client.post(&format!("contacts/{}/test", escaped(&site)), &())?;
+        drop(progress);
+        say(format!("A test message has left for the contact of {site}, by {}.", listed(ways)))
+    }
 }

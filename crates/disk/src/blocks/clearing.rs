@@ -12,7 +12,7 @@ use cobble_model::{BLOCK_SIZE, BlockHash, PartitionId};
 use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep};
 
-use super::{BlockDisks, disk::Disk};
+use super::{BlockDisks, disk::Disk, shelf::Shelf};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The pause after a round in which no block could be moved, since those that are left cannot be read.
@@ -29,7 +29,7 @@ pub fn is_one_disk(one: &Path, other: &Path) -> bool {
 impl BlockDisks {
     /// Says that the first disk also holds the rows, and how many more bytes those may need.
     pub fn share_first_with_rows(&self, for_rows: impl Fn() -> u64 + Send + Sync + 'static) {
-        let _ = self.disks[0].for_rows.set(Box::new(for_rows));
+        let _ = self.all()[0].for_rows.set(Box::new(for_rows));
     }
 
     /// Runs for as long as the node does.
@@ -39,7 +39,7 @@ impl BlockDisks {
             if !self.wants_clearing() {
                 continue;
             }
-            let disks = self.disks.clone();
+            let disks = self.all();
             let elsewhere = move || {
                 let is_elsewhere = |disk: &&Arc<Disk>| !is_one_disk(disks[0].path(), disk.path());
                 Vec::from_iter(disks[1..].iter().filter(is_elsewhere).cloned())
@@ -53,17 +53,28 @@ impl BlockDisks {
     }
 
     fn wants_clearing(&self) -> bool {
-        self.disks[0].is_crowded() && self.disks[0].space().0 > 0 && self.disks[1..].iter().any(has_room)
+        let disks = self.all();
+        disks[0].is_crowded() && disks[0].space().0 > 0 && disks[1..].iter().any(has_room)
+    }
+
+    pub(super) async fn clear_first(&self, partitions: u16, others: &[Arc<Disk>]) -> usize {
+        self.clear(&self.all()[0], partitions, others, || self.wants_clearing()).await
     }
 
     /// Returns how many blocks it has moved, or has left for the next round since they were in use.
-    pub(super) async fn clear_first(&self, partitions: u16, others: &[Arc<Disk>]) -> usize {
+    pub(super) async fn clear(
+        &self,
+        from: &Arc<Disk>,
+        partitions: u16,
+        to: &[Arc<Disk>],
+        goes_on: impl Fn() -> bool,
+    ) -> usize {
         let mut count = 0;
         for partition in (0..partitions).map(PartitionId) {
-            let hashes = self.disks[0].run(move |shelf| shelf.list(partition)).await.unwrap_or_default();
+            let hashes = from.run(move |shelf| shelf.list(partition)).await.unwrap_or_default();
             let began = Instant::now();
-            let wanted = stream::iter(hashes).take_while(|_| ready(self.wants_clearing()));
-            let moves = wanted.map(|hash| self.move_off_first(partition, hash, others)).buffer_unordered(AT_ONCE);
+            let wanted = stream::iter(hashes).take_while(|_| ready(goes_on()));
+            let moves = wanted.map(|hash| self.move_off(from, partition, hash, to)).buffer_unordered(AT_ONCE);
             let moved = moves.filter(|outcome| ready(outcome.is_ok())).count().await;
             if moved > 0 {
                 // Members get the disks for half of the time.
@@ -74,12 +85,19 @@ impl BlockDisks {
         count
     }
 
-    async fn move_off_first(&self, partition: PartitionId, hash: BlockHash, to: &[Arc<Disk>]) -> Result<(), DiskError> {
-        let (first, lock) = (&self.disks[0], self.lock_of(hash));
-        let Ok(_alone) = lock.try_write() else { return Ok(()) };
-        let Some(bytes) = first.get(partition, hash).await? else { return Ok(()) };
+    async fn move_off(
+        &self,
+        from: &Arc<Disk>,
+        partition: PartitionId,
+        hash: BlockHash,
+        to: &[Arc<Disk>],
+    ) -> Result<(), DiskError> {
+        let lock = self.lock_of(hash);
+        let Ok(alone) = lock.try_write_owned() else { return Ok(()) };
+        let Some(bytes) = from.get(partition, hash).await? else { return Ok(()) };
         let mut others = self.preferred(partition);
         others.retain(|disk| to.iter().any(|it| Arc::ptr_eq(it, disk)));
+        others.sort_by_cached_key(|disk| disk.is_crowded());
         for disk in &others {
             // Only the block's hash could say which of the two is damaged. The scrub reads the one that counts.
             if disk.get(partition, hash).await.is_ok_and(|held| held.is_some_and(|held| held != bytes)) {
@@ -88,7 +106,12 @@ impl BlockDisks {
         }
         for disk in others {
             if disk.put(partition, hash, bytes.clone()).await.is_ok() {
-                return first.run(move |shelf| shelf.remove(partition, hash)).await;
+                // A removal outlives a drain that is called off, and so must its lock.
+                let remove = move |shelf: &Shelf| {
+                    let _alone = &alone;
+                    shelf.remove(partition, hash)
+                };
+                return from.run(remove).await;
             }
         }
         Err(DiskError::Full)

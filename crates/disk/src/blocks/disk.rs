@@ -46,6 +46,8 @@ const MAX_BALLAST: u64 = 16 << 20;
 /// Rows need room beyond their share for logs, compactions and their ballast, and while blocks are moved out of their way.
 const HEADROOM: u64 = 1 << 30;
 const INDEX: &str = "index";
+/// An empty file, which is there while the disk is being drained.
+const DRAINING: &str = "draining";
 
 /// What an operator sees of one data disk.
 #[derive(Clone, Debug)]
@@ -61,6 +63,7 @@ pub struct DiskState {
     pub errors: u64,
     /// The last of them, if it came within a day.
     pub recent_error: Option<String>,
+    pub is_draining: bool,
 }
 
 pub struct Disk {
@@ -70,6 +73,7 @@ pub struct Disk {
     claim: Mutex<Option<File>>,
     /// Whether the log has said that the folder is not this node's.
     has_refused: AtomicBool,
+    is_draining: AtomicBool,
     /// Locked for writing only while the disk is closed.
     shelf: RwLock<Option<Shelf>>,
     closed: Mutex<Option<DiskError>>,
@@ -117,6 +121,7 @@ impl Disk {
             owner,
             claim: None.into(),
             has_refused: false.into(),
+            is_draining: path.join(DRAINING).exists().into(),
             unreadable: None.into(),
             shelf: None.into(),
             closed: None.into(),
@@ -140,13 +145,43 @@ impl Disk {
         closed.or_else(|| self.unreadable.lock().clone())
     }
 
-    fn refusal(&self) -> Option<DiskError> {
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Relaxed)
+    }
+
+    /// A disk that takes no writes forgets this at a restart.
+    pub fn set_draining(&self, is_draining: bool) {
+        self.is_draining.store(is_draining, Relaxed);
+        self.mark_as_draining(is_draining);
+    }
+
+    /// From now on it takes no block from a write that is still on its way.
+    pub fn retire(&self) {
+        self.is_draining.store(true, Relaxed);
+        self.mark_as_draining(false);
+    }
+
+    fn mark_as_draining(&self, is_marked: bool) {
+        if self.why_closed().is_none() {
+            let mark = self.path.join(DRAINING);
+            let changed = if is_marked { File::create(mark).map(drop) } else { fs::remove_file(mark) };
+            let _ = changed.and_then(|()| File::open(&self.path)?.sync_all());
+        }
+    }
+
+    /// Of its file system.
+    pub fn size(&self) -> u64 {
+        self.reserve.disk_size()
+    }
+
+    pub fn refusal(&self) -> Option<DiskError> {
         self.why_closed().or_else(|| self.set_aside.lock().clone())
     }
 
     /// Bytes that blocks take, and that they may still take.
     pub fn space(&self) -> (u64, u64) {
-        let free = if self.refusal().is_some() { 0 } else { self.reserve.free_beside_rows(self.kept_for_rows()) };
+        let takes_none = self.refusal().is_some() || self.is_draining();
+        let free = if takes_none { 0 } else { self.reserve.free_beside_rows(self.kept_for_rows()) };
         (self.used.load(Relaxed), free)
     }
 
@@ -171,6 +206,7 @@ impl Disk {
             set_aside: self.refusal().map(|error| error.to_string()),
             errors: self.faults.errors(),
             recent_error: self.faults.recent(),
+            is_draining: self.is_draining(),
         }
     }
 
@@ -186,7 +222,7 @@ impl Disk {
         if let Some(error) = self.refusal() {
             return Err(error);
         }
-        if !self.reserve.take_for_block(bytes.len() as u64, self.kept_for_rows()) {
+        if self.is_draining() || !self.reserve.take_for_block(bytes.len() as u64, self.kept_for_rows()) {
             return Err(DiskError::Full);
         }
         self.run(move |shelf| shelf.put(partition, hash, bytes.clone())).await.inspect_err(|error| {

@@ -7,6 +7,7 @@
 mod anchor;
 mod clearing;
 mod disk;
+mod draining;
 mod faults;
 mod index;
 mod owner;
@@ -20,6 +21,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
         mpsc::{self, RecvTimeoutError},
     },
     thread::{self, JoinHandle},
@@ -42,16 +44,32 @@ pub use self::{
 const TEND_EVERY: Duration = Duration::from_secs(1);
 
 pub struct BlockDisks {
-    disks: Vec<Arc<Disk>>,
+    /// The first is in the node's own folder, and always stays.
+    disks: parking_lot::RwLock<Vec<Arc<Disk>>>,
+    owner: Option<Owner>,
+    /// Those of the disks that were closed.
+    former_surprises: AtomicU64,
     /// By the first byte of the hash. Whoever moves a block to another disk holds one alone, and never waits for it.
     locks: [Arc<RwLock<()>>; 256],
     /// A thread for each disk, so that one which hangs holds up no other. It ends when its sender is dropped.
-    tenders: Vec<(mpsc::Sender<()>, JoinHandle<()>)>,
+    tenders: parking_lot::Mutex<Vec<(PathBuf, Tender)>>,
+}
+
+type Tender = (mpsc::Sender<()>, JoinHandle<()>);
+
+fn start_tender(disk: &Arc<Disk>) -> Tender {
+    let (disk, (stop, stopped), mut upkeep) = (disk.clone(), mpsc::channel(), disk.upkeep());
+    let tend = move || {
+        while stopped.recv_timeout(TEND_EVERY) == Err(RecvTimeoutError::Timeout) {
+            disk.tend(&mut upkeep);
+        }
+    };
+    (stop, thread::spawn(tend))
 }
 
 impl Drop for BlockDisks {
     fn drop(&mut self) {
-        for (stop, tender) in self.tenders.drain(..) {
+        for (_, (stop, tender)) in self.tenders.get_mut().drain(..) {
             drop(stop);
             let _ = tender.join();
         }
@@ -84,26 +102,30 @@ impl BlockDisks {
             let reason = disks.first().and_then(|disk| disk.why_closed());
             return Err(reason.unwrap_or_else(|| DiskError::Io("no folder was given for blocks".into())));
         }
-        let start_tender = |disk: &Arc<Disk>| {
-            let (disk, (stop, stopped), mut upkeep) = (disk.clone(), mpsc::channel(), disk.upkeep());
-            let tend = move || {
-                while stopped.recv_timeout(TEND_EVERY) == Err(RecvTimeoutError::Timeout) {
-                    disk.tend(&mut upkeep);
-                }
-            };
-            (stop, thread::spawn(tend))
-        };
+        let tenders = Vec::from_iter(disks.iter().map(|disk| (disk.path().into(), start_tender(disk)))).into();
         let locks = std::array::from_fn(|_| Arc::default());
-        Ok(Self { tenders: disks.iter().map(start_tender).collect(), disks, locks })
+        Ok(Self { tenders, disks: disks.into(), owner, former_surprises: 0.into(), locks })
+    }
+
+    fn all(&self) -> Vec<Arc<Disk>> {
+        self.disks.read().clone()
     }
 
     /// Says that the folders may have come from a backup. A disk that fails now is passed over.
     pub async fn doubt(&self) {
-        join_all(self.disks.iter().map(|disk| disk.run(|shelf| shelf.doubt()))).await;
+        join_all(self.all().iter().map(|disk| disk.run(|shelf| shelf.doubt()))).await;
     }
 
     pub fn disks(&self) -> Vec<DiskState> {
-        self.disks.iter().map(|disk| disk.state()).collect()
+        self.all().iter().map(|disk| disk.state()).collect()
+    }
+
+    /// The bytes of all file systems on which a disk works and is to stay. It blocks its thread.
+    pub fn working_size(&self) -> u64 {
+        let mut disks = self.all();
+        disks.retain(|disk| matches!(disk.refusal(), None | Some(DiskError::Full)) && !disk.is_draining());
+        let is_first_there = |&at: &usize| !disks[..at].iter().any(|other| is_one_disk(other.path(), disks[at].path()));
+        (0..disks.len()).filter(is_first_there).map(|at| disks[at].size()).sum()
     }
 
     fn lock_of(&self, hash: BlockHash) -> Arc<RwLock<()>> {
@@ -111,7 +133,7 @@ impl BlockDisks {
     }
 
     fn preferred(&self, partition: PartitionId) -> Vec<Arc<Disk>> {
-        let mut disks: Vec<_> = self.disks.iter().map(|disk| (disk.affinity(partition), disk.clone())).collect();
+        let mut disks: Vec<_> = self.disks.read().iter().map(|disk| (disk.affinity(partition), disk.clone())).collect();
         disks.sort_by(|(a, _), (b, _)| b.total_cmp(a));
         disks.into_iter().map(|(_, disk)| disk).collect()
     }
@@ -186,13 +208,14 @@ impl BlockStore for BlockDisks {
     }
 
     fn list(&self, partition: PartitionId) -> DiskFuture<Vec<BlockHash>> {
-        let disks = self.disks.clone();
+        let disks = self.all();
         async move {
             let list = async |disks: &[Arc<Disk>]| {
                 join_all(disks.iter().map(|disk| disk.run(move |shelf| shelf.list(partition)))).await
             };
-            // The first disk first, so that a block that leaves it meanwhile is seen twice rather than not at all.
-            let lists = [list(&disks[..1]).await, list(&disks[1..]).await].concat();
+            // In the order in which blocks move, so that one that does so meanwhile is seen twice rather than not at all.
+            let (draining, others): (Vec<_>, Vec<_>) = disks[1..].iter().cloned().partition(|disk| disk.is_draining());
+            let lists = [list(&draining).await, list(&disks[..1]).await, list(&others).await].concat();
             let mut hashes: Vec<_> = lists.into_iter().flatten().flatten().collect();
             hashes.sort_unstable();
             hashes.dedup();
@@ -202,11 +225,11 @@ impl BlockStore for BlockDisks {
     }
 
     fn space(&self) -> Space {
-        let each = self.disks.iter().map(|disk| disk.space());
+        let each = self.all().into_iter().map(|disk| disk.space());
         each.fold(Space::default(), |all, (used, free)| Space { used: all.used + used, free: all.free + free })
     }
 
     fn surprises(&self) -> u64 {
-        self.disks.iter().map(|disk| disk.faults.surprises()).sum()
+        self.former_surprises.load(Relaxed) + self.disks.read().iter().map(|disk| disk.faults.surprises()).sum::<u64>()
     }
 }

@@ -333,7 +333,7 @@ async fn blocks_leave_the_disk_of_the_rows_and_are_never_missed_meanwhile() {
     fill(&store, 100..110).await;
     let clearing = async {
         while store.disks()[0].used > 0 {
-            store.clear_first(8, &store.disks[1..]).await;
+            store.clear_first(8, &store.all()[1..]).await;
         }
     };
     let reading = async {
@@ -350,10 +350,10 @@ async fn blocks_leave_the_disk_of_the_rows_and_are_never_missed_meanwhile() {
 async fn of_two_copies_that_differ_clearing_drops_neither() {
     let root = TempDir::new().unwrap();
     let (store, (hash, bytes)) = (crowded(&root, 0..1).await, block(0));
-    store.disks[1].put(PARTITION, hash, Bytes::from_static(b"other")).await.unwrap();
-    assert_eq!(store.clear_first(8, &store.disks[1..]).await, 0);
-    assert_eq!(store.disks[0].get(PARTITION, hash).await.unwrap(), Some(bytes));
-    assert_eq!(store.disks[1].get(PARTITION, hash).await.unwrap(), Some(Bytes::from_static(b"other")));
+    store.all()[1].put(PARTITION, hash, Bytes::from_static(b"other")).await.unwrap();
+    assert_eq!(store.clear_first(8, &store.all()[1..]).await, 0);
+    assert_eq!(store.all()[0].get(PARTITION, hash).await.unwrap(), Some(bytes));
+    assert_eq!(store.all()[1].get(PARTITION, hash).await.unwrap(), Some(Bytes::from_static(b"other")));
 }
 
 #[tokio::test]
@@ -400,4 +400,34 @@ async fn a_sound_block_under_a_damaged_header_is_still_held_also_in_a_copy() {
         store.doubt().await;
         assert_holds_exactly(&store, 1..2).await;
     }
+}
+
+#[tokio::test]
+async fn a_drain_misses_no_block_that_is_read_or_written_meanwhile() {
+    let root = TempDir::new().unwrap();
+    let folders = folders(&root, 3);
+    let store = BlockDisks::open(&folders[..2]).unwrap();
+    store.set_draining(&folders[0], true).unwrap();
+    fill(&store, 0..100).await;
+    store.set_draining(&folders[0], false).unwrap();
+    store.add(&folders[2]).unwrap();
+    store.set_draining(&folders[1], true).unwrap();
+    let using = async {
+        fill(&store, 100..120).await;
+        while store.disks()[1].used > 0 {
+            assert_holds_exactly(&store, 0..120).await;
+        }
+    };
+    futures::join!(store.drain(&folders[1], 8), using).0.unwrap();
+    store.close(&folders[1]).unwrap();
+    assert_holds_exactly(&store, 0..120).await;
+}
+
+#[tokio::test]
+async fn a_drain_is_not_done_while_a_block_cannot_be_moved() {
+    let root = TempDir::new().unwrap();
+    let (store, first) = (crowded(&root, 0..5).await, &folders(&root, 1)[0]);
+    store.all()[1].put(PARTITION, block(0).0, Bytes::from_static(b"other")).await.unwrap();
+    store.set_draining(first, true).unwrap();
+    assert!(store.drain(first, 8).await.unwrap_err().starts_with("1 of its blocks"));
 }

@@ -12,7 +12,7 @@ use rand::{Rng, seq::IndexedRandom};
 use rand_pcg::Pcg64Mcg;
 
 use super::assign::Share;
-use crate::Site;
+use crate::{NodeId, PartitionId, Site};
 
 /// Three sites become e times rarer with each this much of their three round trips, in units of the mean round trip.
 /// Distant sites keep partitions in common, so that blocks can go around any site. See `journal/homes.md`.
@@ -41,6 +41,8 @@ pub struct Geography {
     pub round_trips: BTreeMap<SitePair, Duration>,
     /// As operators have said.
     pub fail_together: BTreeSet<SitePair>,
+    /// The partitions of which each new node has found blocks on its disks.
+    pub found_blocks: BTreeMap<NodeId, BTreeSet<PartitionId>>,
 }
 
 impl Geography {

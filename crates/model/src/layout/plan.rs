@@ -124,10 +124,25 @@ fn targets(geography: &Geography, current: &Layout, nodes: &[LayoutNode], partit
         index_before.insert(node.id, stays.unwrap_or(everyone.len()));
         everyone.extend(stays.is_none().then_some(node));
     }
-    let before: Vec<[usize; 3]> =
+    let mut before: Vec<[usize; 3]> =
         current.placements.iter().map(|placement| placement.regulars().map(|id| index_before[&id])).collect();
     let mut held = vec![0; everyone.len()];
     before.iter().flatten().for_each(|&index| held[index] += 1);
+    for (heir, found) in nodes.iter().enumerate().filter_map(|(at, it)| Some((at, geography.found_blocks.get(&it.id)?)))
+    {
+        let due = shares(nodes, &held, partitions);
+        let surplus = |held: &[usize], node: usize| held[node] as isize - due.get(node).map_or(0, |&due| due as isize);
+        // It counts as holding those partitions already. With one more than is due, it also wins a tie.
+        for partition in found.iter().take(due[heir] + 1) {
+            let trio = before.get_mut(usize::from(partition.0)).into_iter().flatten();
+            let yields =
+                |node: usize| (everyone[node].site == nodes[heir].site, node >= nodes.len(), surplus(&held, node));
+            if let Some(place) = trio.max_by_key(|node| yields(**node)) {
+                held[std::mem::replace(place, heir)] -= 1;
+                held[heir] += 1;
+            }
+        }
+    }
 
     let sites = Vec::from_iter(everyone.iter().map(|node| &node.site).collect::<BTreeSet<_>>());
     let due = shares(nodes, &held, partitions).into_iter().chain(std::iter::repeat(0));

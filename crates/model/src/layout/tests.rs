@@ -92,6 +92,7 @@ fn ring(fail_together: &[(usize, usize)]) -> Geography {
     let pair = |(a, b): (usize, usize)| site_pair(&node(0, a, 0).site, &node(0, b, 0).site);
     let round_trip = |a: usize, b: usize| Duration::from_millis(40 * (a - b).min(12 - (a - b)) as u64);
     Geography {
+        found_blocks: Default::default(),
         round_trips: (0..12).flat_map(|a| (0..a).map(move |b| (pair((a, b)), round_trip(a, b)))).collect(),
         fail_together: fail_together.iter().copied().map(pair).collect(),
     }
@@ -242,5 +243,29 @@ proptest! {
             }
             current = Some(layout);
         }
+    }
+}
+
+#[test]
+fn a_new_node_gets_the_partitions_whose_blocks_it_has_found() {
+    let nodes = desktops(120, 12);
+    let (layout, heir) = (first(&nodes), node(120, 0, nodes[0].capacity));
+    let held = |layout: &Layout, id| {
+        BTreeSet::from_iter(layout.partitions().filter(|it| it.1.replicas.contains(&id)).map(|it| it.0))
+    };
+    let found = held(&layout, nodes[0].id);
+    let geography = Geography { found_blocks: [(heir.id, found.clone())].into(), ..Geography::default() };
+    let wanted = [&nodes[1..], std::slice::from_ref(&heir)].concat();
+    for before in [next(&layout, &nodes[1..]).layout, layout.clone()] {
+        let (blind, plan) =
+            (next(&before, &wanted), plan_with(&geography, Some(&before), &wanted, PARTITIONS, 0).unwrap());
+        let fetched = |plan: &Plan| plan.moved() as usize - (&held(&plan.layout, heir.id) & &found).len();
+        println!(
+            "of {} partitions, {} are fetched, and {} without knowing",
+            found.len(),
+            fetched(&plan),
+            fetched(&blind)
+        );
+        assert!(held(&plan.layout, heir.id) == found && fetched(&plan) < found.len() / 4);
     }
 }

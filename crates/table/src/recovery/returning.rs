@@ -29,15 +29,20 @@ use crate::{
 impl State {
     /// Whether nobody relies on what this node holds of the partition, and all of it can be read.
     pub(super) fn may_mirror(&self, PartitionEpoch { partition, since }: PartitionEpoch) -> bool {
-        let state = self.partition(partition);
         let is_unused =
             self.placement(partition).is_some_and(|it| it.since == since && !it.owners().contains(&self.id));
-        is_unused && state.entered != since && state.damage.is_empty() && state.accepted_loss.is_empty()
+        is_unused && self.partition(partition).entered != since && self.is_unharmed(partition)
+    }
+
+    fn is_unharmed(&self, partition: PartitionId) -> bool {
+        let state = self.partition(partition);
+        state.damage.is_empty() && state.accepted_loss.is_empty()
     }
 }
 
 impl Table {
-    /// Brings these partitions, in which this node is absent, up to date. Returns those for which that is done.
+    /// Brings these partitions, in which this node is absent, up to date. Returns those for which that is done, and the
+    /// damaged ones. Nothing mends those while it is absent, so it has to enter them with nothing.
     pub async fn catch_up_for_return(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
         let (state, mut by_owners) = (self.replica.state(), BTreeMap::<Vec<NodeId>, Vec<PartitionEpoch>>::new());
         for (partition, placement) in partitions.iter().filter_map(|&it| Some((it, state.placement(it)?))) {
@@ -48,7 +53,9 @@ impl Table {
         let sources = by_owners.values().flatten().copied().zip(found.iter().flatten().map(Vec::as_slice));
         let mirrored = self.mirror(sources.collect()).await;
         self.joins.caught_up.lock().extend(&mirrored);
-        mirrored
+        let damaged =
+            partitions.iter().copied().filter(|&it| !state.is_unharmed(it) && rule("damaged_node_returns_too"));
+        damaged.chain(mirrored).collect()
     }
 
     /// Mirrors the first source of each partition. It drops nothing unless two sound ones have the whole history.

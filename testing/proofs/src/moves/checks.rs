@@ -175,23 +175,17 @@ fn an_absent_node_returns_halfway_and_falls_silent_again() {
 #[test]
 #[ignore = "millions of states"]
 fn an_absent_node_returns_while_a_second_has_a_stand_in() {
-    assert_safe(Moves::new(&[[A, B, D], [A, E, D], [A, E, C]], None).returning(&[C]));
+    assert_safe(Moves::new(&[[A, B, D], [A, E, D], [A, E, C]], None).returning(&[C]).in_turn());
 }
 
 #[test]
 #[ignore = "millions of states"]
 fn an_absent_node_returns_after_its_stand_in_has_died_too() {
-    assert_safe(Moves::new(&TWO_STAND_INS_IN_TURN, None).returning(&[C]));
+    assert_safe(Moves::new(&TWO_STAND_INS_IN_TURN, None).returning(&[C]).in_turn());
 }
 
 #[test]
 #[ignore = "millions of states"]
 fn an_absent_node_that_only_merges_brings_back_a_dead_put() {
     assert_broken(Moves::new(&AWAY_AND_BACK, Some(Rule::MirrorDrops)).returning(&[C]).collecting());
-}
-
-#[test]
-#[ignore = "millions of states"]
-fn an_absent_node_that_trusts_an_earlier_mirror_brings_back_a_dead_put() {
-    assert_broken(Moves::new(&TWO_STAND_INS_IN_TURN, Some(Rule::MirrorsAgain)).returning(&[C]).collecting());
 }

@@ -46,8 +46,6 @@ enum Rule {
     SecondChangeKeepsOld,
     /// A mirror drops what its source lacks.
     MirrorDrops,
-    /// A returning node mirrors once more under the placement in which it votes.
-    MirrorsAgain,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -191,6 +189,12 @@ impl Moves {
         Self { returning: nodes.iter().fold(Set(0), |set, &node| set.with(node)), ..self }
     }
 
+    /// No change comes before the move under way has finished, which keeps three of them within reach.
+    fn in_turn(mut self) -> Self {
+        self.views.iter_mut().filter(|view| view.placement.old.is_some()).for_each(|view| view.after_change = None);
+        self
+    }
+
     fn obeys(&self, rule: Rule) -> bool {
         self.without != Some(rule)
     }
@@ -283,15 +287,14 @@ impl Moves {
                 // It keeps its rows for an accepted loss, but shows only those that a source has too.
                 *node = Node { status: FastWriteState::Forgot, holds: Version::Nothing, resolved: false, ..*node };
             }
-        } else if is_learner(view) && node.has_caught_up && self.obeys(Rule::MirrorsAgain) {
+        } else if is_learner(view) && node.has_caught_up {
             node.status = FastWriteState::Returning;
         } else if is_learner(view) {
             state.has_erased |= is_redirected && node.holds != Version::Nothing;
-            let holds =
-                if self.obeys(Rule::LearnerStartsEmpty) && !node.has_caught_up { Version::Nothing } else { node.holds };
+            let holds = if self.obeys(Rule::LearnerStartsEmpty) { Version::Nothing } else { node.holds };
             let waits = self.collects && self.obeys(Rule::LearnerTakesClosedWatermark);
             let status = if waits { FastWriteState::AwaitsClosedWatermark } else { FastWriteState::Catching };
-            *node = Node { status, holds, closed: false, resolved: false, has_caught_up: false, ..*node };
+            *node = Node { status, holds, closed: false, resolved: false, ..*node };
         } else if !self.voters(view).has(index) {
             *node = Node { status: FastWriteState::Counts, closed: false, resolved: false, ..*node };
         } else if !voted {

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use cobble_cluster::Tuning;
 use cobble_model::{Format, NodeId};
-use cobble_sim::{Calls, Setup, World, needs_rule};
-use futures::future::try_join_all;
+use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
+use futures::future::{join_all, try_join_all};
 
-use super::{SMALL, Stored, copies, noise, store};
+use super::{SMALL, Stored, copies, delete, noise, store};
 use crate::staging::SEVERAL_COLLECTIONS;
 
 const DELAY: u64 = 30;
@@ -270,4 +271,49 @@ fn nobody_stands_in_while_nodes_may_go_back_to_the_last_release() {
         w.wait(4 * DELAY).await;
         assert_eq!(w.layout().version, 1);
     })
+}
+
+#[test]
+fn an_absent_site_holds_up_only_the_deletions_whose_entries_it_has_and_none_once_others_stand_in() {
+    needs_rule("absent_replicas_third_is_walked", || {
+        let mut setup = Setup { partitions: 48, nodes_per_site: 1, ..prompt(12) };
+        (setup.tuning.stand_in_after, setup.tuning.stand_in_for_site_after) = [200; 2].map(Duration::from_secs).into();
+        setup.run(async |w| {
+            let (away, present) = (w.site(0)[0], w.nodes_except(&w.site(0)));
+            let keys = Vec::from_iter((0..100).map(|key| format!("k{key}")));
+            let stored = keys.iter().zip(w.nodes().into_iter().cycle());
+            let stored = join_all(stored.map(|(key, through)| store(w, through, key, noise(w, 1, SMALL)))).await;
+            join_all(stored.iter().map(|stored| stored.settles(w))).await;
+            let held_up = keys.iter().filter(|key| w.replicas(key).contains(&away)).count();
+            w.wait(SEVERAL_COLLECTIONS).await;
+            w.crash(away);
+            try_join_all(keys.iter().map(|key| delete(w, present[0], key))).await.unwrap();
+            w.wait(120).await;
+            let kept = || stored.iter().filter(|it| copies(w, &it.blocks[0]).iter().any(|&node| node != away)).count();
+            let shown = || present.iter().map(|&node| w.cluster(node).uncollected_bytes()).sum::<u64>();
+            println!("{} of 100 deleted blocks stay, and {held_up} have to", kept());
+            assert_eq!((kept(), shown()), (held_up, (3 * held_up * SMALL) as u64));
+            w.until("all are freed", async || (kept(), shown()) == (0, 0)).await;
+        })
+    });
+}
+
+#[test]
+fn a_node_that_returns_with_damaged_rows_takes_its_place_back_too() {
+    needs_rule("damaged_node_returns_too", || {
+        Setup { partitions: 1, ..prompt(3) }.run(async |w| {
+            let [away, b, c] = w.replicas("k");
+            let value = w.put(b, "k").await.unwrap();
+            w.converge().await;
+            w.crash(away);
+            is_relieved(w, away).await;
+            let tables = b"evx".map(|table| Bytes::from(vec![table])..vec![table + 1].into());
+            w.disk(away).tamper(|image| image.damage.unreadable.extend(tables));
+            w.salvage(away, &Image::default()).await;
+            w.settle().await;
+            w.converge().await;
+            w.crash(c);
+            assert_eq!(w.get(away, "k").await.unwrap(), Some(value));
+        })
+    });
 }

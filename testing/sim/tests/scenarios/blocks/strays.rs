@@ -83,3 +83,28 @@ fn a_stray_that_is_the_last_copy_goes_to_its_replicas() {
         })
     });
 }
+
+#[test]
+fn an_heir_in_a_large_cluster_keeps_all_that_it_found_even_if_the_dead_node_was_replaced_first() {
+    needs_rule("heir_gets_what_it_found", || {
+        for was_replaced in [false, true] {
+            Setup { sites: 5, nodes_per_site: 2, partitions: 20, ..Setup::default() }.run(async |w| {
+                let gateway = w.site(0)[0];
+                let kept = store(w, w.site(2)[0], "k", noise(w, 60, SMALL)).await;
+                kept.settles(w).await;
+                if was_replaced {
+                    w.crash(w.site(2)[0]);
+                    w.remove(gateway, &w.site(2)[..1]).await.unwrap();
+                    w.settle().await;
+                }
+                let (dead, heir) = heir_of(w, 2).await;
+                let found = Vec::from_iter(kept.blocks.iter().filter(|block| copies(w, block).contains(&heir)));
+                w.wait(10).await;
+                w.remove(gateway, &[dead]).await.unwrap();
+                kept.settles(w).await;
+                assert!(!found.is_empty() && found.iter().all(|block| replicas(w, block).contains(&heir)));
+                assert_eq!(w.cluster(heir).block_backlog().resynced as usize, blocks_on(w, heir) - found.len());
+            })
+        }
+    });
+}

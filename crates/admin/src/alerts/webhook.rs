@@ -1,24 +1,22 @@
 //! The webhook: one message when something needs a person, and one when it is over.
 //!
 //! Nobody is on call, and some site is away most weeks, so a finding must last before it is worth anybody's evening.
-//! It is over only when its node says so or has left, and not when that falls silent.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use super::{Lookout, channel::post};
 use crate::{
     Admin,
     api::{Finding, Severity},
-    health::LastReports,
     words::short,
 };
 
 /// What Cobble copes with by itself is reported only once it has lasted this long.
 const WARNING_DELAY: Duration = Duration::from_secs(24 * 3600);
 const LOOK_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
-const DELIVERY_TIME: Duration = Duration::from_secs(20);
 
 #[derive(Clone)]
 pub struct Webhook {
@@ -58,24 +56,19 @@ impl Watch {
 
 pub(crate) async fn run(admin: Arc<Admin>, webhook: Webhook) {
     let (mut watch, mut failing) = (Watch::default(), false);
-    let (mut last_reports, mut in_force) = (LastReports::default(), Vec::<Finding>::new());
+    let mut lookout = Lookout::default();
     loop {
         sleep((webhook.delay / 5).clamp(LOOK_EVERY.0, LOOK_EVERY.1)).await;
-        let overview = admin.overview().await;
-        let is_unseen = last_reports.unseen(&overview.status, &overview.vitals);
-        in_force.retain(|old| is_unseen(&old.name) && overview.findings.iter().all(|new| new.name != old.name));
-        in_force.extend(overview.findings);
-        in_force.sort_by(|a, b| (a.severity, &a.name).cmp(&(b.severity, &b.name)));
-        let Some(findings) = watch.news(in_force.clone(), webhook.delay, Instant::now()) else { continue };
-        let status = overview.status;
+        let (status, _) = lookout.look(&admin).await;
+        let Some(findings) = watch.news(lookout.in_force.clone(), webhook.delay, Instant::now()) else { continue };
         let mut text =
             format!("Cobble, seen from node {} in {}. {}", short(&status.node_id), status.site, status.summary);
         text.extend(findings.iter().map(|finding| format!("\n- {} {}", finding.problem, finding.advice)));
         if findings.is_empty() {
             text += "\nNothing needs a person any more.";
         }
-        match deliver(webhook.url.clone(), json!({ "text": text, "safety": status.safety, "findings": findings })).await
-        {
+        let message = json!({ "text": text, "safety": status.safety, "findings": findings });
+        match post(webhook.url.clone(), "application/json; charset=utf-8", message.to_string()).await {
             Ok(()) => (watch.reported, failing) = (findings, false),
             Err(_) if failing => {}
             Err(why) => {
@@ -84,17 +77,6 @@ pub(crate) async fn run(admin: Arc<Admin>, webhook: Webhook) {
             }
         }
     }
-}
-
-async fn deliver(url: String, message: Value) -> Result<(), String> {
-    let send = move || {
-        let crypto = cobble_certificates::provider();
-        let tls = ureq::tls::TlsConfig::builder().unversioned_rustls_crypto_provider(crypto).build();
-        let agent =
-            ureq::Agent::config_builder().tls_config(tls).timeout_global(Some(DELIVERY_TIME)).build().new_agent();
-        agent.post(&url).send_json(message).map(drop).map_err(|error| error.to_string().replace(&url, "its address"))
-    };
-    tokio::task::spawn_blocking(send).await.map_err(|error| error.to_string())?
 }
 
 #[test]

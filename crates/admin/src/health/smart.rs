@@ -1,0 +1,86 @@
+//! What a disk says of its own health, from the output of `smartctl --json`.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::{
+    api::{Finding, NodeStatus, Severity},
+    words::{counted, listed, short},
+};
+
+/// The ATA attributes that count bad sectors. Makers agree on these, and on few others.
+const BAD_SECTORS: [(u64, &str); 3] =
+    [(5, "reallocated sector"), (197, "pending sector"), (198, "uncorrectable sector")];
+const MAX_NAME: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AilingDisk {
+    /// It stays when devices are numbered anew, and is printed on the disk.
+    serial: String,
+    model: String,
+    signs: Vec<String>,
+}
+
+impl AilingDisk {
+    /// `None` if the disk is well, or the report says nothing.
+    pub fn from_report(json: &[u8]) -> Option<Self> {
+        let report: Value = serde_json::from_slice(json).ok()?;
+        let count = |value: &Value, what| value.as_u64().filter(|&count| count > 0).map(|count| counted(count, what));
+        let mut signs =
+            Vec::from_iter((report["smart_status"]["passed"] == false).then(|| "a failed check of its health".into()));
+        for attribute in report["ata_smart_attributes"]["table"].as_array().into_iter().flatten() {
+            let sectors = BAD_SECTORS.iter().find(|(id, _)| attribute["id"] == *id);
+            let failing = || {
+                Some(format!("a failing {}", name(&attribute["name"])?)).filter(|_| attribute["when_failed"] == "now")
+            };
+            signs.extend(sectors.and_then(|(_, what)| count(&attribute["raw"]["value"], *what)).or_else(failing));
+        }
+        let nvme = &report["nvme_smart_health_information_log"];
+        signs.extend((nvme["critical_warning"].as_u64() > Some(0)).then(|| "a critical warning".into()));
+        signs.extend(count(&nvme["media_errors"], "media error"));
+        let serial = name(&report["serial_number"]).or_else(|| name(&report["device"]["name"]))?;
+        let model = name(&report["model_name"]).unwrap_or("of an unknown model".into());
+        (!signs.is_empty()).then_some(Self { serial, model, signs })
+    }
+
+    pub(super) fn finding(&self, node: &NodeStatus) -> Finding {
+        let (Self { serial, model, signs }, id) = (self, short(&node.id));
+        Finding {
+            name: format!("smart:{id}:{serial}"),
+            severity: Severity::Warning,
+            problem: format!("The disk {serial} ({model}) of node {id} in {} reports {}.", node.site, listed(signs)),
+            advice: "It may fail soon. Give the node another with `cobble disk add`, and empty this one with \
+                     `cobble disk drain`."
+                .into(),
+        }
+    }
+}
+
+/// Names are printed on other people's terminals.
+fn name(value: &Value) -> Option<String> {
+    Some(value.as_str()?.chars().filter(|letter| !letter.is_control()).take(MAX_NAME).collect())
+}
+
+#[test]
+fn only_signs_of_failure_count() {
+    use serde_json::json;
+    let signs = |mut report: Value| {
+        report["serial_number"] = "Z1".into();
+        AilingDisk::from_report(report.to_string().as_bytes()).map(|disk| disk.signs.join(", "))
+    };
+    let ata = |id: u64, raw: u64, when_failed: &str| {
+        let table = [json!({"id": id, "name": "Spin_Up_Time", "when_failed": when_failed, "raw": {"value": raw}})];
+        signs(json!({"smart_status": {"passed": true}, "ata_smart_attributes": {"table": table}}))
+    };
+    assert_eq!([ata(5, 0, ""), ata(1, 80_000_000, ""), ata(190, 45, "past")], [None, None, None]);
+    assert_eq!(
+        [ata(197, 8, ""), ata(3, 0, "now")].map(Option::unwrap),
+        ["8 pending sectors", "a failing Spin_Up_Time"]
+    );
+    let nvme = json!({"critical_warning": 4, "media_errors": 1});
+    assert_eq!(
+        signs(json!({"smart_status": {"passed": false}, "nvme_smart_health_information_log": nvme})).unwrap(),
+        "a failed check of its health, a critical warning, 1 media error"
+    );
+    assert_eq!([&b""[..], b"[]", b"{\"smart_status\":"].map(AilingDisk::from_report), [None, None, None]);
+}

@@ -1,0 +1,101 @@
+//! A node whose disks have shrunk asks for a smaller share of the data by itself, and for the whole again when they return.
+//!
+//! Only a loss counts. A `capacity` that the disks never had is its operator's business, and so is a change to it.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use cobble_admin::words::size;
+use cobble_cluster::Cluster;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+
+use crate::{
+    disks::Disks,
+    folder::{read_checked, write_checked},
+};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Disks that have returned wait for this part of the delay, and a change that was refused is tried again that often.
+const SOONER: u32 = 24;
+/// A change of less than this part moves nothing. The size of some file systems drifts.
+const LEAST_CHANGE: u64 = 20;
+
+/// What `meta/share` holds. All sizes are bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Share {
+    /// The setting, and the most that the disks have measured under it.
+    capacity: u64,
+    largest_size: u64,
+    /// The capacity by which the node asks to be weighed.
+    weight: u64,
+    /// Whether the node has changed that by itself, and the layout has yet to follow.
+    is_pending: bool,
+}
+
+impl Share {
+    /// The weight for disks of this size, if it is another.
+    fn due(&mut self, capacity: u64, size: u64) -> Option<u64> {
+        if self.capacity != capacity {
+            *self = Self { capacity, weight: capacity, ..Self::default() };
+        }
+        self.largest_size = self.largest_size.max(size);
+        let in_proportion = (u128::from(capacity) * u128::from(size)).checked_div(self.largest_size.into())? as u64;
+        let due = in_proportion.max(size / 10 * 9).min(capacity);
+        (due.abs_diff(self.weight) > capacity / LEAST_CHANGE).then_some(due)
+    }
+}
+
+pub async fn follow_disks(cluster: Arc<Cluster>, disks: Arc<Disks>, file: PathBuf, delay: Duration) -> Option<()> {
+    let path = file.clone();
+    let mut saved: Share = spawn_blocking(move || read_checked(&path)).await.ok()?.unwrap_or_default();
+    let (mut share, mut was_right, mut next_try) = (saved, Instant::now(), Instant::now());
+    loop {
+        let blocks = disks.blocks.clone();
+        let measured = spawn_blocking(move || blocks.working_size()).await.ok()?;
+        match share.due(disks.capacity(), measured) {
+            None => was_right = Instant::now(),
+            Some(due) if was_right.elapsed() >= if due < share.weight { delay } else { delay / SOONER } => {
+                tracing::warn!(
+                    "this node's working disks now have {}: it asks for the share of {}",
+                    size(measured),
+                    size(due)
+                );
+                (share.weight, share.is_pending) = (due, true);
+            }
+            Some(_) => {}
+        }
+        cluster.set_capacity(share.capacity, share.weight);
+        if share != saved {
+            let path = file.clone();
+            saved = spawn_blocking(move || write_checked(&path, &share)).await.ok()?.map_or(saved, |()| share);
+        }
+        if share.is_pending && Instant::now() >= next_try {
+            match cluster.apply_own_weight().await {
+                Ok(is_in_force) => share.is_pending = !is_in_force,
+                Err(error) => {
+                    tracing::warn!("this node's share cannot follow its disks yet: {error}");
+                    next_try = Instant::now() + delay / SOONER;
+                }
+            }
+        }
+        sleep(LOOK_EVERY).await;
+    }
+}
+
+#[test]
+fn the_weight_follows_a_loss_that_matters_and_nothing_else() {
+    let after = |capacity, sizes: &[u64]| {
+        let mut share = Share::default();
+        for &size in sizes {
+            share.weight = share.due(capacity, size).unwrap_or(share.weight);
+        }
+        share.weight
+    };
+    assert_eq!([after(7200, &[8000, 4000]), after(7200, &[8000, 4000, 8000])], [3600, 7200]);
+    assert_eq!(after(3000, &[8000, 4000]), 3000, "the rest has room for it all");
+    assert_eq!([after(7200, &[100]), after(7200, &[0]), after(7200, &[100, 98])], [7200; 3]);
+    assert_eq!(after(7200, &[100, 50]), 3600);
+}
