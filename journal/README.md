@@ -153,20 +153,17 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-22-redirected-learner.md](bug-22-redirected-learner.md): a redirected learner erased what could become the last copy
 - [bug-26-weak-paths.md](bug-26-weak-paths.md): `status` called a site expendable although the others could not do without it
 - [bug-27-false-all-clear.md](bug-27-false-all-clear.md): the webhook gave the all-clear when the node in trouble fell silent
-- [bug-28-filter-of-promises.md](bug-28-filter-of-promises.md): a slow lookup could miss a partition's first promise
 - [bug-31-site-that-returns.md](bug-31-site-that-returns.md): a site that returned lost the nodes that booted late
 - [bug-39-hung-disk.md](bug-39-hung-disk.md): a node whose disk had hung was never replaced, and said that it was healthy
 - [bug-43-read-errors-made-a-copy.md](bug-43-read-errors-made-a-copy.md): read errors at one start turned a folder into a copy
 - [bug-56-57-58-rivals-for-one-key.md](bug-56-57-58-rivals-for-one-key.md): plain writes, conditional ones and changes of tags got 503 beside each other
 - [bug-19-long-upload-with-one-copy.md](bug-19-long-upload-with-one-copy.md): a long upload was acknowledged with one copy
-- [bug-28-filter-of-promises.md](bug-28-filter-of-promises.md): a slow lookup could miss a partition's first promise
 - [bug-32-reads-took-the-reserve.md](bug-32-reads-took-the-reserve.md): reads used up a full node's reserve
 - [bug-33-full-node-stopped-collection.md](bug-33-full-node-stopped-collection.md): one full node kept the others from freeing blocks
 - [bug-35-blocks-on-the-disk-of-rows.md](bug-35-blocks-on-the-disk-of-rows.md): blocks filled the disk under `meta/`, and empty logs counted as data
 - [bug-36-move-that-did-not-fit.md](bug-36-move-that-did-not-fit.md): a move that did not fit never ended
 - [bug-37-tags-on-full-disks.md](bug-37-tags-on-full-disks.md): new tags on an old version kept its key from being deleted on full disks
 - [bug-40-lost-block-stopped-its-entry.md](bug-40-lost-block-stopped-its-entry.md): one lost block made a versioned key unwritable, and stopped a move
-- [bug-43-read-errors-made-a-copy.md](bug-43-read-errors-made-a-copy.md): read errors at one start turned a folder into a copy
 - [bug-50-room-for-small-objects.md](bug-50-room-for-small-objects.md): the check for room counted no small object
 - [bug-61-settings-starved.md](bug-61-settings-starved.md): changes of one bucket's settings starved
 - [bug-62-orphan-parts.md](bug-62-orphan-parts.md): parts that nobody could see counted toward a quota
@@ -191,17 +188,12 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-85-failed-writes-that-surface.md](bug-85-failed-writes-that-surface.md): a write that had failed undid a later change of tags
 - [bug-69-blocks-of-no-object.md](bug-69-blocks-of-no-object.md): lost blocks of no object were reported, and objects without blocks were not
 - [bug-23-clocks-ahead.md](bug-23-clocks-ahead.md): clocks that were ahead, and a blackout, expired objects early
-- [bug-28-filter-of-promises.md](bug-28-filter-of-promises.md): a slow lookup could miss a partition's first promise
 - [bug-30-unbounded-listings.md](bug-30-unbounded-listings.md): the work of one listing grew with the deleted keys
-- [bug-43-read-errors-made-a-copy.md](bug-43-read-errors-made-a-copy.md): read errors at one start turned a folder into a copy
 - [bug-52-stamps-ahead-kept-blocks.md](bug-52-stamps-ahead-kept-blocks.md): stamps that wrong clocks had left kept versions' blocks
 - [bug-53-refusal-kept-an-object.md](bug-53-refusal-kept-an-object.md): a refused conditional write kept an object from expiring
 - [bug-54-empty-key.md](bug-54-empty-key.md): a deletion of the empty key left a marker that nobody could see
 - [bug-59-block-not-sent-again.md](bug-59-block-not-sent-again.md): a block whose call failed late was never sent again
-- [bug-61-settings-starved.md](bug-61-settings-starved.md): changes of one bucket's settings starved
-- [bug-62-orphan-parts.md](bug-62-orphan-parts.md): parts that nobody could see counted toward a quota
 - [bug-65-setback-unheard.md](bug-65-setback-unheard.md): a node without partitions did not know that the clocks had been set back
-- [bug-68-unframed-bodies.md](bug-68-unframed-bodies.md): an upload without a length was stored empty
 - [bug-70-revived-urls.md](bug-70-revived-urls.md): clocks that were set back in a blackout revived URLs and keys
 - [bug-92-stamps-of-a-slow-clock.md](bug-92-stamps-of-a-slow-clock.md): a node that started with a slow clock stamped its writes in the past
 - [bug-lost-click.md](bug-lost-click.md): the dashboard lost clicks, and a browser test failed now and then

@@ -215,7 +215,7 @@ both are scarcer than CPU: a node's share of the peak takes a quarter of one of 
 ## A sixth round: the size of a request
 
 `clippy::large_futures` showed that a read's state is 4 kB where it asks the quorum, and 42 kB one call further up. Each of the functions that pass it on to the line's admission held its own copies.
-So every connection, and every request on an extra thread, carried 46 kB. The read is now boxed before the first of them.
+So every connection, and every request on an extra thread, carried 46 kB. The read is now boxed before the first of them. We have not measured what that saves.
 
 ## Deleting a batch
 
