@@ -46,8 +46,6 @@ const SKIPPED_PER_TRIP: u64 = 1 << 17;
 const SKIPPED_ROWS: Limit = Limit::new(1 << 21, 8);
 /// A shard may skip this many times the rows that it is asked for, or that it has skipped in the round before.
 const SKIPS_FURTHER: usize = 16;
-/// A name that is skipped crosses no line, but is read. That counts as this many bytes.
-const BYTES_PER_SKIPPED_ROW: u64 = 8;
 /// What an old desktop may take for a name that it skips, and for a common prefix. One node may have every shard.
 const TIME_PER_SKIPPED_ROW: Duration = Duration::from_micros(2);
 const TIME_PER_FOLDER: Duration = Duration::from_micros(8);
@@ -235,7 +233,9 @@ impl Table {
             };
             let mut steps: FuturesUnordered<_> = behind.into_iter().enumerate().map(step).collect();
             let (asked, mut received, mut new, mut dead_bytes, mut all_skipped) = (steps.len(), 0, 0, 0, 0);
-            while let Some((shard, Step { listing, skipped, has_met_a_difference })) = steps.try_next().await? {
+            while let Some((shard, Step { listing, skipped, cost_of_runs, has_met_a_difference })) =
+                steps.try_next().await?
+            {
                 for item in listing.items.into_iter().filter(|it| shows_tombstones || !matches!(it, Listed::Deleted(_)))
                 {
                     let held = items.get(item.name());
@@ -248,6 +248,7 @@ impl Table {
                 }
                 (sum.seal, sum.resolved) = (sum.seal.max(listing.seal), sum.resolved.max(listing.resolved));
                 (dead_bytes, all_skipped) = (dead_bytes + listing.passed_over, all_skipped + skipped as u64);
+                sum.passed_over += cost_of_runs;
                 match listing.next {
                     Some(from) => cursors.insert(shard, Cursor { from, skipped, has_met_a_difference }),
                     None => cursors.remove(&shard),
@@ -256,7 +257,7 @@ impl Table {
             while items.len() > limit + 1 {
                 items.pop_last();
             }
-            sum.passed_over += dead_bytes + all_skipped * BYTES_PER_SKIPPED_ROW;
+            sum.passed_over += dead_bytes;
             sum.effort += dead_bytes.div_ceil(BYTES_PER_TRIP).max(all_skipped.div_ceil(SKIPPED_PER_TRIP));
             wanted = wanted.saturating_mul(4);
             let repeats = f64::from(received) / f64::from(new.max(1));

@@ -28,12 +28,18 @@ use crate::{
 
 /// How many names on which a shard's replicas differ are read at once.
 const SETTLING_READS: Limit = Limit::new(64, 4);
+/// A name that is skipped crosses no line, but is read. That counts as this many bytes, and as all that it has beyond
+/// the length of ordinary names.
+const COST_OF_SKIPPING: usize = 8;
+const ORDINARY_NAME: usize = 255;
 
 #[derive(Default)]
 pub(super) struct Step {
     pub listing: Listing,
     /// The deleted names that no replica has sent.
     pub skipped: usize,
+    /// What they count as in [`Listing::passed_over`]. Each run's last name is sent, and stands for the length of the others.
+    pub cost_of_runs: u64,
     /// Whether it has ended where the sketches differ. Only whole pages lead on from there.
     pub has_met_a_difference: bool,
 }
@@ -74,10 +80,12 @@ impl Table {
             reached("sketches_differ");
             return Box::pin(self.list_pages(shard, &asked.range, query)).await;
         }
-        let (mut skipped, mut skipped_to) = (0, None);
+        let (mut skipped, mut skipped_to, mut cost_of_runs) = (0, None, 0);
         for item in votes.answers().take(1).flat_map(|sketch| sketches.usable(sketch)) {
             if let Item::Run { count, last, .. } = item {
                 reached("listing_skipped_a_dead_run");
+                let reading = u64::from(count) * (COST_OF_SKIPPING + last.len().saturating_sub(ORDINARY_NAME)) as u64;
+                cost_of_runs += (PageRow::OVERHEAD + last.len()) as u64 + reading;
                 (skipped, skipped_to) = (skipped + count as usize, Some(sketches.name(&last)));
             }
         }
@@ -85,6 +93,7 @@ impl Table {
         Ok(Step {
             listing: self.settle_pages(&pages, &asked.range, skipped_to, query).await?,
             skipped,
+            cost_of_runs,
             has_met_a_difference,
         })
     }
