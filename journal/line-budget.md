@@ -96,3 +96,18 @@ We have no undisturbed run of a catch-up, a refill or `lines`.
 
 **It replaces no code.** While there is a budget it stands in for the level's and repair's rules of delay. But those still serve a line whose rate is unknown, one that is choked, and one with under 15% of small calls, as in
 `photos` or a catch-up. The line's admission still goes by the order of arrival, and not by the request's priority.
+
+## Against release 0.3
+
+`f7d41da` against `3936f8b`, alternately on 32 idle cores, with the first command above. No run gave a wrong answer, and CPU for a request was the same, at 1,040 to 1,210 µs.
+
+| | Healthy | Cut | Healed | Choked | Worst p99.9, ms | Failed, all in the warm-up |
+|---|---|---|---|---|---|---|
+| Old | 1.13/1.27 | 1.02/1.09 | 1.45/1.72 | 1.11/1.31 | 1,544 | 1,515 |
+| | 1.17/1.28 | 1.01/1.10 | 1.51/1.93 | 1.23/1.32 | 1,303 | 0 |
+| | 1.17/1.30 | 1.04/1.11 | 1.53/1.86 | 1.12/1.21 | 1,178 | 3,243 |
+| New | 1.01/1.04 | 0.94/0.96 | 1.05/1.08 | 1.00/1.04 | 458 | 0 |
+| | 1.02/1.04 | 0.94/0.95 | 1.05/1.06 | 0.97/1.00 | 426 | 0 |
+| | 1.00/1.04 | 0.94/0.96 | 1.06/1.12 | 0.97/1.01 | 585 | 0 |
+
+So on this rig 0.3 comes near the bars too. Most of the step from the shrunk runs' 2 to 7 trips is the rig's, and not the product's.
