@@ -44,5 +44,5 @@ So the hashes stay, and were repaired. That meets the bars for bytes. It cannot 
 **What is left.** A page of folders costs more as the folders fill, until each has a key in every shard. That is at some 1,000 keys a folder, and takes 256,000 seeks on each of two replicas.
 
 **Strangers at first paid too little.** Runs of deleted names between live ones are now skipped too, and each sends its last name, but only 8 bytes a name were charged. A page of 500 keys among 3,000 long markers
-thus cost 48 kB for some 440 kB sent, by count. `test_trespass.py` caught it. A run's last name is now charged whole, and so is whatever a name that is only read has beyond 255 bytes.
-That price is not measured. We first charged a quarter of each name, which is more than `dead_runs.rs` allows for names of 200 bytes.
+thus cost 48 kB for some 440 kB sent, by count. `test_trespass.py` caught it. A run's last name is now charged whole, and so is half of what a name that is only read has beyond 255 bytes.
+That price is not measured. We first charged a quarter of each name, which is more than `dead_runs.rs` allows for names of 200 bytes, and then the whole excess, which is more than `short_pages.rs` allows.

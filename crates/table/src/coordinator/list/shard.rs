@@ -28,7 +28,7 @@ use crate::{
 
 /// How many names on which a shard's replicas differ are read at once.
 const SETTLING_READS: Limit = Limit::new(64, 4);
-/// A name that is skipped crosses no line, but is read. That counts as this many bytes, and as all that it has beyond
+/// A name that is skipped crosses no line, but is read. That counts as this many bytes, and as half of what it has beyond
 /// the length of ordinary names.
 const COST_OF_SKIPPING: usize = 8;
 const ORDINARY_NAME: usize = 255;
@@ -84,7 +84,8 @@ impl Table {
         for item in votes.answers().take(1).flat_map(|sketch| sketches.usable(sketch)) {
             if let Item::Run { count, last, .. } = item {
                 reached("listing_skipped_a_dead_run");
-                let reading = u64::from(count) * (COST_OF_SKIPPING + last.len().saturating_sub(ORDINARY_NAME)) as u64;
+                let reading =
+                    u64::from(count) * (COST_OF_SKIPPING + last.len().saturating_sub(ORDINARY_NAME) / 2) as u64;
                 cost_of_runs += (PageRow::OVERHEAD + last.len()) as u64 + reading;
                 (skipped, skipped_to) = (skipped + count as usize, Some(sketches.name(&last)));
             }
