@@ -1,4 +1,4 @@
-"""Follows docs/operators.md from top to bottom, with a member at work between its sections.
+"""Follows the pages of the operators' guide from top to bottom, with a member at work between its sections.
 
 Each machine of the guide is a node on the loopback. The test plays apt and systemd, and runs the rest in a shell.
 """
@@ -11,7 +11,8 @@ import tomllib
 from harness import COBBLE, ROOT, run, wait_for
 from members import Members
 
-GUIDE = (ROOT / "docs/operators.md").read_text()
+PAGES = ("operators", "accounts", "failures", "lines-and-machines")
+GUIDE = "".join((ROOT / f"docs/{page}.md").read_text() for page in PAGES)
 # A word that the guide cuts short, such as a token or an id. It stands for the real one from where it is printed.
 STAND_IN = re.compile(r"\w{6,}…")
 ONLY_LOOKS = ("cobble status", "cobble layout show")
@@ -25,14 +26,6 @@ def steps(section):
     for block in re.findall(r"```console\n(.*?)```", section, re.DOTALL):
         for machine, command, shown in re.findall(r"^(\w+)\$ sudo (.*)\n((?:(?!\w+\$ ).+\n)*)", block, re.MULTILINE):
             yield machine, command, shown.splitlines()
-
-
-def in_order(sections):
-    """The cluster stands for the release before until it is upgraded, and that has no accounts."""
-    place = lambda title: next(number for number, section in enumerate(sections) if section.startswith(title))
-    accounts = sections.pop(place("Members' keys"))
-    sections.insert(place("Upgrading") + 1, accounts)
-    return sections
 
 
 class Operator:
@@ -102,7 +95,7 @@ class Operator:
 def test_every_command_of_the_guide(new_cluster):
     cluster = new_cluster()
     operator, members, typed = Operator(cluster), None, 0
-    for section in in_order(GUIDE.split("\n## ")):
+    for section in re.split(r"\n##? ", GUIDE):
         for step in steps(section):
             operator.type(*step)
             typed += 1
