@@ -4,6 +4,8 @@ One file for each design decision: the problem, the options with their numbers, 
 Figures hold for the commit and the machine that each file names. Current ones are in
 [docs/benchmarks.md](../docs/benchmarks.md).
 
+Cobble is written and tested by AI models. "I" and "we" are the model that made a change. A tester, a reviewer or "somebody who had not written it" is another run of a model, and no person.
+
 Older entries use words that the code has since dropped. [words.md](words.md) translates them, and tells why.
 
 ## Where we started
@@ -16,6 +18,9 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 
 - [quorum-rounds.md](quorum-rounds.md): whom to ask, and when to stop waiting
 - [one-trip-writes.md](one-trip-writes.md): a small PUT in one trip, whatever the clocks say
+- [stamp-clock.md](stamp-clock.md): keeping a write that failed from undoing later ones, whatever the wall clocks say
+- [dates-while-stamps-lead.md](dates-while-stamps-lead.md): the dates of uploads in parts while stamps are ahead, and a folder that came back
+- [given-up-probes.md](given-up-probes.md): a request that was given up replaced a write of five minutes later, since TCP's probes prove nothing
 - [busy-keys.md](busy-keys.md): reading a key that is being rewritten all the time
 - [slowest-requests.md](slowest-requests.md): what the slowest 1% of small requests were waiting for
 - [inline-size.md](inline-size.md): how large a body lives in its entry
@@ -23,10 +28,15 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [homes.md](homes.md): putting a bucket near its members, before anybody knows who will use it
 - [popular-buckets.md](popular-buckets.md): why a bucket that everybody uses does not yet leave its home by itself
 - [moving-shards.md](moving-shards.md): moving and splitting a bucket while it is in use
+- [dead-runs.md](dead-runs.md): no listing has empty pages, and replicas skip runs of deleted keys on which they agree
+- [large-listings.md](large-listings.md): hashed shards against ranges, and listing 256 of them by hashes and scouts
+- [bulk-work.md](bulk-work.md): moves, expiry and erasure in bundles, and hints for the sweep
 - [objects.md](objects.md): buckets and objects in terms of entries
 - [conditional-writes.md](conditional-writes.md): compare-and-set from absence, in two trips, among plain writes
 - [rivals.md](rivals.md): rivals for a key or a register meet at its replicas
 - [edits.md](edits.md): changing tags, and expiring an object, without a wrong answer
+- [deleting-the-edit.md](deleting-the-edit.md): permits, a completion in four trips, and what goes with format 7
+- [sightings.md](sightings.md): how an interrupted completion always gets its answer
 - [gossip.md](gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones
 - [versions.md](versions.md): versions of objects, behind a head that dictates every write to the archive
 - [fresh-start.md](fresh-start.md): versioning for a new bucket while a site is away
@@ -50,17 +60,15 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [restored-folders.md](restored-folders.md): noticing, with no witness, that a folder came from a backup
 - [full-disks.md](full-disks.md): a full node that still starts, reads and deletes
 - [one-rule-for-the-reserve.md](one-rule-for-the-reserve.md): room counts as taken until the disk has it back, which mended four bugs of full disks
-- [stamp-clock.md](stamp-clock.md): keeping a write that failed from undoing later ones, whatever the wall clocks say
-- [outside-checks-of-the-last-fixes.md](outside-checks-of-the-last-fixes.md): attacks on the last fixes of lost data and wrong answers
-- [attempts-to-break-permits-and-sign-ins.md](attempts-to-break-permits-and-sign-ins.md): what broke and what held among completions by swaps, rebuilt references, fresh starts, priorities and sign-ins
-- [attempts-to-break-locks-and-stand-ins.md](attempts-to-break-locks-and-stand-ins.md): what broke and what held among object lock, rivals, bulk work, stand-ins and disks
-- [dates-while-stamps-lead.md](dates-while-stamps-lead.md): the dates of uploads in parts while stamps are ahead, and a folder that came back
 - [wrong-clocks.md](wrong-clocks.md): keeping fences from refusing writes, and collection and signatures going, when clocks jump
 - [planner.md](planner.md): planning a layout that moves the least
 - [moves.md](moves.md): moving a partition, and agreeing that it moves
 - [leases.md](leases.md): leases on rights, so that no cut or delay lets a node obey a revoked key
 - [stolen-node.md](stolen-node.md): taking the cluster back from a thief, and the design that a review sank
 - [stand-ins.md](stand-ins.md): getting a dead node's votes back within the hour
+
+## For operators and members
+
 - [contacts.md](contacts.md): telling the right volunteer, once
 - [changing-disks.md](changing-disks.md): adding, draining and losing a disk
 - [operating.md](operating.md): telling a volunteer whether the data is safe
@@ -102,11 +110,16 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [simulator.md](simulator.md): the simulator, and what it found
 - [test-gate.md](test-gate.md): making `./run test` short, and taking chance out of it
 - [seeds.md](seeds.md): scenarios that passed only with some seeds, and five small bugs behind them
+- [random-streams.md](random-streams.md): a random stream for each link, disk and node, and what ten shifts of the seed then showed
 - [small-limits.md](small-limits.md): pages, batches and caps that every random run crosses, and what lies beyond each
 - [second-reading-of-format-8.md](second-reading-of-format-8.md): whether the tests that changed after release 0.3 are as strict as before
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
 - [outside-checks-of-the-fixes.md](outside-checks-of-the-fixes.md): what the outside checks found once bugs 1 to 18 were mended
 - [outside-checks-of-format-8.md](outside-checks-of-format-8.md): what the outside checks found in format 8, a rule for failed writes, and the promises that nothing checks
+- [outside-checks-of-the-last-fixes.md](outside-checks-of-the-last-fixes.md): attacks on the last fixes of lost data and wrong answers
+- [attempts-to-break-format-8.md](attempts-to-break-format-8.md): what broke and what held among the first fixes of disks, the S3 front and the admin API
+- [attempts-to-break-permits-and-sign-ins.md](attempts-to-break-permits-and-sign-ins.md): what broke and what held among completions by swaps, rebuilt references, fresh starts, priorities and sign-ins
+- [attempts-to-break-locks-and-stand-ins.md](attempts-to-break-locks-and-stand-ins.md): what broke and what held among object lock, rivals, bulk work, stand-ins and disks
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
 - [costs-of-the-fixes.md](costs-of-the-fixes.md): what mending the worst bugs cost in waits and CPU
@@ -123,8 +136,6 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 
 - [bug-01-folders.md](bug-01-folders.md): a listing left out a folder whose own key had been deleted
 - [bug-02-given-up-requests.md](bug-02-given-up-requests.md): a request that its client had given up undid later writes
-- [deleting-the-edit.md](deleting-the-edit.md): permits, a completion in four trips, and what goes with format 7
-- [sightings.md](sightings.md): how an interrupted completion always gets its answer
 - [bug-03-uploads-once.md](bug-03-uploads-once.md): a multipart upload could take effect twice, or after its abort
 - [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between
 - [bug-overlapping-moves.md](bug-overlapping-moves.md): a simulated replica lacked a block for as long as buckets kept moving
@@ -176,12 +187,6 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-120-lost-deletions.md](bug-120-lost-deletions.md): why `accept-loss` keeps an object whose deletion and references were both lost
 - [bug-idle-dead-disk.md](bug-idle-dead-disk.md): an idle node did not notice a dead disk
 - [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why no program can tell
-- [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why that stays open
-- [given-up-probes.md](given-up-probes.md): a request that was given up replaced a write of five minutes later, since TCP's probes prove nothing
-- [attempts-to-break-format-8.md](attempts-to-break-format-8.md): what broke and what held among the first fixes of disks, the S3 front and the admin API
-- [dead-runs.md](dead-runs.md): no listing has empty pages, and replicas skip runs of deleted keys on which they agree
-- [large-listings.md](large-listings.md): hashed shards against ranges, and listing 256 of them by hashes and scouts
-- [bulk-work.md](bulk-work.md): moves, expiry and erasure in bundles, and hints for the sweep
 - [bug-82-date-of-an-upload.md](bug-82-date-of-an-upload.md): an upload in parts was dated by its end
 - [bug-84-block-tied-to-its-partition.md](bug-84-block-tied-to-its-partition.md): a long upload failed with a site lost and a node full
 - [bug-secret-never-shown.md](bug-secret-never-shown.md): a rotation took effect and kept its secret, and an expired key's successor never expired
@@ -238,4 +243,3 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-unheard-holder.md](bug-unheard-holder.md): just after a start, blocks with one copy could be fetched last
 - [bug-29-flagged-answers.md](bug-29-flagged-answers.md): answers that the judge had flagged on old desktops did not recur
 - [bug-88-repair-under-jitter.md](bug-88-repair-under-jitter.md): under jitter, repair rested for packets that were only late, and took single packets for a queue
-- [random-streams.md](random-streams.md): a random stream for each link, disk and node, and what ten shifts of the seed then showed

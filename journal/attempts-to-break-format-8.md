@@ -1,6 +1,6 @@
 # Attempts to break the first fixes of format 8
 
-The fixes of disks, the S3 front and the admin API (`7cf44d5` to `758662f`) were read for faults by somebody who had not written them. What looked promising was then staged on real processes,
+The fixes of disks, the S3 front and the admin API (`7cf44d5` to `758662f`) were read for faults by an AI tester that had not written them. What looked promising was then staged on real processes,
 once each unless a test is named.
 
 ## What broke
@@ -41,7 +41,7 @@ CreateBucket for a bucket that exists, as rclone sends it, now needs a node that
 
 ## Sightings, leases and the stamp clock
 
-`c3f55fe`, `b2a10c4` and `53c3a10` were read by somebody who had written none of them, and then staged on three or four real nodes, once each unless a test is named. No data was lost.
+`c3f55fe`, `b2a10c4` and `53c3a10` were read by an AI tester that had written none of them, and then staged on three or four real nodes, once each unless a test is named. No data was lost.
 
 | What broke | How it was found | What became of it |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Attempts to break locks, rivals, bulk work and stand-ins
 
-A tester who wrote none of these held them to their documents, on real processes. Most were tried on builds from before they were merged with each other, on a machine that was short of CPU.
+An AI tester that wrote none of these held them to their documents, on real processes. Most were tried on builds from before they were merged with each other, on a machine that was short of CPU.
 
 ## What broke
 

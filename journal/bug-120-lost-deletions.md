@@ -19,7 +19,7 @@ So the case is now an assumption in the README, and the product is unchanged.
 **What could narrow it, and was not built.** Each data disk could keep the hash and time of every block that it has freed. That is a fourth record of the deletion, for large objects only, and it would grow for ever,
 since a backup can be of any age. It would also be a new way to delete on indirect evidence, amid a disaster: a block can be freed on one disk and uploaded again to another.
 
-A reviewer added that in the test every data disk is mounted, so a node that knew its disks could rule out a late one. It could not rule out damage, or a disk that died before and was replaced, and then
+An AI reviewer added that in the test every data disk is mounted, so a node that knew its disks could rule out a late one. It could not rule out damage, or a disk that died before and was replaced, and then
 the object was never deleted. So the claim holds of the general case, and we have not tried to serve that special one.
 
 **The test** used to demand that no such object is left. That contradicts `test_late_disks.py`, which demands that one in the same state is kept. It now checks the third row.

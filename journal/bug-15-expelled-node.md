@@ -20,7 +20,7 @@ name grows by 12 bytes for each node. There is one new call, which release 0.2 c
 ## Most sites, on one side only
 
 **How it showed.** Four sites were cut in halves, and one half expelled a node of the other. It then had two sites of three, and acknowledged revocations. The other half still counted four, stayed caught up, and obeyed the keys.
-The same could happen while sites joined. A tester also found that a named pair, if it was half of the sites, took all changes of rights with it. And a thief could make keys with a single node that had missed his expulsion.
+The same could happen while sites joined. An AI tester also found that a named pair, if it was half of the sites, took all changes of rights with it. And a thief could make keys with a single node that had missed his expulsion.
 
 **The fix.**
 

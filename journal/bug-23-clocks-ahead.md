@@ -10,7 +10,7 @@ only the oscillator moves it. That is `CLOCK_MONOTONIC_RAW`, since a time server
 - Rules delete by the proven time, less ten minutes, and never before the clocks say so too.
 - Nothing is dated before the proven time. So an age by that time is never more than the true one.
 - It runs only while most sites hear each other. Otherwise one site could count days that the others, back from a power cut with flat batteries, would date their objects before.
-- Those are the layout's sites. At first retired ones counted too, which could stop it for good. A tester found that.
+- Those are the layout's sites. At first retired ones counted too, which could stop it for good. An AI tester found that.
 - It goes to the disk with other commits, and every five minutes on an idle node. The ten minutes cover that.
 
 | Option | Why not |

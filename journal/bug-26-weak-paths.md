@@ -1,6 +1,6 @@
 # Bug 26: `status` called a site expendable although the others could not do without it
 
-**How it showed.** A reading of 6f2fd36 found the first case, and a tester the others. `status` said that a site could be lost, or `doctor` found nothing, while
+**How it showed.** A reading of 6f2fd36 found the first case, and an AI tester the others. `status` said that a site could be lost, or `doctor` found nothing, while
 
 1. another site's line passed no full-sized packets,
 2. the other two could talk only through that site,

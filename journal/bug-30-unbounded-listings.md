@@ -14,7 +14,7 @@
 **Where the next page starts.** A page that shows anything ends at its last item, as ever. An empty one names the last deleted key, or version. But a marker inside a common prefix means that the prefix has been shown. Such a page, and one that ends at a key
 which XML cannot carry, gets a marker that spells out its position and is longer than any key.
 
-**A wrong guess** was that every tool follows the marker of an empty page. A tester found that s3cmd stops there, and that `s3cmd sync` then deleted its own copies. So the two calls that it makes go on, page after page, until
+**A wrong guess** was that every tool follows the marker of an empty page. An AI tester found that s3cmd stops there, and that `s3cmd sync` then deleted its own copies. So the two calls that it makes go on, page after page, until
 they have something to show, unless the client asks for encoded keys, as the SDKs do. Such a request holds no more memory, and a stranger pays for each step, but its time grows with the deleted keys.
 
 That was mended for s3cmd alone. Since then [no listing has empty pages](dead-runs.md).
@@ -24,5 +24,5 @@ Whoever may list a bucket can see the names of some deleted keys. Pages end earl
 
 **Tests.** The scenarios in `short_pages.rs`. `tests/test_short_pages.py` lists across empty pages with the AWS CLI, boto3, rclone, restic and s3cmd, in each version of the call. The four that showed it are in `tests/faults/test_listings.py`.
 
-**A stranger could not get past an empty page.** A tester found that, and `test_a_stranger_pays_for_the_delete_markers_that_a_listing_passes_over` failed. Each further round was charged beforehand, and his debt for the last one had it refused,
+**A stranger could not get past an empty page.** An AI tester found that, and `test_a_stranger_pays_for_the_delete_markers_that_a_listing_passes_over` failed. Each further round was charged beforehand, and his debt for the last one had it refused,
 with no marker to go on from. The rounds are now owed, as a whole listing was before. An empty page would have made his s3cmd delete its own copies. `tests/faults/test_public_listings.py` shows it too.

@@ -7,7 +7,7 @@
 **The fix** (`blocks/src/write/adopt.rs`). If every holder answers and none has the block, such a claim is stored without it, on all replicas. So a copy that turns up again is kept, and `doctor` goes on naming the object.
 A new upload, a copy and a completion still need their bytes.
 
-A long list of blocks is itself in blocks. At first, if every holder lacked a page of it, the blocks that it named were let go. **That lost data, and is undone.** A tester booted the holders once without their disks of blocks, and overwrote the key
+A long list of blocks is itself in blocks. At first, if every holder lacked a page of it, the blocks that it named were let go. **That lost data, and is undone.** An AI tester booted the holders once without their disks of blocks, and overwrote the key
 meanwhile. The page came back with the disks, and its blocks were freed. `tests/faults/test_absent_disks.py` shows that, and is slow. Its twin is `a_list_of_blocks_that_is_missing_for_a_while_loses_none_of_them`.
 
 **The references now stand in for the list** (`blocks/src/claimed.rs`). Each names its upload, and the entry's stamp does too. So a quorum of every partition is asked for the blocks of that upload, and those are claimed again.

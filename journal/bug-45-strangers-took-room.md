@@ -8,7 +8,7 @@ A reading of `6f2fd36` found it. There were three ways.
 | 14 addresses with idle requests shut out all visitors, and members' calls to IAM | Each could take half of what was left, and nothing was taken back | Where the room is short, whoever holds most loses half of his connections, unless he holds no more than a browser does. A call to IAM takes none of the strangers' room |
 | Whoever was sent a presigned link could use up its owner's share | A link was charged as its signer's own request | An account's links and forms are one payer of their own |
 
-A tester showed that the first version also counted a household's ordinary visits, and never forgot them. Only what is opened while most places are taken counts now, and it fades within seconds.
+An AI tester showed that the first version also counted a household's ordinary visits, and never forgot them. Only what is opened while most places are taken counts now, and it fades within seconds.
 
 **What it costs.** A member who uses both links and keys can hold three quarters of the members' room, where it was half. A visitor who is refused is looked at again after half a second.
 

@@ -6,7 +6,7 @@
 
 **The fix.** A name is transliterated if it has none of the letters `a` to `z`, or if another site would have the same label. Any other label stays, since members' host names and delegations have it.
 
-A tester found that such a site's settings were then ignored. They are now kept under both labels.
+An AI tester found that such a site's settings were then ignored. They are now kept under both labels.
 
 **What it costs.** Nothing in a cluster whose labels differed. A site with accents gets a new label if a later one would share its old one.
 

@@ -4,7 +4,7 @@
 
 **The cause.** The command wrote the host's register without reading it.
 
-**The fix.** It refuses the cluster's own names, and, since a tester showed that gap, the hosts that nodes advertise. It looks the host up by quorum, and refuses it if its bucket still exists. The write replaces only what was looked up, so of two operators at once one is refused.
+**The fix.** It refuses the cluster's own names, and, since an AI tester showed that gap, the hosts that nodes advertise. It looks the host up by quorum, and refuses it if its bucket still exists. The write replaces only what was looked up, so of two operators at once one is refused.
 
 **What it costs.** One or two lookups more for that command. Moving a domain takes `--remove` first.
 

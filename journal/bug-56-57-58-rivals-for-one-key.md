@@ -31,7 +31,7 @@ In about 2% of the random runs with moves, a late plain write still takes 4 to 7
 
 ## What the first fix broke
 
-A tester found three things in it. Each has a test in `tests/faults/test_contests.py`.
+An AI tester found three things in it. Each has a test in `tests/faults/test_contests.py`.
 
 - **A PUT that was given up undid a later one,** just after a contest. Both were stamped just above a ballot that was ahead of the clock, and chance decided between them. With `If-Match` that was so before.
   Now a plain write waits until such a ballot's time has come, and asks again. After 1.5 s it goes on as a swap, whose promise every later write passes. So a plain write just after a contest can take that much longer.

@@ -10,7 +10,7 @@ If the clocks are over a minute behind the calendar, six minutes are added, for 
 **The cost.** If the cluster has believed clocks that were ahead, and they are then set right, it looks just the same. URLs and keys that last less than the correction are then refused until the time gets there, or
 an operator runs `cobble confirm-time`, as `doctor` says. While the clocks are behind the calendar stands still, so what had not run out lasts longer.
 
-At first a new invitation's life was counted from the calendar, and so lasted a year too long once an operator had taken that back. A tester found it. Its node now also times it by the monotonic clock.
+At first a new invitation's life was counted from the calendar, and so lasted a year too long once an operator had taken that back. An AI tester found it. Its node now also times it by the monotonic clock.
 
 ## Keys and invitations that `confirm-time` revived
 

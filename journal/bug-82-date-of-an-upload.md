@@ -1,6 +1,6 @@
 # Bug 82: an upload in parts was dated by its end
 
-**How it showed.** A tester changed a file in place while `aws s3 sync` uploaded it. The object was then newer than the file, so no later sync sent it again. S3 dates such an object by the start of its upload.
+**How it showed.** An AI tester changed a file in place while `aws s3 sync` uploaded it. The object was then newer than the file, so no later sync sent it again. S3 dates such an object by the start of its upload.
 
 **The cause.** An object had one date, which was set by its completion.
 

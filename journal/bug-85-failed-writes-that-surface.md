@@ -1,7 +1,7 @@
 # A write that had failed undid a later change that kept the bytes
 
 **How it showed.** A node was cut off, and its PUT or DELETE got 503. The write lay on that node's own replica. The member changed the object's tags through another node, and got 200.
-When the first node returned, the failed write replaced the object and its tags. A tester found it, and also the second of these cousins:
+When the first node returned, the failed write replaced the object and its tags. An AI tester found it, and also the second of these cousins:
 
 - An add-only key sent an object's bytes again and got 200. Then a DELETE that had failed before took the object away.
 - With versioning suspended, a PUT failed, and the member deleted the `null` version. It appeared afterwards.

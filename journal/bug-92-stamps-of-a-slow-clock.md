@@ -1,6 +1,6 @@
 # A node that started with a slow clock stamped its writes in the past
 
-**How it showed.** One of three sites is away, and a node of another starts with a flat battery. Its writes got stamps from years ago, or from when that site left. Found by a tester.
+**How it showed.** One of three sites is away, and a node of another starts with a flat battery. Its writes got stamps from years ago, or from when that site left. Found by an AI tester.
 Their objects had the right dates since [bug 9](bug-09-back-dating.md), but a stamp also tells how recent a write is, and so whether a request that was given up may still replace it.
 
 **The cause.** Of two clocks that differ, a node that has just started goes by its own. Fast writes, other writes, ballots and completions all take that time.

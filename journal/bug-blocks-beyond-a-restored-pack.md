@@ -1,7 +1,7 @@
 # A restored backup lacked blocks, and nothing said so
 
 **How it showed.** `tar` took a running node's open pack, and its `blocks/index` a little later. After the restore `status` said that all was safe. Two such restores and
-one dead disk lost 20 acknowledged objects. A tester found it.
+one dead disk lost 20 acknowledged objects. An AI tester found it.
 
 **The cause.** The index named records beyond the end of the pack, and `list`, by which the audit goes, believed it.
 

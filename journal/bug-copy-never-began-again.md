@@ -1,6 +1,6 @@
 # A copy onto itself never began again
 
-**How it showed.** A tester found it. Of two such copies at once, one always got 409.
+**How it showed.** An AI tester found it. Of two such copies at once, one always got 409.
 
 **The cause.** The loop that [bug 4](bug-04-copy-onto-itself.md) added compared the error's code with a variant that was spelt alike, and never equal.
 

@@ -1,6 +1,6 @@
 # `layout apply` added a node that was gone
 
-**How it showed.** A tester found it. A node had joined once, and was off. With one site away, `layout apply` added it, and half of the partitions refused every request.
+**How it showed.** An AI tester found it. A node had joined once, and was off. With one site away, `layout apply` added it, and half of the partitions refused every request.
 
 **The cause.** A plan takes every node that has joined, and a moving partition needs a quorum of its new replicas too. Only the voters' quorum was checked.
 

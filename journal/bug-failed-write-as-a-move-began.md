@@ -1,6 +1,6 @@
 # As a move began, a failed write undid a later PUT
 
-**How it showed.** A tester found it. The moving node was cut off just after it had begun to drain a bucket, and a DELETE there got 503. A PUT elsewhere got 200. When the node returned, the key read as deleted.
+**How it showed.** An AI tester found it. The moving node was cut off just after it had begun to drain a bucket, and a DELETE there got 503. A PUT elsewhere got 200. When the node returned, the key read as deleted.
 
 **The cause.** The DELETE was sent to the new set at the same time as the seal to the old. Neither reached a quorum, so the others went on in the old set, under the DELETE.
 

@@ -1,6 +1,6 @@
 # While a bucket moved, a failed write undid a later swap
 
-**How it showed.** A tester found it. A site was cut off while a bucket was draining, which keeps it in that stage. A PUT or DELETE there got 503. Its client wrote the key again elsewhere, in parts or with `If-Match`,
+**How it showed.** An AI tester found it. A site was cut off while a bucket was draining, which keeps it in that stage. A PUT or DELETE there got 503. Its client wrote the key again elsewhere, in parts or with `If-Match`,
 and got 200. When the site returned, the failed write came out on top, for 16 keys of 16.
 
 **The cause.** The failed write lay on one replica of the new set. A quorum there showed no entry, so the swap was made in the old set. Any entry of the new set lies over the old, whatever its stamp.

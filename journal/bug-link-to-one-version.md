@@ -1,6 +1,6 @@
 # A link to one version opened the current one
 
-**How it showed.** A tester found it. The holder of a version 2 link moved `&versionId=…` into the value of the parameter before it, and got the current version.
+**How it showed.** An AI tester found it. The holder of a version 2 link moved `&versionId=…` into the value of the parameter before it, and got the current version.
 
 **The cause.** Version 2 signs values without escaping them. Only `partNumber` was guarded against that.
 

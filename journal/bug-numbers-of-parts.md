@@ -1,6 +1,6 @@
 # Two calls numbered parts differently
 
-**How it showed.** A tester found it. After a completion with the parts 1, 3 and 5, GetObjectAttributes listed those, and a GET of part 3 gave the bytes of the last.
+**How it showed.** An AI tester found it. After a completion with the parts 1, 3 and 5, GetObjectAttributes listed those, and a GET of part 3 gave the bytes of the last.
 
 **The cause.** GET counts parts by position.
 

@@ -1,6 +1,6 @@
 # An add-only key got 200 for other bytes with the same MD5
 
-**How it showed.** A tester found it. The second body of a published collision got 200, and was not stored.
+**How it showed.** An AI tester found it. The second body of a published collision got 200, and was not stored.
 
 **The cause.** A repeated write was recognised by its size and its ETag.
 

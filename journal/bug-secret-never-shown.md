@@ -1,6 +1,6 @@
 # A rotation took effect, and never showed the new secret
 
-**How it showed.** A tester rotated a key while half of the sites were away. The command failed, but the old key was revoked, and nobody had seen the new secret. A new account or key could be lost in the same way.
+**How it showed.** An AI tester rotated a key while half of the sites were away. The command failed, but the old key was revoked, and nobody had seen the new secret. A new account or key could be lost in the same way.
 
 **The cause.** A change of rights is first agreed on, and then spread to every node. A failure of the second step hid the outcome of the first.
 

@@ -1,7 +1,7 @@
 # A restored backup lacked small objects' bodies, and counted as whole
 
 **How it showed.** `tar` took a running node's files of values, and its index a little later. The restored node rejoined in seconds, and `status` said that all was safe. Two such restores and
-one dead disk lost up to three quarters of the small objects, old ones too. A tester found it.
+one dead disk lost up to three quarters of the small objects, old ones too. An AI tester found it.
 
 **The cause.** The index named files and bytes that the backup lacked. A join compares stamps, and reads no body.
 

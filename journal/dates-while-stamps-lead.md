@@ -18,7 +18,7 @@ A live object in a bucket without versioning has its own date, so its stamp is n
 
 It costs up to 15 bytes in the entry of an upload that begins while stamps lead. A gateway without a lease asks the key's replicas first, as it does for any write.
 
-**A wrong guess.** We first took the lead as it stood, and thought a jump in the upload's first second too rare to matter. A tester got a wrong 304 in 14 of 1,385 tries. So the lead now leaves out a jump of the last term. In those seconds
+**A wrong guess.** We first took the lead as it stood, and thought a jump in the upload's first second too rare to matter. An AI tester got a wrong 304 in 14 of 1,385 tries. So the lead now leaves out a jump of the last term. In those seconds
 a deletion since the jump counts as one during the upload. A gateway that has only just started cannot know of the jump. Both objects then show one date, as they always would on S3.
 
 `an_upload_in_parts_is_known_by_its_date_while_stamps_are_ahead` checks both answers, with and without versions, and `test_dates_after_a_blackout.py` does it on real nodes.

@@ -1,6 +1,6 @@
 # Object lock
 
-**The problem.** With the key that the members' guide has in `~/.cobble`, a tester removed a Deny policy, every version and the bucket in 1.9 s. An add-only key helped only those with a second, clean machine.
+**The problem.** With the key that the members' guide has in `~/.cobble`, an AI tester removed a Deny policy, every version and the bucket in 1.9 s. An add-only key helped only those with a second, clean machine.
 [The protocol's page](../docs/protocols/object-lock.md) says what was built. It needed no new call: a key's [head](versions.md) already orders every change of its versions.
 
 ## Where a lock lies
@@ -41,7 +41,7 @@ Delete markers are not locked, as in S3. So a thief can bring pruned files back,
   Allowing a second of slack would let wrong clocks end a lock early, so the deletion waits instead.
 - Signature version 2 covers neither `?retention` nor `?legal-hold`. So whoever had a presigned URL for an upload could add one, and lift a hold or lock the object for a century. Both now need version 4, and a unit test
   demands the same of every parameter that a later operation brings.
-- I took it that keeping every version was enough. A tester found no way to remove one in 23 kinds of request, but began an upload in parts and completed it later. S3 dates that by its start, so the guide's rescue
+- I took it that keeping every version was enough. An AI tester found no way to remove one in 23 kinds of request, but began an upload in parts and completed it later. S3 dates that by its start, so the guide's rescue
   fetched the thief's bytes. In a bucket with object lock it is now dated by its completion.
 - A step looked at the seal only when it read its head. The tester froze a gateway amid 120 requests and turned protection on: 15 of 33 deletions then removed a current version. The swap's prepare now heeds the seal too, at no cost.
   An accept that is already on its way still passes (known issue 140). Refusing it needs the step in `AcceptSwap`, which is a new call. Even then, one that an absent replica took before the seal could surface later, as any failed write can.

@@ -183,7 +183,7 @@ The clusters carry one and a half times the peak, 2,880 requests a second, and w
 ## 120 old desktops on home lines
 
 This is `homes` at half the peak, 19,200 requests a second, with all 12 sites, their real lines, and 120 nodes on a machine each, most of one core.
-It ran once, at `770ab2c`. It is smaller than the yardstick in one way: a node held 450,000 objects on average, and not 1.2 million, since those machines
+It ran once, at `770ab2c`. It is smaller than the target in one way: a node held 450,000 objects on average, and not 1.2 million, since those machines
 could fill no more in the time that they were there. It had 800 MiB, which leaves its cache about the same share of them. It is harsher in another: **the
 caches were cold.** The nodes had been restarted, and had a minute of this load before the first phase. Each disk did 57 to 68 reads a second, against 34 to 51
 for a warm one at this load.

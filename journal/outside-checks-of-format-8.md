@@ -10,7 +10,7 @@ The [independent checker](outside-checks-of-the-fixes.md#an-independent-checker)
 | `758662f`: also listings and given-up requests | 14 | 436,102 | 0 | 44 | 72 to 99% |
 | `640788d`: also completions, rules and leases | 5 | 144,863 | 0 | 0 | 70 to 99% |
 | A draft of the stamp clock, without those three | 3 | 102,977 | 0 | 0 | 72 to 93% |
-| `53c3a10`: `640788d` and the stamp clock | 8 | 226,990 | 0 | 1 | 75 to 100% |
+| `53c3a10`: `640788d` and the stamp clock, which landed as `a26d6a3` | 8 | 226,990 | 0 | 1 | 75 to 100% |
 | `ed2771e`: small mends of that | 6 | 168,226 | 0 | 2 | 50 to 100% |
 
 Each run had two cores of a machine whose load average was 30 to 105, and other work shared them. The first four builds were only lightly optimised. The clients never stood still for more than half a second.

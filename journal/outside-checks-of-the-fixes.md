@@ -113,7 +113,7 @@ Every run of the outside checker has a full verdict. In the last row, the model 
 **Not checked:** B14, O10 to O12, O14, O15, V5, K5 to K12, K14, M3, M5, M8, M10 to M13, M15, M18, M20, M21, S1 to S8 and N1 to N3. Of these, the last row tries O10, and the full disks try a part of M11.
 Rows that the list marks as partly covered are still so. No run aimed at the known issues of lost data and wrong answers that need a proxy, an upgrade, a rolled-back image, a lying disk, damage or a thief.
 
-A tester had run that checker on `e487a5a` just before: 28 runs, about 570,000 requests, seeds from 101000, with no loss that its judge can see, and 404 failures with a quorum. That judge lets a failed write take effect
+An AI tester had run that checker on `e487a5a` just before: 28 runs, about 570,000 requests, seeds from 101000, with no loss that its judge can see, and 404 failures with a quorum. That judge lets a failed write take effect
 at any time. The same tester found five ways to lose a write that it cannot see, by reading and then on real nodes. They are mended, and [listed](README.md#bugs-one-by-one).
 
 On `bb3ad77`, after the last changes to rival writes, another tester ran `races`, `null_versions`, `bucket_moves` and `bucket_faults` with the seed 121000. Of 133,943 requests none was lost or wrong, and four deletions of a contended `null`

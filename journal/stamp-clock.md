@@ -3,7 +3,7 @@
 ## The problem
 
 A write that fails may lie on one replica, where no quorum sees it. A later write beat it only if its gateway's clock was not behind. That was patched
-three times ([85](bug-85-failed-writes-that-surface.md), [92](bug-92-stamps-of-a-slow-clock.md), and [the first write after a setback](wrong-clocks.md#the-first-write-after-a-setback)), and a tester still
+three times ([85](bug-85-failed-writes-that-surface.md), [92](bug-92-stamps-of-a-slow-clock.md), and [the first write after a setback](wrong-clocks.md#the-first-write-after-a-setback)), and an AI tester still
 undid acknowledged PUTs, deletions and changes of ACL: with one cut and 8 s of drift between two halves of the sites, and with one restart and a clock that was 50 s slow.
 No judge could see it, since linearizability lets a failed write take effect at any time.
 

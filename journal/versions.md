@@ -82,7 +82,7 @@ The price: the first change needs every replica of the bucket.
 
 ## Wrong guesses
 
-- I took a quorum's seal to be enough for turning it on. A reviewer found the failed plain write on the third replica.
+- I took a quorum's seal to be enough for turning it on. An AI reviewer found the failed plain write on the third replica.
 - Losers backed off, as edits do. A step takes four trips and the winner's next request begins at once, so four writers starved each other for over 20 s. Now a request
   that has lost sets its ballots in the future, by its age, as Paxos proposers here already do among themselves.
 - A gateway that had not heard of versioning tested its condition on a delete marker as if that were an object.
