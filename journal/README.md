@@ -122,6 +122,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [attempts-to-break-locks-and-stand-ins.md](attempts-to-break-locks-and-stand-ins.md): what broke and what held among object lock, rivals, bulk work, stand-ins and disks
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
+- [release-0.4.md](release-0.4.md): the runs of that release, against 0.3, the baseline and Garage
 - [costs-of-the-fixes.md](costs-of-the-fixes.md): what mending the worst bugs cost in waits and CPU
 - [judge.md](judge.md): deciding whether a history is linearizable
 - [lab.md](lab.md): an emulated WAN on one machine

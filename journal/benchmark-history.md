@@ -1,6 +1,6 @@
 # The benchmarks' history
 
-Every published run up to `3ddf0ea`, and then those of [release 0.2](release-0.2.md), which have a page of their own. "Today" is the build that each section names.
+Every published run up to `3ddf0ea`, and then [the figures published between 0.2 and 0.4](#from-release-02-to-04). The runs of [0.2](release-0.2.md) and [0.4](release-0.4.md) have pages of their own. "Today" is the build that each section names.
 [docs/benchmarks.md](../docs/benchmarks.md) has the latest figures.
 
 Cobble's main job is to serve small objects quickly through every connected site while one site is cut off or choked.
@@ -473,3 +473,176 @@ At these paces the rows can be scrubbed in 10 minutes and blocks this small in 1
 
 `taskset -c 30,31 ./run test` passed whole twice, on a busy machine with everything already compiled: 402 Rust and 205 Python
 tests in 15 minutes at `a34e171`, and 462 and 209 in 14.5 minutes at `025b995` with the change of `144310e`.
+
+## From release 0.2 to 0.4
+
+This is what docs/benchmarks.md said before release 0.4. A figure is of release 0.2, `a237037`, unless it names another build. The sections on large buckets, overload and one key are of unnamed builds between 0.3 and 0.4.
+
+### With a site cut off or choked
+
+These are `cobble-lab run peak --nodes 24 --scale 0.04`, a load that every store carries, three times each on 8 cores. Cobble synced every write. Garage ran with its default of no syncs, and its timeout cut from 300 s to 10. The judge asks more than Garage promises, and that short timeout may provoke what it counts as lost writes.
+
+| | Target | 0.2 | `6bdc213` | Baseline | Garage |
+|---|---|---|---|---|---|
+| Small GET p99, a site cut, trips | 1.15 | 1.00 to 1.02 | 1.09 to 1.10 | 1.02 to 1.09 | **36 to 39** |
+| Small PUT p99, the same | 1.15 | 0.93 to 1.02 | 0.96 to 1.12 | **2.03 to 2.18** | **41 to 43** |
+| Small GET p99, a site choked, trips | 1.15 | 1.03 to 1.07 | 1.02 to 1.06 | 1.03 to 1.10 | **30 to 39** |
+| Small PUT p99, the same | 1.15 | 1.03 to 1.12 | 1.06 to 1.08 | **2.03 to 2.13** | **33 to 44** |
+| The worst 5 s, over the healthy p99 | 1.5 | 1.04 to 1.20 | 1.13 to 1.22 | 1.11 to 1.23 | **5 to 13** |
+| The longest wait for a refusal inside the cut site, s | 5 | 4.3 to 4.5 | 4.3 to 4.4 | 4.3 to 4.4 | **22 to 30** |
+| Small GET p99, healthy, ms | | 274 to 275 | 250 to 261 | 248 to 260 | 856 to 876 |
+| Small GET p50, a site cut, ms | | 117 to 122 | 143 to 145 | 137 to 148 | 312 to 319 |
+| Small GET p99 of the worst site, a site cut, ms | | 310 to 525 | 307 to 311 | 305 to 306 | 11,032 to 11,148 |
+| Bytes between sites for a request, bodies included | | 4,721 to 4,745 | 4,905 to 4,960 | 4,867 to 4,910 | 9,338 to 9,818 |
+| CPU for a request, µs | | 1,236 to 1,474 | 1,028 to 1,448 | 1,423 to 1,980 | 2,556 to 3,360 |
+| Lost writes | 0 | 0 | 0 | 0 | **1 to 4** |
+| Highest load with no failed request, a second (7 runs of the first two) | 10 x Garage | **4,900 to 7,700** | 7,700 to 9,600 | 4,900 to 6,100 | 3,200 to 4,900 |
+
+### At the whole peak
+
+**On separate machines, 1,000 nodes carry the whole peak through a cut and a heal. On one machine of 32 cores, which is where 12 sites can be emulated, 0.2 does not carry it, and `6bdc213` nearly does.**
+
+| | Target | 0.2 | `6bdc213` |
+|---|---|---|---|
+| 1,000 nodes on 40 machines in 8 sites, 1 run: failed requests | 0 | 0 | |
+| Small GET and PUT p99, a site cut, trips | 1.15 | 1.05, 1.05 | |
+| The worst 5 s, over the healthy p99 | 1.5 | 1.25 | |
+| 120 nodes on one machine in 12 sites, all connected, 1 run of 18 s: failed requests | 0 | **56,616** | **969** |
+| CPU of all nodes for one request of that run, µs | 400 | **594** | **578** |
+| Runs there with valid waits, a site cut and then choked | 3 | **none** | not tried |
+| CPU for a request with 12 nodes, side by side, µs | | 898 to 970 | 790 to 837 |
+
+0.2 costs a seventh more CPU, and puts more of it on few nodes: the busiest works two fifths harder, most likely since busy buckets now lie in the busy sites. Fewer nodes on that machine [did worse](release-0.2.md#the-whole-peak).
+120 nodes of 0.2 have not been run at the whole peak on separate machines.
+
+### On home lines and old desktops
+
+| Figure | Target | Result | Commit | Run |
+|---|---|---|---|---|
+| Small p99 at half the peak on home lines, cut or choked, trips | 1.25 | 0.82 to 1.17, **with 1 failed request in one warm-up**; **2.01, with 2 failed,** on a machine short of CPU | `265f416`, `804e34d` | `lines --scale 0.5`, both maps, [5 runs](lines-measured.md) |
+| The same when members use their bucket's home | 1.25 | 0.78 to 1.08 | 0.2 | `homes --scale 0.5 --shrink 0.25`, both maps, 6 runs |
+| The same at the whole peak, on the world map: healthy, cut, healed, choked | 1.25, 1.1, 1.25, 1.1 | 1.00 to 1.11, 0.94 to 0.96, 1.04 to 1.08, 0.97 to 1.02 | unreleased | `homes --nodes 48 --slow-motion 2.2 --seconds 12 --load-only --scratch /dev/shm`, [3 runs](line-budget.md#what-it-gains) |
+| The same on one continent | the same | 1.14 to **1.32**, 0.81 to 0.84, **1.32 to 1.38**, 0.80 to 0.82 | unreleased | the same with `--seconds 10 --set "links.map='continent'"` |
+| The same at a quarter, a site cut: world, and one continent | 0.9 | **0.92 to 0.94**, and 0.72 to 0.73 | `20da0ce` | `homes --scale 0.25`, the 1 undisturbed run of 3 |
+| Its small median, over that of `6bdc213` | 0.8 | 0.67, and **0.81** | `20da0ce` | the same |
+| The same for 16 kB to 1 MB | 0.7 | GET **0.71** and **0.75**; PUT 0.45 and 0.60 | `20da0ce` | the same |
+| A line that is offered too much refuses the rest within, s | 2 | 1.8 | 0.2 | `surge --shrink 0.7`, 3 runs |
+| A refill, and a drain, beside photos: % of what members leave of the line | 60 | 77, 92 | 0.2 | `refill-site`, `drain`, 1 run each |
+| What spinning disks add to the small GET p99 at a node's share of the peak, ms | 120 | 24 to 101 | `770ab2c` | `old-desktops` on six machines, [3 runs](old-desktops.md#the-result) |
+| The same for PUT | 120 | 87, 90, **169** | `770ab2c` | the same |
+| The same beside photos, with a site cut, and while it catches up: GET, and PUT | 120 | up to 103 and 107; **202 and 169** in the third run | `770ab2c` | the same |
+| Requests that failed in those runs | 0 | 0; 65 to 73% with `6bdc213` | `770ab2c` | the same |
+| The same waits over an hour, by ten minutes: GET, and PUT | 120 | **31 to 161, 106 to 244**, rising; none failed | `75f288d` | 1 run |
+| Offered twice what the disks carry: work done, % of that | 80 | 153 to 164 | `770ab2c` | 3 runs |
+| The rest is refused within, s | 2 | 1.2 to 1.4 | `770ab2c` | the same |
+| A node of 10 million entries on a spinning disk starts cold, and catches up on 4 million changes, minutes | 10 | **11.5** | `75f288d` | 1 run |
+| Small p99 of `homes` on old desktops at half the peak: a site cut, and one choked, ms | 495, 456 | 442, **459; 50 requests failed** | `770ab2c` | 120 machines with cold caches, [1 run](old-desktops.md#120-old-desktops-on-home-lines) |
+
+### Each operation by itself
+
+`cobble-lab bench operations`, on an unreleased build just before `6f6f97c`: 12 nodes in 12 sites, 100 ms apart, on eight cores of a busy 2.1 GHz Xeon. It is one run, of a build at opt-level 1, which overstates CPU. Rows with † are of `10a00ab`.
+Here a trip is 100 ms, and each figure is the median request's. **Wide** lines have 1 Gbit/s. **Home** lines have 20 to 200 Mbit/s, and their trips are what is left after 1.2 times the bytes' own time.
+Physics is the fewest trips that quorums allow, and the bytes' time. Bytes and CPU are those of all nodes, third copies included. A blank was not measured, or was lost in an idle cluster's noise.
+
+| | Target | Trips, wide | Home | Over physics | WAN kB | CPU ms |
+|---|---|---|---|---|---|---|
+| GET of 5 kB, HEAD, DELETE, reading a setting | | 1.0 to 1.1 | | 1.1 | | |
+| PUT 5 kB; at once again | | 1.1; 2.2 | | 1.1; 2.2 | 15; 24 | |
+| Conditional PUT or CopyObject, 5 kB | | 2.2 | | 1.1 | 15 | |
+| ListObjects; DeleteObjects, of 10 keys | | 1.2; 1.3 | | 1.2; 1.3 | 6; 7 | |
+| PUT 450 kB, replacing | 2 | **2.3** | **2.3** | 2.2 | 941 | 58 |
+| PUT 4 MB, replacing | 3 | **3.3** | **3.9** | 2.5 | 8,453 | 269 |
+| Cold GET 450 kB | 2.3 | 2.2 | **3.2** | 1.1 | 504 | |
+| Cold GET 4 MB | 2.8 | 2.7 | 2.3 | 1.2 | 4,070 | 44 |
+| Either, warm | | 1.1 | | 1.1 | | |
+| Cold range of 4 kB | 2.2 | 2.2 | 2.2 | 1.1 | 5 | |
+| Cold range of 300 kB | | 2.3 | | 1.1 | 344 | |
+| CopyObject, 450 kB or 4 MB | 2.3 | **3.2** | | 1.6 | | |
+| Changing an object's tags †; its ACL | | 2.1; 3.2 | | 1.1; 1.6 | 30 | |
+| Versioned PUT 5 kB: first; second | | 3.2; 4.2 | | 1.6; 2.1 | 12; 23 | |
+| Versioned PUT 450 kB: first; second | 3 | **4.5; 6.6** | | 2.2; 3.2 | 987; 925 | 83; 92 |
+| An old version: GET; DELETE | | 2.1; 6.2 | | 2.1; 3.1 | | |
+| ListObjectVersions; ListParts; ListBuckets | | 3.3; 3.1; 2.3 | | 3.3; 3.1; 2.3 | | |
+| UploadPart 5 MiB | 3.5 | **4.9** | | 3.4 | 11,333 | 455 |
+| UploadPartCopy 5 MiB | | 4.1 | | 2.1 | 5,929 | 209 |
+| CompleteMultipartUpload † | 4 | **4.2** | | 2.1 | 16 | |
+| AbortMultipartUpload | | 11.5 | | 5.7 | | |
+| CreateBucket; DeleteBucket | | 7.4; 11.8 | | 3.7; 3.9 | 18; 43 | |
+| Changing a bucket's setting: most; lifecycle; policy; first versioning | | 4.2; 5.3; 8.4; 11 | | 2.1; 2.6; 4.2; 3.7 | 8 to 39 | |
+
+### Traffic, catching up and growing
+
+One run each, but for the moves.
+
+| | Target | 0.2 | `6bdc213` | Baseline | Garage |
+|---|---|---|---|---|---|
+| Bytes between sites for a 16-byte GET, and PUT | 400, 1,100 | 383, 951 | 379, 1,054 | 381, **1,108** | **1,297**, **3,461** |
+| Copies of a large upload that cross between sites | 2.2 | 2.11 | 2.11 | 2.12 | **3.03** |
+| Copies of a hot block, for each site | 1 | 0.79 | 0.79 | 0.79 | **7.5** |
+| One upload, and download, at 150 ms and 1% loss, % of the line | 70 | 79, 80 | 81, 78 | 72, 86 | **30**, **55** |
+
+| | Target | 0.2 |
+|---|---|---|
+| Idle traffic of each of 120 nodes, B/s | 1,000 | 174 |
+| A site catches up on a million changes over 200 Mbit/s, s | | 9.3 |
+| Bytes sent for that, over the bytes missed | 1.1 | 0.90 |
+| The same for only 1,000 changes | 1.1, and 64 kB | 1.49, **1.63**, **1.56** |
+| Adding 6 nodes to 36: replicas moved, over the least possible | 1.1 | 1.00 |
+| Small p99 while an eighth more nodes are added on home lines, over that before (`grow-lines`, 3 runs) | 1.5 | 0.95 to 1.18 |
+| GET p99 of keys that are being rewritten in those runs, trips | 1.5 | 1.37 to 1.49 |
+| PUT p99 of such keys, at rest and in a move | 2.25 | 2.18 to 2.21, **2.14 to 2.34** |
+| Requests that fail with a node dead and a site cut off (`dead-node --nodes 84 --scale 0.02`, 1 run of release 0.4) | 0 | 0 |
+| Two removed nodes with little data have drained after, s | | 14 to 21 |
+
+### Large buckets
+
+`cobble-lab bench large-bucket --objects 1000000` lists buckets of 256 shards on six sites, through their home. A trip to all shards takes about 130 ms.
+These are medians of five pages in one run, on 10 cores of a busy Xeon. Before is `af9fc2a`.
+
+| A page of 1,000 | Keys: kB, trips | Before, kB | Folders: kB, trips | Before: kB, s |
+|---|---|---|---|---|
+| Bar | 150, 1.5 | | 300, 3 | |
+| 10,000 dated names | 127, 1.1 | **515** | 203, 2.8 | **1,676**, 0.6 |
+| 100,000 | 132, 1.4 | **480** | 268, **4.6** | **13,160**, 2.3 |
+| A million | 83, 1.1 | **276** | **306**, **9.3** | **42,079**, 6.9 |
+| 100,000 hashed names | 95, 1.1 | | 239, **3.1** | |
+| 100,000 nested names | 120, 1.1 | | 281, **4.1** | |
+| 100,000 dated names, through a far site | **240**, **2.1** | | **760**, **4.4** | |
+
+The last 10 keys of a million took 602 kB and **3.7 s**, and with a site cut 411 kB and **4.6 s**, at optimisation level 1 on six shared cores. The bar is 1 MB and 2 s.
+
+With `--objects 200000`, of 16 bytes each:
+
+| | Bar | Objects a second | p99 of requests through the working node, 128 ms at rest |
+|---|---|---|---|
+| Expiry by a rule | 5,000 | **4,100** | 170 ms |
+| Deletion by force | 5,000 | 5,600 | 308 ms |
+| A split from 16 shards to 64 | 10,000 | **4,000** | **319 ms** |
+
+### Under overload
+
+`cobble-lab bench overload overload-disks --seconds 10` offers three nodes 2 and 5 times what they carry, from clients that try three times. These are single runs at optimisation level 1, on 10 cores of a busy Xeon.
+
+| | Bar | Spinning disks | One core for all three |
+|---|---|---|---|
+| Work done, % of the capacity | 90, 80 | 100, 101 | **76**, 88 |
+| Refused p99, s | 0.5 | 0.28, 0.25 | **4.1, 4.2** |
+| All is normal again after, s | 5 | 5, **6** | **10 or more** |
+
+Short of CPU, a node [holds back a flood's refusals](protocols/overload.md#limits). At 5 times that fills the clients' 18,000 connections, so most attempts are never sent.
+
+### Twelve sites at one key
+
+Counted in the simulator, over 60 s: `cargo nextest run --release --ignore-rust-version --workspace --test scenarios --run-ignored only --no-capture count_the_trips`. Each cell has every site up, and then one away.
+
+| | Bar | 200 ms between sites | 40 to 300 ms |
+|---|---|---|---|
+| PUT p99 of 12 clients, beside conditional writes and changes of tags, trips | 2.5 | 2.25, 2.36 | 2.43, 2.47 |
+| GET p99 beside all of those, trips | | 2.17, 2.18 | 2.24, 2.18 |
+| Conditional writes that 12 clients commit | 34, 34; 86, 106 | 74, 74 | 113, **102** |
+
+### What these figures do not show
+
+- All links were emulated, and all machines virtual. Except on old desktops, a sync took under a millisecond.
+- The machines' speed varies by a factor of two from day to day, so compare CPU and highest loads only within a row.
+- These were last measured at `a619e0d`: 40 million changes caught up in 205 s, a node with 10 million entries serving 0.6 s after a kill, and 221 B/s of idle traffic among 1,000 nodes. They are above.

@@ -9,7 +9,7 @@ More at once would have competed with members as their equal. Each small bucket 
 | New calls that copy, erase or expire a range on the replicas | The fewest bytes, and no node would be the limit. But each is a protocol to prove against swaps, locks, notices and claims |
 | **The same calls, in bundles** | Chosen. No invariant changes, and versions and locks come with it |
 
-A job's first batch goes as before, so a small one sends no bundle. [The benchmarks](../docs/benchmarks.md#large-buckets) have the rates.
+A job's first batch goes as before, so a small one sends no bundle. [The benchmarks](benchmark-history.md#large-buckets) have the rates.
 
 **A wrong guess** was that a batch which takes twice as long as the fastest has met a queue. The transport spreads a long message over a round trip, and opens its window only when that is used. With that rule, unoptimised builds
 expired 1,500 a second. A batch now counts as slow at four times the fastest, and not under 2 s. The next limit was the node's first thread, at 100%, so batches run on the extra threads. We did not measure the two changes apart.

@@ -1,6 +1,6 @@
 # The runs of release 0.2
 
-Release 0.2 is commit `a237037`. [docs/benchmarks.md](../docs/benchmarks.md) sums these runs up, and [benchmark-history.md](benchmark-history.md) has earlier ones.
+Release 0.2 is commit `a237037`. [The history](benchmark-history.md#from-release-02-to-04) sums these runs up, and has earlier ones.
 Waits are in milliseconds, and runs are separated by slashes.
 
 | | |
@@ -132,7 +132,7 @@ Side by side on each small machine, `run peak --nodes 12 --scale 0.06 --until he
 
 ## Traffic
 
-`cobble-lab bench overhead copies transfer --nodes 36 --scale 0.16`, once for each store, gave the figures in [docs/benchmarks.md](../docs/benchmarks.md#traffic-catching-up-and-growing). In `bench moves`, six nodes were added to 36, in six of the twelve
+`cobble-lab bench overhead copies transfer --nodes 36 --scale 0.16`, once for each store, gave the figures in [the history](benchmark-history.md#traffic-catching-up-and-growing). In `bench moves`, six nodes were added to 36, in six of the twelve
 sites. That moved 1.00 times the least possible, and only 59% of it within sites. The bar of 80% is for new nodes in every site, which we did not run again.
 
 `bench catch-up` caught up on 1,000 changes in 1.1, 1.5 and 1.3 s, and on 10,000, 100,000 and a million in 1.7, 2.6 and 9.3 s, with 0.99, 0.92 and 0.90 times their bytes. Members' p99 during the last was 743 ms. We stopped it after seven
