@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_disk::{Reserve, RocksStore};
-use cobble_host::{Batch, DiskError, Row, Rows, Scan, Store, disk::DiskFuture};
+use cobble_host::{
+    Batch, DiskError, Row, Rows, Scan, Store,
+    disk::{DiskFuture, Rest},
+};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -143,7 +146,7 @@ impl Store for TimedStore {
         self.store.wait()
     }
 
-    fn until_next_sync(&self) -> Duration {
-        self.store.until_next_sync()
+    fn rest_before_sync(&self) -> Option<Rest> {
+        self.store.rest_before_sync()
     }
 }

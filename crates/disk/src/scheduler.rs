@@ -6,7 +6,8 @@
 //!
 //! Syncs do not queue. The scheduler sees how long they take, and on a disk that cannot keep up it spaces them out, so
 //! that each carries more changes. That spacing is its one measure of how slow the disk is: background work rests in
-//! proportion to it, and on a fast disk nothing rests at all. Repair's reads also take whatever time members leave.
+//! proportion to it, and on a fast disk nothing rests at all. Repair's reads also take whatever time members leave, and
+//! a sync waits only while the disk has something else to do.
 
 use std::{
     collections::BTreeMap,
@@ -20,13 +21,16 @@ use std::{
 
 use cobble_host::{
     DiskError,
-    disk::DiskFuture,
+    disk::{DiskFuture, Rest},
     priority::Urgency,
     queue::{Bounds, Queue},
 };
 use futures::FutureExt;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tokio::sync::oneshot;
+use tokio::{
+    sync::{oneshot, watch},
+    time::timeout,
+};
 
 use crate::stopwatch::timed;
 
@@ -34,7 +38,7 @@ use crate::stopwatch::timed;
 pub const CHUNK: usize = 1 << 20;
 const SEEK: Duration = Duration::from_millis(8);
 
-/// At two operations each, syncs this far apart take under a quarter of a spinning disk.
+/// At four operations each, commits this far apart take a little over a third of a spinning disk.
 const LONGEST_SYNC_INTERVAL: Duration = Duration::from_millis(60);
 /// A slow sync adds this fraction of its delay to the interval, and every sync takes this fraction of the interval off.
 /// So the interval stays long while more than one sync in fifty is slow, and a fast disk's rare hiccup hardly shows.
@@ -97,13 +101,15 @@ pub struct Scheduler {
     pace: Mutex<Pace>,
     /// A sync has ended, or the last of members' seeks.
     freed: Condvar,
+    /// Whatever uses the disk, other than a sync of the rows, holds a receiver meanwhile.
+    users: watch::Sender<()>,
 }
 
 impl Default for Scheduler {
     fn default() -> Self {
         let lanes = [Lane::Lookup, Lane::Seek, Lane::BackgroundLookup, Lane::BackgroundSeek];
         let queues = lanes.map(|lane| Reads { waiting: Queue::new(lane.bounds()), running: 0 }.into());
-        Self { queues, pace: Mutex::default(), freed: Condvar::new() }
+        Self { queues, pace: Mutex::default(), freed: Condvar::new(), users: watch::Sender::new(()) }
     }
 }
 
@@ -128,7 +134,7 @@ impl Scheduler {
         if queue.running < lane.threads() {
             queue.running += 1;
             let scheduler = self.clone();
-            tokio::task::spawn_blocking(move || scheduler.work_off(lane));
+            tokio::task::spawn_blocking(move || scheduler.beside_syncs(|| scheduler.work_off(lane)));
         }
         drop(queue);
         if let Some(refused) = refused {
@@ -202,8 +208,10 @@ impl Scheduler {
 
     fn with_rest<T>(&self, step: impl FnOnce() -> T, rest_for: impl FnOnce(Duration)) -> T {
         let Some(rest) = self.background_rest() else { return step() };
-        self.let_syncs_pass();
-        let (outcome, bytes) = with_bytes_moved(step);
+        let (outcome, bytes) = self.beside_syncs(|| {
+            self.let_syncs_pass();
+            with_bytes_moved(step)
+        });
         if bytes > 0 {
             rest_for(rest.mul_f64((bytes as f64 / CHUNK as f64).max(1.0)));
         }
@@ -221,6 +229,20 @@ impl Scheduler {
         outcome
     }
 
+    /// Runs work on this disk, for which syncs are to leave time.
+    pub fn beside_syncs<T>(&self, work: impl FnOnce() -> T) -> T {
+        let _user = self.users.subscribe();
+        work()
+    }
+
+    /// It lasts until the next sync is due, or the disk has nothing else to do.
+    pub fn rest_before_sync(self: &Arc<Self>) -> Option<Rest> {
+        let longest = Some(self.until_next_sync()).filter(|left| !left.is_zero())?;
+        let scheduler = self.clone();
+        Some(timeout(longest, async move { scheduler.users.closed().await }).map(drop).boxed())
+    }
+
+    /// How long the next sync waits if the disk stays busy.
     pub fn until_next_sync(&self) -> Duration {
         let pace = self.pace.lock();
         let left = |(last, interval): (Instant, Duration)| interval.saturating_sub(last.elapsed());
@@ -323,6 +345,34 @@ mod tests {
         assert!(!rest.is_finished());
         barrier.wait();
         rest.join().unwrap();
+    }
+
+    /// A sync has just begun, and the next is due after `interval`.
+    fn space_syncs(scheduler: &Scheduler, interval: Duration) {
+        let mut pace = scheduler.pace.lock();
+        (pace.last_sync, pace.sync_interval) = (Some(Instant::now()), interval);
+    }
+
+    #[tokio::test]
+    async fn a_sync_waits_only_while_the_disk_has_other_work() {
+        let (scheduler, barrier, _holders) = occupied();
+        space_syncs(&scheduler, Duration::from_secs(3600));
+        let mut rest = scheduler.rest_before_sync().unwrap();
+        let has_waited = (&mut rest).now_or_never().is_none();
+        barrier.wait();
+        assert!(has_waited && timeout(Duration::from_secs(60), rest).await.is_ok());
+        let is_due = || scheduler.rest_before_sync().unwrap().now_or_never().is_some();
+        assert!(is_due() && !scheduler.beside_syncs(is_due));
+    }
+
+    #[tokio::test]
+    async fn reads_that_never_end_hold_up_a_sync_for_one_interval() {
+        let (scheduler, barrier, _holders) = occupied();
+        space_syncs(&scheduler, LONGEST_SYNC_INTERVAL);
+        let rest = futures::future::OptionFuture::from(scheduler.rest_before_sync());
+        let has_ended = timeout(Duration::from_secs(60), rest).await.is_ok();
+        barrier.wait();
+        assert!(has_ended);
     }
 
     #[test]

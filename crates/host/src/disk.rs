@@ -160,11 +160,14 @@ pub trait Store: Rows {
         Duration::ZERO
     }
 
-    /// How long the next commit should be put off, so that syncs leave a slow disk time for reads.
-    fn until_next_sync(&self) -> Duration {
-        Duration::ZERO
+    /// What the next commit should wait for, so that syncs leave a slow disk time for its other work.
+    fn rest_before_sync(&self) -> Option<Rest> {
+        None
     }
 }
+
+/// It ends when a sync is due.
+pub type Rest = BoxFuture<'static, ()>;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Space {

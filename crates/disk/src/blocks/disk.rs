@@ -27,7 +27,7 @@ use super::{
     owner::Owner,
     shelf::Shelf,
 };
-use crate::{Probe, Reserve};
+use crate::{Probe, Reserve, scheduler::Scheduler};
 
 /// Enough for concurrent writes to share their syncs, and few enough that a hung disk leaves threads for the others.
 const MAX_THREADS: usize = 32;
@@ -92,6 +92,8 @@ pub struct Disk {
     pub for_rows: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     threads: Arc<Semaphore>,
     reads: Semaphore,
+    /// If the rows lie on this disk too, their syncs leave time for its work.
+    scheduler: Arc<Scheduler>,
 }
 
 /// What [`Disk::tend`] keeps between its calls.
@@ -133,6 +135,7 @@ impl Disk {
             faults: Arc::new(Faults::new(path)),
             reserve: Reserve::open(path),
             for_rows: OnceLock::new(),
+            scheduler: Scheduler::of(path),
             threads: Arc::new(Semaphore::new(MAX_THREADS)),
             reads: Semaphore::new(MAX_READS),
         };
@@ -261,7 +264,7 @@ impl Disk {
             // An index that fails is first opened again, and then made again.
             let attempt = || {
                 let openings = disk.openings.load(Relaxed);
-                disk.attempt(&work).map_err(|error| (error, openings))
+                disk.scheduler.beside_syncs(|| disk.attempt(&work)).map_err(|error| (error, openings))
             };
             let again = |(error, openings)| {
                 // Another thread may have been first to reopen it.

@@ -40,7 +40,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     Batch, DiskError, Row, Rows, Scan, Store,
-    disk::{DiskFuture, LARGE_TABLE},
+    disk::{DiskFuture, LARGE_TABLE, Rest},
 };
 use futures::FutureExt;
 use rust_rocksdb::ErrorKind;
@@ -189,8 +189,8 @@ impl Store for RocksStore {
         self.engine.disk.wait()
     }
 
-    fn until_next_sync(&self) -> Duration {
-        self.engine.disk.until_next_sync()
+    fn rest_before_sync(&self) -> Option<Rest> {
+        self.engine.disk.rest_before_sync()
     }
 }
 

@@ -6,7 +6,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::{Batch, DiskError, Row, Rows, Scan, Store, disk::DiskFuture};
+use cobble_host::{
+    Batch, DiskError, Row, Rows, Scan, Store,
+    disk::{DiskFuture, Rest},
+};
 use cobble_model::{
     Entry, Key, PartitionId,
     damage::ALL_NAMES,
@@ -146,7 +149,7 @@ impl Store for Guarded<dyn Store> {
         self.rows.wait()
     }
 
-    fn until_next_sync(&self) -> Duration {
-        self.rows.until_next_sync()
+    fn rest_before_sync(&self) -> Option<Rest> {
+        self.rows.rest_before_sync()
     }
 }

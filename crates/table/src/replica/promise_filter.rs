@@ -13,7 +13,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_host::{Batch, Row, Rows, Scan, Store, disk::DiskFuture};
+use cobble_host::{
+    Batch, Row, Rows, Scan, Store,
+    disk::{DiskFuture, Rest},
+};
 use cobble_model::{Kind, PartitionId, mutation::rule};
 
 use super::rows;
@@ -131,8 +134,8 @@ impl Store for PromiseFilter {
         self.rows.wait()
     }
 
-    fn until_next_sync(&self) -> Duration {
-        self.rows.until_next_sync()
+    fn rest_before_sync(&self) -> Option<Rest> {
+        self.rows.rest_before_sync()
     }
 }
 

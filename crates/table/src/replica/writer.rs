@@ -4,10 +4,10 @@
 //! one sync. Only then does it publish the new [`State`] and tell the callers. Readers see the rows a moment before the
 //! state, so a change that removes rows must come in a later `update` than the state that allows it.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::{Batch, DiskError, Runtime, Store};
+use cobble_host::{Batch, DiskError, Runtime, Store, disk::Rest};
 use cobble_model::{
     Entry, Horizon, Key, Kind, Layout, PartitionId, Stamp, Watermarks,
     fast_write::ReplacedStamps,
@@ -15,6 +15,7 @@ use cobble_model::{
     position::LogPosition,
 };
 use cobble_peers::{Calendar, Formats, rpc::Refusal};
+use futures::future::select;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -334,7 +335,7 @@ impl Writer {
     pub(super) async fn run(mut self, mut queue: Receiver<Job>) {
         let mut jobs = Vec::new();
         while queue.recv_many(&mut jobs, MAX_BATCH.get()).await > 0 {
-            wait_for_company(&mut queue, &mut jobs, self.store.until_next_sync()).await;
+            wait_for_company(&mut queue, &mut jobs, self.store.rest_before_sync()).await;
             let state = self.state.borrow().clone();
             let mut txn = Txn {
                 state,
@@ -403,10 +404,16 @@ impl Writer {
 
 /// Adds to `jobs` for as long as the disk asks to rest, and then until one is urgent or the first has waited long
 /// enough.
-async fn wait_for_company(queue: &mut Receiver<Job>, jobs: &mut Vec<Job>, rest: Duration) {
+async fn wait_for_company(queue: &mut Receiver<Job>, jobs: &mut Vec<Job>, rest: Option<Rest>) {
     let began = Instant::now();
+    if let Some(rest) = rest {
+        let fill = async {
+            while jobs.len() < MAX_BATCH.get() && queue.recv_many(jobs, MAX_BATCH.get() - jobs.len()).await > 0 {}
+        };
+        select(rest, pin!(fill)).await;
+    }
     while jobs.len() < MAX_BATCH.get() {
-        let leeway = jobs.iter().map(|job| job.priority.leeway()).min().unwrap_or_default().max(rest);
+        let leeway = jobs.iter().map(|job| job.priority.leeway()).min().unwrap_or_default();
         let room = MAX_BATCH.get() - jobs.len();
         if leeway.is_zero() || !matches!(timeout_at(began + leeway, queue.recv_many(jobs, room)).await, Ok(1..)) {
             break;
