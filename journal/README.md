@@ -47,6 +47,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [strict-requests.md](strict-requests.md): refusing what is not understood completely, and fuzzing for it
 - [admission.md](admission.md): what a stranger or one member can cost a node, and who pays
 - [s3-front.md](s3-front.md): what the `s3s` library does, and what we do
+- [compressing-websites.md](compressing-websites.md): text is compressed once, within a budget
 - [streams-of-a-gallery.md](streams-of-a-gallery.md): how a visitor gets many HTTP/2 streams without costing a crowd its room
 - [one-name.md](one-name.md): leading members to a live site by DNS, and what their tools make of it
 - [certificates.md](certificates.md): who orders certificates, and where thousands of them lie
@@ -95,6 +96,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [line-budget.md](line-budget.md): what stood in the lines' queues, and the budget that keeps them short
 - [late-copies.md](late-copies.md): how much has only two copies, for how long, and what bounds it
 - [rows.md](rows.md): entries in RocksDB
+- [commits-on-an-idle-disk.md](commits-on-an-idle-disk.md): winning back most of what a commit's second sync cost
 - [spinning-disks.md](spinning-disks.md): a log of our own for small bodies, against RocksDB used well
 - [old-desktops.md](old-desktops.md): dividing the keys between the replicas' caches, keeping the index in memory, and what old desktops then carry
 - [block-files.md](block-files.md): one file for each block, or packs

@@ -59,6 +59,18 @@ def test_a_gallery_of_small_and_large_pictures_comes_whole_over_many_streams(int
     member.run("for copy in gallery/*-*; do cmp $copy ${copy%-*}; done; rm -r gallery")
 
 
+def test_presigned_pictures_share_one_connection_at_a_websites_name(internet):
+    member = internet["member"]
+    member.run("aws s3 mb s3://ada-private; aws s3 cp photo s3://ada-private")
+    (member.home / "virtual").write_text("[default]\ns3 =\n  addressing_style = virtual\n")
+    presign = "AWS_CONFIG_FILE=virtual aws s3 presign s3://ada-private/photo --endpoint-url https://web.example.org"
+    url = member.out(presign)
+    copies = " ".join(f"'{url}' -o signed-{number}" for number in range(40))
+    answers = member.out(f"curl -sZ -w '%{{http_code}} %{{http_version}} %{{num_connects}},' {copies}")
+    assert sorted(answers.split(",")[:-1]) == ["200 2 0"] * 39 + ["200 2 1"]
+    member.run("for copy in signed-*; do cmp $copy photo; done")
+
+
 def test_a_buckets_names_lead_to_its_home_and_the_plain_name_to_two_sites(internet):
     member = internet["member"]
     member.run("aws s3api create-bucket --bucket far --create-bucket-configuration LocationConstraint=porto")

@@ -1,11 +1,12 @@
 """Websites, over plain HTTP and in a real browser."""
 
+import gzip
 import json
 import random
 
 import pytest
 from browser import Browser
-from harness import wait_for
+from harness import run, s3_client, wait_for
 from selenium.webdriver.common.by import By
 from wire import MIB, keys, read, send
 
@@ -183,3 +184,96 @@ def test_a_browser_uploads_by_form(cluster, s3, site, bucket, browser, tmp_path)
     browser.wait_for("h1", "Home")
     assert read(s3, bucket, "up/mon été.mp4") == FILM
     assert send("GET", f"{form['url']}/up/mon%20%C3%A9t%C3%A9.mp4").headers["Content-Type"] == "video/mp4"
+
+
+def prose(length):
+    return " ".join(random.choices(["ada", "été", "photo", "garden", "cat"], k=length)).encode()[:length]
+
+
+@pytest.mark.parametrize("length", [2000, 2 * MIB + 1])
+def test_text_is_compressed_as_the_visitor_asks(cluster, length):
+    text, packed = prose(length), {"Accept-Encoding": "gzip"}
+    bucket = publish(cluster, {name: HTML | {"Body": text} for name in ("index.html", "404.html")})
+
+    def get(headers, path="/", method="GET"):
+        return visit(cluster, path, headers, method, f"{bucket}.web.test")
+
+    def compressed(headers, path="/"):
+        """A node that is short of time sends it plain."""
+        wait_for("compressed text", lambda: get(headers, path).headers["Content-Encoding"])
+        return get(headers, path)
+
+    plain, first = get({}), compressed(packed)
+    assert (plain.body, plain.headers["Content-Encoding"], plain.headers["Vary"]) == (text, None, "Accept-Encoding")
+    assert gzip.decompress(first.body) == text
+    assert len(first.body) < length / 3
+    expected = {"Content-Encoding": "gzip", "Vary": "Accept-Encoding", "ETag": "W/" + plain.headers["ETag"]}
+    expected |= {"Accept-Ranges": "none", "Content-Length": str(len(first.body))}
+    for reply in first, get(packed, method="HEAD"):
+        assert {name: reply.headers[name] for name in expected} == expected
+
+    kept = get(packed | {"If-None-Match": expected["ETag"]})
+    assert (kept.status, kept.headers["ETag"], kept.headers["Vary"]) == (304, expected["ETag"], "Accept-Encoding")
+    part = get(packed | {"Range": "bytes=10-19"})
+    assert (part.status, part.body, part.headers["Content-Encoding"]) == (206, text[10:20], None)
+    resumed = get(packed | {"Range": "bytes=10-", "If-Range": expected["ETag"]})
+    assert (resumed.status, resumed.body) == (200, text)
+
+    assert compressed({"Accept-Encoding": "gzip, br, zstd"}).headers["Content-Encoding"] == "zstd"
+    headers = ["-H", "Accept-Encoding: zstd", "-H", f"Host: {bucket}.web.test"]
+    curl = ["curl", "--silent", "--noproxy", "*", "--compressed", *headers, "-o", cluster.nodes[0].dir.parent / "page"]
+    run(*curl, cluster.nodes[0].s3_url)
+    assert curl[-1].read_bytes() == text
+    lost = compressed(packed, "/nowhere")
+    assert (lost.status, gzip.decompress(lost.body)) == (404, text)
+    assert send("GET", f"{cluster.nodes[0].s3_url}/{bucket}/index.html", packed).body == text
+
+
+def test_what_a_node_has_compressed_is_neither_stale_nor_public_for_longer(cluster, s3):
+    bucket = publish(cluster, {})
+
+    def get():
+        return visit(cluster, "/", {"Accept-Encoding": "gzip"}, host=f"{bucket}.web.test")
+
+    for text in prose(3000), prose(3000):
+        s3.put_object(Bucket=bucket, Key="index.html", Body=text, **HTML)
+        wait_for("compressed text", lambda: get().headers["Content-Encoding"])
+        assert gzip.decompress(get().body) == text
+    s3.delete_bucket_policy(Bucket=bucket)
+    assert get().status == 403
+
+
+def test_other_files_are_sent_as_they_are(cluster):
+    text = HTML | {"Body": prose(3000)}
+    pages = {
+        "picture": text | {"ContentType": "image/jpeg"},
+        "packed": text | {"ContentEncoding": "br"},
+        "forbidden": text | {"CacheControl": "public, No-Transform"},
+        "short": text | {"Body": prose(999)},
+        "long": text | {"Body": b"a" * (4 * MIB + 1)},
+    }
+    host = f"{publish(cluster, pages)}.web.test"
+    for name, page in pages.items():
+        reply = visit(cluster, f"/{name}", {"Accept-Encoding": "gzip, br"}, host=host)
+        assert (reply.body, reply.headers["Content-Encoding"]) == (page["Body"], page.get("ContentEncoding")), name
+
+
+@pytest.mark.parametrize("version", ["s3", "s3v4"])
+def test_a_private_bucket_takes_presigned_reads_at_its_websites_name(cluster, s3, version):
+    bucket, other = cluster.new_bucket(), cluster.new_bucket()
+    for name in bucket, other:
+        s3.put_object(Bucket=name, Key="été/cat", Body=name, **HTML)
+    signer = s3_client("http://web.test", cluster.key, signature_version=version, s3={"addressing_style": "virtual"})
+
+    def follow(operation, method="GET", at=bucket, **more):
+        url = signer.generate_presigned_url(operation, {"Bucket": bucket, "Key": "été/cat"} | more)
+        return visit(cluster, url.removeprefix(f"http://{bucket}.web.test"), method=method, host=f"{at}.web.test")
+
+    reply = follow("get_object", ResponseCacheControl="no-store")
+    assert (reply.body, reply.headers["Cache-Control"]) == (bucket.encode(), "no-store")
+    assert reply.headers["Content-Security-Policy"] == "sandbox"
+    assert follow("head_object", "HEAD").status == 200
+    assert follow("get_object", at=other).status == 403
+    assert (follow("put_object", "PUT").status, follow("delete_object", "DELETE").status) == (405, 405)
+    assert visit(cluster, "/%C3%A9t%C3%A9/cat", host=f"{bucket}.web.test").status == 404
+    assert read(s3, bucket, "été/cat") == bucket.encode()

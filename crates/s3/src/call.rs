@@ -10,7 +10,8 @@ use hyper::{
 };
 
 use crate::{
-    admission::{Admission, COST_OF_LOOKUP, Payer, Permit},
+    admission::{Admission, COST_OF_LOOKUP, Payer, Permit, StreamTurn},
+    compression,
     error::Result,
     headers::{header_name, header_value, text},
     rules::{Rules, policy_conditions::Source},
@@ -23,6 +24,7 @@ pub(crate) struct Context {
     pub names: Arc<Names>,
     pub rules: Rules,
     pub admission: Admission,
+    pub compressed: compression::Results,
     pub provider: cobble_identity::Provider,
 }
 
@@ -106,6 +108,8 @@ pub(crate) struct Sender {
     pub change: Option<&'static str>,
     /// Of a body whose chunks `s3s` does not get to see.
     pub trailer: Option<Trailer>,
+    /// Only in HTTP/2.
+    pub stream: Option<Arc<StreamTurn>>,
 }
 
 pub(crate) struct Call<'a> {
@@ -117,6 +121,8 @@ pub(crate) struct Call<'a> {
     pub headers: HeaderMap,
     pub query: Query,
     pub trailer: Option<Trailer>,
+    /// Only in HTTP/2.
+    pub stream: Option<Arc<StreamTurn>>,
 }
 
 impl<'a> Call<'a> {
@@ -128,7 +134,7 @@ impl<'a> Call<'a> {
         source: Source,
         headers: HeaderMap,
     ) -> Self {
-        Self { context, payer, key, source, headers, query: Query::default(), trailer: None }
+        Self { context, payer, key, source, headers, query: Query::default(), trailer: None, stream: None }
     }
 
     pub(crate) fn objects(&self) -> &'a Arc<Objects> {

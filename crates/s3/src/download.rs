@@ -1,6 +1,6 @@
 //! Serving an object, for S3 and for websites alike: conditions, ranges, parts, headers and the body.
 
-use std::{ops::Range, sync::Arc};
+use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use cobble_objects::{Bucket, Checksum, Document, Object, Segment};
@@ -17,11 +17,13 @@ use s3s::{
     header as amz,
 };
 use sync_wrapper::SyncStream;
+use tokio::task::spawn_blocking;
 
 use crate::{
     attributes,
     call::Call,
     checksum,
+    compression::{self, Coding},
     conditions::{self, Outcome},
     dates::http_date,
     encryption::{self, CustomerKey},
@@ -108,12 +110,58 @@ impl Call<'_> {
         let range = piece.unwrap_or(0..summary.size);
         headers.insert(header::CONTENT_LENGTH, (range.end - range.start).into());
 
+        self.wait_for_room(if wanted.body { summary.size } else { 0 }).await;
         let body = match object.inline().filter(|_| customer_key.is_none()) {
             _ if !wanted.body => None,
             Some(bytes) => Some(bytes.slice(range.start as usize..range.end as usize).into()),
             None => Some(Box::pin(self.stream(object, range, customer_key)).await?),
         };
         Ok(Download { status, headers, body })
+    }
+
+    async fn wait_for_room(&self, bytes: u64) {
+        if let Some(stream) = &self.stream {
+            Box::pin(stream.make_room_for(bytes)).await;
+        }
+    }
+
+    /// As [`Call::download`], for a request with no range and an object that [suits](compression::suits). `None` if the
+    /// node has no time to compress it.
+    pub(crate) async fn download_compressed(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        object: &Object,
+        coding: Coding,
+    ) -> Result<Option<Download>> {
+        let mut download = self.download(bucket, key, object, Wanted { body: false, part: None }).await?;
+        // These are not the bytes that the ETag and ranges speak of, so nobody may resume with a range of those.
+        download.headers.insert(header::ETAG, header_value(format!("W/\"{}\"", object.summary.etag))?);
+        if download.status == StatusCode::OK {
+            let Some(packed) = self.compress(bucket, key, object, coding).await? else { return Ok(None) };
+            download.headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("none"));
+            download.headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(coding.name()));
+            download.headers.insert(header::CONTENT_LENGTH, packed.len().into());
+            download.body = Some(packed.into());
+        }
+        Ok(Some(download))
+    }
+
+    async fn compress(&self, bucket: &Bucket, key: &str, object: &Object, coding: Coding) -> Result<Option<Bytes>> {
+        let (name, size) = (compression::name_of_result(bucket, key, object, coding), object.summary.size);
+        let kept = self.context.compressed.get(&name);
+        if kept.is_none() && !self.context.admission.may_compress(size) {
+            return Ok(None);
+        }
+        self.wait_for_room(size).await;
+        if kept.is_some() {
+            return Ok(kept);
+        }
+        let pieces: Vec<_> = self.read(object, 0..size, None).await?.try_collect().await?;
+        let packed = spawn_blocking(move || coding.apply(&pieces.concat())).await.map_err(io::Error::from).flatten();
+        let packed = packed.map_err(|error| refusal!(InternalError, "{error}"))?;
+        self.context.compressed.insert(name, packed.clone());
+        Ok(Some(packed))
     }
 
     fn add_checksum(&self, checksum: Option<&Checksum>, parts: u16, headers: &mut HeaderMap) -> Result<()> {

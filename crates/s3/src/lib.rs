@@ -26,6 +26,7 @@ mod call;
 #[macro_use]
 mod checksum;
 mod classes;
+mod compression;
 mod conditions;
 mod dates;
 mod download;

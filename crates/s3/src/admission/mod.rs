@@ -9,11 +9,14 @@
 //! | Open connections | `connections` | 1/2 | 1/8 |
 //! | Requests in progress | `fairness` | 1/4 | 1/8 |
 //! | Calls to other sites that a short request can cause | `rate` | | |
+//! | Streams of HTTP/2 | `streams` | | |
+//! | Text that is compressed | `rate`, for all visitors together | | |
 //! | Time on processors and disks, here and on the replicas | the priority that [`Cpu::enter`] gives | | |
 
 mod connections;
 mod fairness;
 mod rate;
+mod streams;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -31,7 +34,11 @@ use self::{
     fairness::{BYTES_PER_WEIGHT, Fairness},
     rate::RateLimit,
 };
-pub(crate) use self::{connections::Slot, fairness::Permit};
+pub(crate) use self::{
+    connections::Slot,
+    fairness::Permit,
+    streams::{SpareStreams, StreamTurn},
+};
 use crate::error::{Refusal, Result};
 
 /// Clients may tie up a quarter of the node's memory, within these limits. The greater one allows a member 4,096
@@ -46,6 +53,9 @@ const BYTES_PER_CONNECTION: u64 = 128 << 10;
 /// thousand unsigned requests, which is more than the busiest node gets from everybody.
 const RATE_OF_A_MEMBER: u64 = 512_000;
 const RATE_OF_A_STRANGER: u64 = 256_000;
+
+/// Bytes of text a second. Gzip takes about a tenth of an old core for them.
+const RATE_OF_COMPRESSION: u64 = 2 << 20;
 
 /// More payers of one kind than this share what so many would get.
 const PAYERS_AT_FULL_RATE: usize = 4;
@@ -112,6 +122,7 @@ pub(crate) struct Admission {
     strangers: Share,
     /// It counts microseconds.
     refusals: RateLimit,
+    compression: RateLimit,
     cpu: Arc<Cpu>,
     payers: RandomState,
 }
@@ -128,6 +139,7 @@ impl Admission {
             members: Share::new(bytes / 2, bytes / 4, RATE_OF_A_MEMBER),
             strangers: Share::new(bytes / 8, bytes / 8, RATE_OF_A_STRANGER),
             refusals: RateLimit::new(1_000_000, 1),
+            compression: RateLimit::new(RATE_OF_COMPRESSION, 1),
             cpu,
             payers: RandomState::new(),
         }
@@ -233,6 +245,12 @@ impl Admission {
         self.share(payer).traffic.owe(payer, bytes, Instant::now());
     }
 
+    /// Takes the time to compress so many bytes, if the node can spare it now. Addresses cost little, so all pay as one.
+    pub(crate) fn may_compress(&self, bytes: u64) -> bool {
+        let everybody = Payer::Stranger(Ipv6Addr::UNSPECIFIED.into());
+        !self.cpu.is_overloaded() && self.compression.take_now(&everybody, bytes, Instant::now())
+    }
+
     /// Of the requests in progress that share their room with this payer's.
     pub(crate) fn weight_beside(&self, payer: &Payer) -> usize {
         self.share(payer).requests.weight()
@@ -273,6 +291,16 @@ mod tests {
         assert_eq!(refusals_in_ten_seconds(&member, Duration::from_millis(2)).await, 5000);
         assert!(refusals_in_ten_seconds(&member, Duration::ZERO).await < 13_000);
         assert_eq!(refusals_in_ten_seconds(&stranger, Duration::ZERO).await, 5);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn visitors_cannot_make_a_node_compress_faster_than_its_rate() {
+        let (admission, mut megabytes) = (admission(0), 0);
+        for _ in 0..10_000 {
+            megabytes += u64::from(admission.may_compress(1 << 20));
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!((200..=205).contains(&megabytes), "{megabytes}");
     }
 
     #[test]

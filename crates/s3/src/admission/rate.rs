@@ -40,6 +40,11 @@ impl RateLimit {
         self.spend(payer, bytes, now, LONGEST_WAIT)
     }
 
+    /// Spends `bytes`, however many, unless the payer's burst is used up already.
+    pub(super) fn take_now(&self, payer: &Payer, bytes: u64, now: Instant) -> bool {
+        self.spend(payer, 0, now, Duration::ZERO).inspect(|_| self.owe(payer, bytes, now)).is_some()
+    }
+
     /// For bytes that are spent already. The payer's next requests wait for them.
     pub(super) fn owe(&self, payer: &Payer, bytes: u64, now: Instant) {
         self.spend(payer, bytes, now, Duration::MAX);

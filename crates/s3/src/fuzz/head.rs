@@ -37,8 +37,8 @@ fn parse(bytes: &[u8]) -> Option<(Parts, Query)> {
     Some((head, query))
 }
 
-fn name_of_change(domains: &[String], head: &Parts, query: &Query) -> Option<&'static str> {
-    let (_, target) = names::target(domains, head).ok()?;
+fn name_of_change(settings: &cobble_names::Settings, head: &Parts, query: &Query) -> Option<&'static str> {
+    let (_, target) = names::target(settings, head).ok()?;
     Some(identify(&head.method, target, query, &head.headers).ok()?.name)
 }
 
@@ -46,11 +46,10 @@ fn name_of_change(domains: &[String], head: &Parts, query: &Query) -> Option<&'s
 fn effect(bytes: &[u8]) -> Option<String> {
     let (keys, (mut head, query)) = (SeedKey::new(), parse(bytes)?);
     block_on(authenticate(&keys, &mut head, &query)).ok()??;
-    let operation = if head.method.is_safe() { "a read" } else { name_of_change(&keys.0.s3_domains, &head, &query)? };
-    let (bucket, _) = names::target(&keys.0.s3_domains, &head).ok()?;
+    let operation = if head.method.is_safe() { "a read" } else { name_of_change(&keys.0, &head, &query)? };
+    let (bucket, _) = names::target(&keys.0, &head).ok()?;
     let path = percent_decode_str(head.uri.path()).decode_utf8_lossy();
-    let in_host =
-        names::bucket_in_host(crate::headers::text(&head.headers, "host").unwrap_or_default(), &keys.0.s3_domains);
+    let in_host = names::addressed_by_host(crate::headers::text(&head.headers, "host").unwrap_or_default(), &keys.0);
     let key = path.splitn(if in_host.is_some() { 2 } else { 3 }, '/').nth(if in_host.is_some() { 1 } else { 2 });
     // A hash that is added can only make the request fail, and signatures do not count spaces.
     let headers = head.headers.iter().filter(|(name, _)| name.as_str().starts_with("x-amz-"));
@@ -99,7 +98,7 @@ pub fn operation(bytes: &[u8]) {
     });
     let Some((mut head, query)) = parse(bytes) else { return };
     let Ok(None) = block_on(authenticate(&SeedKey::new(), &mut head, &query)) else { return };
-    let Some(name) = name_of_change(&[], &head, &query) else { return };
+    let Some(name) = name_of_change(&Default::default(), &head, &query) else { return };
     if matches!(name, "PutObject" | "CopyObject" | "DeleteObject" | "DeleteBucket") {
         let harmless = ["x-amz-", "content-", "cache-control", "x-id", "versionid", "awsaccesskeyid", "expires"];
         let is_harmless = |name: &str| harmless.iter().any(|start| name.to_ascii_lowercase().starts_with(start));

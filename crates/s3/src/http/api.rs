@@ -19,7 +19,7 @@ use s3s::{
 use crate::{
     call::{Call, Context, Sender},
     error::{Refusal, Result},
-    http::{Exchange, bucket_in_host},
+    http::{Exchange, names::addressed_by_host},
     intake::MAX_BODY,
     ops::{absent, acl, bucket, copy, delete, documents, list, lock, multipart, object, tags},
     unsigned_chunks::Trailer,
@@ -55,7 +55,7 @@ pub(crate) fn service(context: Arc<Context>) -> S3Service {
 
 impl S3Host for Api {
     fn parse_host_header<'a>(&'a self, host: &'a str) -> S3Result<VirtualHost<'a>> {
-        let bucket = bucket_in_host(host, &self.0.names.settings().s3_domains);
+        let bucket = addressed_by_host(host, &self.0.names.settings());
         Ok(bucket.into_iter().fold(VirtualHost::new(host), VirtualHost::with_bucket))
     }
 }
@@ -80,12 +80,12 @@ impl Api {
     fn call<T>(&self, operation: &'static str, request: S3Request<T>) -> Result<(Call<'_>, T)> {
         let S3Request { input, method, mut headers, mut extensions, trailing_headers, .. } = request;
         Exchange::of(&mut extensions)?.name(operation);
-        let Sender { payer, key, source, query, withheld, change, trailer } =
+        let Sender { payer, key, source, query, withheld, change, trailer, stream } =
             extensions.remove().ok_or_else(|| refusal!(InternalError))?;
         require!(method.is_safe() || change == Some(operation), NotImplemented, "The request can be read in two ways.");
         headers.extend(withheld);
         let trailer = trailer.or(trailing_headers.map(Trailer::Signed));
-        Ok((Call { context: &self.0, payer, key, source, headers, query, trailer }, input))
+        Ok((Call { context: &self.0, payer, key, source, headers, query, trailer, stream }, input))
     }
 }
 

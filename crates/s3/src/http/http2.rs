@@ -1,5 +1,5 @@
-//! HTTP/2, for the visitors of websites alone. One connection can hold what several of HTTP/1 do, so it counts as that
-//! many.
+//! HTTP/2, for websites' host names alone, where nothing can be changed. One connection can hold what several of HTTP/1
+//! do, so it counts as that many.
 
 use std::{
     convert::Infallible,

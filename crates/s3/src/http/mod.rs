@@ -16,7 +16,6 @@ mod plain_read;
 mod request_id;
 pub(crate) mod signature;
 mod steering;
-mod streams;
 mod tls;
 mod website;
 
@@ -46,8 +45,9 @@ use self::{
     signature::Keyring,
 };
 use crate::{
-    admission::{Admission, COST_OF_UNSIGNED, Payer},
+    admission::{Admission, COST_OF_UNSIGNED, Payer, SpareStreams},
     call::{Call, Context, Query, SIGNATURE_PARAMETERS, Sender, SigningKey},
+    compression,
     dates::http_date,
     error::{Refusal, Result},
     headers::{FORWARDED_SCHEME, header_value, join_lists, text},
@@ -83,7 +83,7 @@ struct Shared {
     tls: rustls::ServerConfig,
     /// Connections that this node carries for the other nodes of its site.
     most_handed_over: usize,
-    spare_streams: streams::SpareStreams,
+    spare_streams: SpareStreams,
     metrics: Metrics,
     request_ids: RequestIds,
 }
@@ -100,12 +100,12 @@ impl Server {
     ) -> Self {
         let request_ids = RequestIds::new(objects.node().0, u64::from_le_bytes(objects.random()));
         let admission = Admission::new(memory, objects.cpu().clone());
-        let context =
-            Arc::new(Context { objects, names, rules: Rules::new(), admission, provider: Default::default() });
+        let (rules, compressed) = (Rules::new(), compression::results(memory));
+        let context = Arc::new(Context { objects, names, rules, admission, compressed, provider: Default::default() });
         let api = api::service(context.clone());
         let (tls, metrics) = (tls::common_config(), Metrics::new(registry));
         let most_handed_over = (memory / MEMORY_PER_HANDOVER).min(MOST_HANDED_OVER) as usize;
-        let spare_streams = streams::SpareStreams::new(memory);
+        let spare_streams = SpareStreams::new(memory);
         Self(Arc::new(Shared {
             context,
             api,
@@ -185,7 +185,7 @@ impl Shared {
             exchange.name("Preflight");
             let charged = context.admission.charge(&client.address, COST_OF_UNSIGNED).await;
             charged.and_then(|()| preflight(request.headers(), &consent))
-        } else if let Some(site) = site {
+        } else if let Some(site) = site.filter(|_| !website::is_presigned_read(context, &request)) {
             Ok(Box::pin(website::serve(context, client, site, request, exchange)).await)
         } else if page::is_asked_for(context, &request) {
             Box::pin(page::serve(context, client, request, exchange)).await
@@ -232,10 +232,12 @@ impl Shared {
             confine(response.headers_mut());
             return Ok(response);
         }
-        let mut sender = Sender { payer, key, source, query, withheld: Vec::new(), change: None, trailer: None };
+        let stream = head.extensions.remove();
+        let mut sender =
+            Sender { payer, key, source, query, withheld: Vec::new(), change: None, trailer: None, stream };
         let mut _parsed = None;
         if !head.method.is_safe() {
-            let (bucket, target) = names::target(&self.context.names.settings().s3_domains, &head)?;
+            let (bucket, target) = names::target(&self.context.names.settings(), &head)?;
             let operation = strict::operations::identify(&head.method, target, &sender.query, &head.headers)?;
             exchange.name(operation.name);
             sender.change = Some(operation.name);
@@ -272,7 +274,7 @@ impl Shared {
 
     /// For the log, when a request's key could not be looked up. Of the reads it knows only the common ones.
     fn operation_of(&self, head: &Parts, query: &Query) -> Option<&'static str> {
-        let (_, target) = names::target(&self.context.names.settings().s3_domains, head).ok()?;
+        let (_, target) = names::target(&self.context.names.settings(), head).ok()?;
         let is_general = |name: &str| ["x-id", "versionId"].contains(&name) || SIGNATURE_PARAMETERS.contains(&name);
         match (&head.method, target) {
             (&Method::HEAD, Target::Object) => Some("HeadObject"),

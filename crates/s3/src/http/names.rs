@@ -2,6 +2,7 @@
 
 use std::net::Ipv4Addr;
 
+use cobble_names::Settings;
 use hyper::{header::HOST, http::request::Parts};
 use percent_encoding::percent_decode_str;
 use s3s::path::{ParseS3PathError, S3Path, parse_virtual_hosted_style};
@@ -31,11 +32,16 @@ pub(crate) fn bucket_in_host(host: &str, domains: &[String]) -> Option<String> {
     front.strip_suffix('.').map(str::to_owned)
 }
 
+/// The bucket that an S3 request names by its host. Only presigned reads come under a website's name.
+pub(crate) fn addressed_by_host(host: &str, settings: &Settings) -> Option<String> {
+    bucket_in_host(host, &settings.website_domains).or_else(|| bucket_in_host(host, &settings.s3_domains))
+}
+
 /// The bucket and the rest of the path of an S3 request.
 pub(super) fn split<'r>(context: &Context, request: &'r Request) -> Option<(String, &'r str)> {
     let path = request.uri().path().strip_prefix('/')?;
     let (bucket, rest) =
-        match bucket_in_host(text(request.headers(), HOST).unwrap_or_default(), &context.names.settings().s3_domains) {
+        match addressed_by_host(text(request.headers(), HOST).unwrap_or_default(), &context.names.settings()) {
             Some(bucket) => (bucket, path),
             None => path.split_once('/').map_or((path.to_owned(), ""), |(bucket, rest)| (bucket.to_owned(), rest)),
         };
@@ -43,8 +49,8 @@ pub(super) fn split<'r>(context: &Context, request: &'r Request) -> Option<(Stri
 }
 
 /// What a request names. It reads the path as `s3s` does.
-pub(super) fn path(domains: &[String], request: &Parts) -> Result<S3Path> {
-    let in_host = bucket_in_host(text(&request.headers, HOST).unwrap_or_default(), domains);
+pub(super) fn path(settings: &Settings, request: &Parts) -> Result<S3Path> {
+    let in_host = addressed_by_host(text(&request.headers, HOST).unwrap_or_default(), settings);
     let path = percent_decode_str(request.uri.path()).decode_utf8().map_err(|_| refusal!(InvalidURI))?;
     parse_virtual_hosted_style(in_host.as_deref(), &path).map_err(|error| match error {
         ParseS3PathError::InvalidPath => refusal!(InvalidURI),
@@ -54,8 +60,8 @@ pub(super) fn path(domains: &[String], request: &Parts) -> Result<S3Path> {
 }
 
 /// The bucket that a change is for, and whether the path goes on to a key.
-pub(crate) fn target(domains: &[String], request: &Parts) -> Result<(String, Target)> {
-    match path(domains, request)? {
+pub(crate) fn target(settings: &Settings, request: &Parts) -> Result<(String, Target)> {
+    match path(settings, request)? {
         S3Path::Bucket { bucket } => Ok((bucket.into(), Target::Bucket)),
         S3Path::Object { bucket, .. } => Ok((bucket.into(), Target::Object)),
         S3Path::Root => Err(refusal!(NotImplemented, "The request names no bucket; put it first in the path.")),

@@ -31,7 +31,7 @@ impl PlainRead {
             && !request.headers.contains_key(AUTHORIZATION)
             && request.headers.get_all(HOST).iter().count() == 1
             && query.pairs().all(|(name, _)| name == "x-id");
-        match is_plain.then(|| names::path(&context.names.settings().s3_domains, request))? {
+        match is_plain.then(|| names::path(&context.names.settings(), request))? {
             Ok(S3Path::Object { bucket, key }) => Some(Self { bucket, key }),
             _ => None,
         }

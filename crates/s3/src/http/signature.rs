@@ -26,7 +26,7 @@ use s3s_sigv2::{AuthorizationV2, Mode, PresignedUrlV2};
 use s3s_sigv4::{AmzDate, AuthorizationV4, CredentialV4, Payload, PresignedUrlV4};
 use subtle::ConstantTimeEq;
 
-use super::bucket_in_host;
+use super::names::addressed_by_host;
 use crate::{
     admission::Payer,
     call::{Context, Query, overrides_a_header},
@@ -365,7 +365,7 @@ async fn v2(keys: &impl Keys, request: &Parts, query: &Query, mode: Mode) -> Res
         headers
             .push((name.as_str(), value.ok_or_else(|| refusal!(InvalidArgument, "{name} is repeated or not UTF-8."))?));
     }
-    let bucket = bucket_in_host(text(&request.headers, HOST).unwrap_or_default(), &keys.settings().s3_domains);
+    let bucket = addressed_by_host(text(&request.headers, HOST).unwrap_or_default(), &keys.settings());
     let secret = keys.secret(id).await?;
     let check = |path: &str| {
         let (method, query) = (request.method.as_str(), Some(query.as_slice()));

@@ -6,19 +6,20 @@ use std::sync::Arc;
 use cobble_objects::{Bucket, Field, Object};
 use hyper::{
     HeaderMap, Method, StatusCode,
-    header::{CONTENT_TYPE, HOST, HeaderValue, LOCATION},
+    header::{ACCEPT_ENCODING, CONTENT_TYPE, HOST, HeaderValue, LOCATION, RANGE, VARY},
 };
 use percent_encoding::percent_decode_str;
 use s3s::{Body, dto::WebsiteConfiguration};
 
-use super::{Client, Exchange, Request, Response, bucket_in_host, identify, response, streams::StreamTurn};
+use super::{Client, Exchange, Request, Response, bucket_in_host, identify, response};
 use crate::{
     access::{Action, MAX_KEY_BYTES},
     admission::Payer,
-    call::{Call, Context},
+    call::{Call, Context, Query},
+    compression::{self, Coding},
     download::{Download, Wanted},
     error::{Refusal, Result},
-    headers::header_value,
+    headers::{header_value, text},
     rules::website::{Origin, redirect},
 };
 
@@ -26,6 +27,15 @@ use crate::{
 pub(super) fn is_host(context: &Context, host: &str) -> bool {
     bucket_in_host(host, &context.names.settings().website_domains).is_some()
         || context.objects.known_bucket_at(host).is_some()
+}
+
+/// For a request to a website's host: whether S3 is to answer it. That is how a gallery of private pictures gets HTTP/2.
+pub(super) fn is_presigned_read(context: &Context, request: &Request) -> bool {
+    let (host, query) = (text(request.headers(), HOST).unwrap_or_default(), Query::parse(request.uri().query()));
+    (query.has("X-Amz-Signature") || query.has("AWSAccessKeyId") && query.has("Signature"))
+        && matches!(*request.method(), Method::GET | Method::HEAD)
+        && request.uri().path() != "/"
+        && bucket_in_host(host, &context.names.settings().website_domains).is_some()
 }
 
 /// The bucket whose website has this host name, or `None` if the name is not a website's.
@@ -55,12 +65,12 @@ pub(super) async fn serve(
         let site = context.rules.website(&bucket)?.ok_or_else(|| refusal!(NoSuchWebsiteConfiguration))?;
         let path = request.uri.path().strip_prefix('/').and_then(|path| percent_decode_str(path).decode_utf8().ok());
         require!(path.as_ref().is_none_or(|path| path.len() <= MAX_KEY_BYTES), KeyTooLongError);
+        let call = Call::plain(context, payer, None, client.source(&request.headers), request.headers);
         let visit = Visit {
-            call: Call::plain(context, payer, None, client.source(&request.headers), request.headers),
+            call: Call { stream: request.extensions.get().cloned(), ..call },
             bucket: &bucket,
             site: &site,
             query: request.uri.query(),
-            stream: request.extensions.get(),
             with_body: request.method == Method::GET,
         };
         visit.answer(&path.ok_or_else(|| refusal!(InvalidURI))?).await
@@ -73,8 +83,6 @@ struct Visit<'a> {
     bucket: &'a Bucket,
     site: &'a WebsiteConfiguration,
     query: Option<&'a str>,
-    /// Only in HTTP/2.
-    stream: Option<&'a Arc<StreamTurn>>,
     with_body: bool,
 }
 
@@ -105,7 +113,7 @@ impl Visit<'_> {
         // The visitor's ranges and conditions were meant for another object.
         let plain =
             Call::plain(self.call.context, self.call.payer.clone(), None, self.call.source.clone(), HeaderMap::new());
-        let mut page = self.page(&plain, key, &object).await?;
+        let mut page = self.page(&Call { stream: self.call.stream.clone(), ..plain }, key, &object).await?;
         if page.status().is_success() {
             *page.status_mut() = refusal.status();
         }
@@ -129,12 +137,20 @@ impl Visit<'_> {
         if let Some((_, place)) = object.attributes.fields.iter().find(|(field, _)| *field == Field::WebsiteRedirect) {
             return moved(StatusCode::MOVED_PERMANENTLY, place);
         }
-        if let Some(stream) = self.stream.filter(|_| self.with_body) {
-            stream.make_room_for(object.summary.size).await;
+        let is_text = compression::suits(object);
+        let accepted = self.call.header(ACCEPT_ENCODING).filter(|_| is_text && !call.headers.contains_key(RANGE));
+        let compressed = match accepted.and_then(Coding::preferred) {
+            Some(coding) => Box::pin(call.download_compressed(self.bucket, key, object, coding)).await?,
+            None => None,
+        };
+        let Download { status, mut headers, body } = match compressed {
+            Some(download) => download,
+            None => call.download(self.bucket, key, object, Wanted { body: self.with_body, part: None }).await?,
+        };
+        if is_text {
+            headers.append(VARY, HeaderValue::from_static("Accept-Encoding"));
         }
-        let wanted = Wanted { body: self.with_body, part: None };
-        let Download { status, headers, body } = call.download(self.bucket, key, object, wanted).await?;
-        Ok(response(status, headers, body.map(Body::from).unwrap_or_default()))
+        Ok(response(status, headers, body.filter(|_| self.with_body).map(Body::from).unwrap_or_default()))
     }
 
     fn redirect(&self, status: StatusCode, url: String) -> Result<Response> {

@@ -21,32 +21,32 @@ const MEMORY_PER_BORROWER: u64 = 64 << 20;
 const MOST_MEMORY: u64 = 8 << 30;
 
 /// What one node has to lend.
-pub(super) struct SpareStreams {
+pub(crate) struct SpareStreams {
     streams: Arc<Semaphore>,
     borrowers: Arc<Semaphore>,
 }
 
 /// Of one connection.
-pub(super) struct StreamRoom {
+pub(crate) struct StreamRoom {
     own: Arc<Semaphore>,
     spare: Arc<Semaphore>,
     borrower: Option<OwnedSemaphorePermit>,
 }
 
 /// Lasts until the stream's body has ended.
-pub(super) struct StreamTurn {
+pub(crate) struct StreamTurn {
     room: Arc<StreamRoom>,
     is_borrowed: bool,
     permits: Mutex<Vec<OwnedSemaphorePermit>>,
 }
 
 impl SpareStreams {
-    pub(super) fn new(memory: u64) -> Self {
+    pub(crate) fn new(memory: u64) -> Self {
         let one_per = |bytes: u64| Arc::new(Semaphore::new((memory.min(MOST_MEMORY) / bytes) as usize));
         Self { streams: one_per(MEMORY_PER_SPARE_STREAM), borrowers: one_per(MEMORY_PER_BORROWER) }
     }
 
-    pub(super) fn connect(&self) -> Arc<StreamRoom> {
+    pub(crate) fn connect(&self) -> Arc<StreamRoom> {
         let (own, spare) = (Arc::new(Semaphore::new(OWN_STREAMS as usize)), self.streams.clone());
         Arc::new(StreamRoom { own, spare, borrower: self.borrowers.clone().try_acquire_owned().ok() })
     }
@@ -54,11 +54,11 @@ impl SpareStreams {
 
 impl StreamRoom {
     /// How many streams the client may open.
-    pub(super) fn most(&self) -> u32 {
+    pub(crate) fn most(&self) -> u32 {
         if self.borrower.is_some() { MOST_STREAMS } else { OWN_STREAMS }
     }
 
-    pub(super) async fn turn(self: Arc<Self>) -> Arc<StreamTurn> {
+    pub(crate) async fn turn(self: Arc<Self>) -> Arc<StreamTurn> {
         let (permit, is_borrowed) = tokio::select! {
             biased;
             own = self.own.clone().acquire_owned() => (own, false),
@@ -70,7 +70,7 @@ impl StreamRoom {
 
 impl StreamTurn {
     /// Waits until an object of this size may be sent. If too little can be borrowed for it, that takes an own stream.
-    pub(super) async fn make_room_for(&self, bytes: u64) {
+    pub(crate) async fn make_room_for(&self, bytes: u64) {
         if !self.is_borrowed {
             return;
         }
