@@ -111,3 +111,39 @@ We have no undisturbed run of a catch-up, a refill or `lines`.
 | | 1.00/1.04 | 0.94/0.96 | 1.06/1.12 | 0.97/1.01 | 585 | 0 |
 
 So on this rig 0.3 comes near the bars too. Most of the step from the shrunk runs' 2 to 7 trips is the rig's, and not the product's.
+
+## A second look at photos, `lines` and known issue 130
+
+Nothing here changed the product. "New" is `149164c`. All runs had `--load-only --scratch /dev/shm`, and none that ended gave a wrong answer.
+
+**`lines` met its bar at full size, in one run** on the world map: `lines --nodes 36 --scale 0.5 --seconds 10 --slow-motion 3.5`. Small GET/PUT p99 was 1.14/1.18 trips healthy, 1.08/1.10 cut, 1.16/1.17 healed and 1.15/1.11 choked,
+and no request failed at a connected site. The [3.3 trips](whole-peak.md#a-small-sites-buckets-were-not-at-home) were measured on shrunk lines and before the budget, and we do not know which of the two made the difference.
+Porto's downlink is still 91% full with a site cut, and its members' p99 is 493 ms.
+
+**The photos' tail is not settled.** These are waits over 16 kB with a site cut, in ms, on 24 nodes. Each row pools three runs.
+
+| | Build | PUT p50 | p99 | GET p50 | p99 |
+|---|---|---|---|---|---|
+| A cut of 30 s, all six runs side by side on 14 cores | `f7d41da` | 563 | 2,816 | 209 | 1,995 |
+| | New | 404 | 2,526 | 212 | 1,633 |
+| A cut of 120 s, in turn on two cores that compilers shared | `f7d41da` | 592 | 4,107 | 218 | 2,196 |
+| | New, at opt-level 1 | 1,077 | **22,852** | 391 | **7,575** |
+| | The same, and any block overtakes a longer one | 735 | 6,460 | 292 | 4,108 |
+| | Instead, two whole blocks at a time for each node | 813 | 8,552 | 307 | 4,385 |
+
+With like builds under one load, the rise of the p99 did not repeat, although downloads' p99.7 rose from 2.5 to 3.4 s. The second series was badly set up: its builds differ in optimisation, and the cores' other load varied.
+In its second row one run was void, and **another failed 12 requests** at connected sites, which we did not trace. It cannot rank the two variants, so neither was kept. But every new row is worse than the old,
+so the new code may suffer more from a lack of CPU. That needs runs of like builds on starved cores.
+
+In the first series, most of the slowest uploads began in a thin site beside a backup's part. In the one spell that we followed, Porto sent 15.7 MB of members' blocks in 7 s, which is 90% of its line.
+The part's five blocks each take a flow's share of that. A photo of 103 kB took over 2 s, probably because only blocks of up to 64 fragments overtake a longer one to the same node.
+
+**Known issue 130 comes from the line's estimated rate,** as a log of each tick of the two tests shows.
+
+- The first estimate is the load at the first long queue. That load is a mean over 400 ms, most of them before the line was full, and it lacks the neighbours' reports. On a line of 20 Mbit/s the estimate began at 1.2,
+  and had reached 10.2 when the queue ended. Members then seemed to fill 96% of the line and not 55%, and made detours for 13 s.
+- On the shared line, the long queue is the probe's own. The estimate had risen to 1.22 times the rate when a queue stood, and it settles over half a second, in which the queue grew to 44 ms.
+
+The mends to try are never to estimate less than the line has just carried without a queue, and to end a probe at once when a queue stands. Neither was built.
+
+The continent's misses are still untraced. Our one run of it, slowed by 6.3 on twelve cores, gave no report within its five minutes.
