@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use clap::Parser;
 
-use crate::wan::Wan;
+use crate::wan::{Conditions, Topology, Wan};
 
 /// NODES is a site, for all of its nodes, or SITE/N for one, counting from 0.
 #[derive(Clone, Debug, Parser)]
@@ -105,20 +105,34 @@ impl Fault {
 
 impl LinkFault {
     pub fn inflict(&self, wan: &Wan) -> Result<()> {
-        let site_named = |name| wan.topology().site(name);
-        match self {
-            Self::Cut { site } => wan.change_line(site_named(site)?, |line| line.cut = true),
-            Self::Choke { site, mbit, loss_percent } => wan.change_line(site_named(site)?, |line| {
-                (line.mbit, line.loss_percent) = (Some(mbit * wan.topology().rate_scale), *loss_percent);
-            }),
-            Self::Heal { site } => {
-                let site = site_named(site)?;
-                wan.change_line(site, |line| *line = wan.topology().lines[site]);
-            }
-            Self::CutPair { from, to } => wan.change_pair(site_named(from)?, site_named(to)?, |pair| pair.cut = true),
-            Self::HealPair { from, to } => wan.change_pair(site_named(from)?, site_named(to)?, |pair| pair.cut = false),
+        let topology = wan.topology();
+        if let Self::CutPair { from, to } | Self::HealPair { from, to } = self {
+            let cut = matches!(self, Self::CutPair { .. });
+            wan.change_pair(topology.site(from)?, topology.site(to)?, |pair| pair.cut = cut);
+        } else if let Some(site) = self.line(topology)? {
+            wan.change_line(site, |line| self.change_line(topology, site, line));
         }
         Ok(())
+    }
+
+    /// The site whose line it strikes, unless it strikes a pair.
+    pub fn line(&self, topology: &Topology) -> Result<Option<usize>> {
+        match self {
+            Self::Cut { site } | Self::Choke { site, .. } | Self::Heal { site } => topology.site(site).map(Some),
+            Self::CutPair { .. } | Self::HealPair { .. } => Ok(None),
+        }
+    }
+
+    /// What it does to that line.
+    pub fn change_line(&self, topology: &Topology, site: usize, line: &mut Conditions) {
+        match self {
+            Self::Cut { .. } => line.cut = true,
+            Self::Choke { mbit, loss_percent, .. } => {
+                (line.mbit, line.loss_percent) = (Some(mbit * topology.rate_scale), *loss_percent);
+            }
+            Self::Heal { .. } => *line = topology.lines[site],
+            Self::CutPair { .. } | Self::HealPair { .. } => {}
+        }
     }
 }
 

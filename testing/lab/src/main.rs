@@ -18,7 +18,7 @@ use cobble_lab::rig::Rig;
 use cobble_lab::run::{Lab, Options};
 use cobble_lab::sandbox::isolate;
 use cobble_lab::scenario::Choice;
-use cobble_lab::wan::{Links, Topology};
+use cobble_lab::wan::{Links, Topology, router};
 use cobble_lab::{bench, script, slow_motion};
 
 /// Packets are freed by another thread than made them, which took a sixth of the WAN's time with the system's
@@ -110,6 +110,16 @@ enum Cli {
         #[arg(last = true, required = true)]
         command: Vec<String>,
     },
+    /// Makes this machine a site's router, with a device `wan` that gives back each packet as the site's line would.
+    /// Site N has the addresses 10.N+1.0.0/16. Inflicts the plan's cuts, chokes and heals of that site, and prints what
+    /// it has carried, every second.
+    Router {
+        #[arg(long)]
+        plan: PathBuf,
+        /// Counting from 0.
+        #[arg(long)]
+        site: usize,
+    },
     /// Checks the records of all of a plan's sites, and reports.
     Judge {
         #[arg(long)]
@@ -129,6 +139,9 @@ enum Cli {
         disk: Vec<PathBuf>,
         #[arg(long, default_value = "target/lab/judged")]
         out: PathBuf,
+        /// Also saves every request, as a table with tabs.
+        #[arg(long)]
+        trace: bool,
         #[arg(required = true)]
         records: Vec<PathBuf>,
     },
@@ -186,7 +199,8 @@ impl Cli {
                 load::run(Plan::read(&plan)?, stage, sender, &endpoints, std::io::stdout())?;
             }
             Self::Desktop { plan, site, disk, command } => return desktop::run(&plan, site, &disk, &command),
-            Self::Judge { plan, clock_error_ms, entries, inspected_after, disk, out, records } => {
+            Self::Router { plan, site } => router::run(&plan, site)?,
+            Self::Judge { plan, clock_error_ms, entries, inspected_after, disk, out, trace, records } => {
                 let mut evidence = read_evidence(Plan::read(&plan)?, &records, clock_error_ms)?;
                 evidence.disks = disk.iter().map(read_disk).collect::<Result<_>>()?;
                 if !entries.is_empty() {
@@ -195,6 +209,9 @@ impl Cli {
                 }
                 let report = Report::new(&evidence)?;
                 report.save(&out)?;
+                if trace {
+                    evidence.save_trace(&out)?;
+                }
                 return Ok(show(&report, &out));
             }
         }
@@ -232,7 +249,7 @@ fn read_evidence(plan: Plan, paths: &[PathBuf], clock_error_ms: u64) -> Result<E
             .and_then(|file| Record::read_all(BufReader::new(file)).collect::<Result<Vec<_>>>());
         records.extend(read.with_context(|| format!("cannot read {}", path.display()))?);
     }
-    let (absences, clock_error) = (plan.scenario.outages()?, clock_error_ms * 1000);
+    let (absences, clock_error) = ([plan.scenario.outages()?, plan.scenario.deaths()?].concat(), clock_error_ms * 1000);
     Ok(Evidence {
         plan,
         records,

@@ -190,7 +190,7 @@ fn run_stage(
     let rig = cluster.rig;
     let plan_file = rig.sandbox.scratch().join("plan.json");
     fs::write(&plan_file, serde_json::to_vec(plan)?)?;
-    let start = |Sender { site, part, parts }| {
+    let start = |Sender { site, part, parts, .. }| {
         // Still this program, even if its file has been rebuilt since it started.
         let mut load = rig.sandbox.command(format!("/proc/{}/exe", std::process::id()));
         load.args(format!("load {stage} --site {site} --part {part} --parts {parts} --plan").split(' '))

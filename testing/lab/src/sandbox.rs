@@ -10,6 +10,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use nix::mount::{MsFlags, mount};
@@ -204,6 +205,12 @@ impl Drop for Sandbox {
         }
         let _ = self.janitor.get_mut().wait();
     }
+}
+
+/// By the date, so that separate machines act together.
+pub fn sleep_until_next_second() -> Result<()> {
+    std::thread::sleep(Duration::from_secs(1) - Duration::new(0, UNIX_EPOCH.elapsed()?.subsec_nanos()));
+    Ok(())
 }
 
 pub fn pid_of(child: &Child) -> Pid {

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::desktop::Desktops;
-use crate::fault::{Fault, LinkFault};
+use crate::fault::{Fault, LinkFault, NodeFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
 use crate::wan::{Links, Topology};
 
@@ -264,6 +264,19 @@ impl Scenario {
         }
         Ok(outages)
     }
+
+    /// The moment at which each node is killed, for a run that the lab did not watch. It excuses only the requests that
+    /// the node had in hand: later ones find its port closed, and go to another.
+    pub fn deaths(&self) -> Result<Vec<Absence>> {
+        let (topology, mut deaths) = (self.topology()?, Vec::new());
+        for Event { at, fault, .. } in self.events()? {
+            if let Fault::Node(NodeFault::Kill { nodes }) = fault {
+                let (site, node) = topology.nodes(&nodes)?;
+                deaths.push(Absence { site, node, time: at..at + RETURN });
+            }
+        }
+        Ok(deaths)
+    }
 }
 
 #[cfg(test)]
@@ -283,5 +296,12 @@ mod tests {
         let seconds: Vec<_> =
             outages.iter().map(|outage| outage.time.start / SECOND..outage.time.end / SECOND).collect();
         assert_eq!(seconds, [30..52, 70..92]);
+    }
+
+    #[test]
+    fn a_kill_excuses_only_that_node_and_only_for_a_moment() {
+        let deaths = Scenario::named("dead-node").unwrap().deaths().unwrap();
+        let Absence { site, node, time } = deaths[0].clone();
+        assert_eq!((deaths.len(), site, node, time), (2, 0, Some(1), 30 * SECOND..32 * SECOND));
     }
 }

@@ -124,8 +124,7 @@ impl<'a> Cluster<'a> {
 
     /// The nodes that `lyon` or `lyon/2` stands for.
     pub fn named(&self, name: &str) -> Result<Vec<Arc<Node>>> {
-        let (site, number) = name.split_once('/').map_or((name, None), |(site, number)| (site, Some(number)));
-        let (site, number) = (self.rig.topology.site(site)?, number.map(str::parse::<usize>).transpose()?);
+        let (site, number) = self.rig.topology.nodes(name)?;
         let mut nodes = self.nodes();
         nodes.retain(|node| node.site == site && number.is_none_or(|number| number == node.number));
         ensure!(!nodes.is_empty(), "there is no node {name}");

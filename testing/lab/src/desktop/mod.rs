@@ -7,7 +7,7 @@ mod platter;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 pub use self::platter::Counts;
 use self::platter::{Pace, Platter};
 use crate::load::{Plan, SECOND};
-use crate::sandbox::Sandbox;
+use crate::sandbox::{Sandbox, sleep_until_next_second};
 use crate::scenario::Scenario;
 
 const COPIES: f64 = 3.0;
@@ -118,6 +118,6 @@ pub fn run(plan: &Path, site: usize, folder: &Path, command: &[String]) -> Resul
         current = Plan::read(plan).unwrap_or(current);
         desktop.set_slow(current.start.elapsed().is_ok_and(|age| age.as_secs() < current.scenario.end() / SECOND));
         println!("{}", serde_json::to_string(&desktop.read())?);
-        std::thread::sleep(Duration::from_secs(1) - Duration::new(0, SystemTime::UNIX_EPOCH.elapsed()?.subsec_nanos()));
+        sleep_until_next_second()?;
     }
 }

@@ -101,7 +101,7 @@ impl Plan {
         self.topology.clients.iter().enumerate().flat_map(move |(site, share)| {
             let per_s = (load.puts_per_s + load.gets_per_s) * share;
             let parts = (per_s / SENDER_REQUESTS_PER_S) as usize + 1;
-            (0..parts).map(move |part| Sender { site, part, parts })
+            (0..parts).map(move |part| Sender { site, part, parts, from: 0 })
         })
     }
 
@@ -127,6 +127,9 @@ pub struct Sender {
     /// How many processes the site has. Give each at most 6,000 requests a second.
     #[arg(long, default_value_t = 1)]
     pub parts: usize,
+    /// Leaves out the traffic that is due before this second, to go on with a plan that has been given more phases.
+    #[arg(long, value_name = "SECOND", default_value_t = 0)]
+    pub from: u64,
 }
 
 impl Sender {
@@ -264,7 +267,8 @@ impl Members {
 
     async fn send_traffic(self: Arc<Self>) {
         let mut in_flight = tokio::task::JoinSet::new();
-        for due in self.sender.turns(Schedule::new(&self.plan).filter(|due| due.site == self.sender.site)) {
+        let is_ours = |due: &Due| due.site == self.sender.site && due.at >= self.sender.from * SECOND;
+        for due in self.sender.turns(Schedule::new(&self.plan).filter(is_ours)) {
             if due.at > self.now() || Instant::now() < self.start {
                 sleep_until(self.start + Duration::from_micros(due.at)).await;
             }

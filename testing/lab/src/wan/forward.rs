@@ -18,11 +18,11 @@ use super::pipe::{Dropped, Pipe, Traffic};
 use super::{Health, LATE, MTU, site_of};
 use crate::sandbox::Urgency;
 
-const TICK: Duration = Duration::from_micros(500);
+pub(super) const TICK: Duration = Duration::from_micros(500);
 /// Packets taken from one site before the thread turns to its others.
-const BATCH: usize = 512;
+pub(super) const BATCH: usize = 512;
 
-type Packet = Box<[u8]>;
+pub(super) type Packet = Box<[u8]>;
 
 /// A site's end of the WAN.
 pub(super) struct Port {
@@ -147,7 +147,7 @@ impl Served {
 }
 
 /// The site that an IPv4 packet is addressed to.
-fn destination(packet: &[u8]) -> Option<usize> {
+pub(super) fn destination(packet: &[u8]) -> Option<usize> {
     let address: [u8; 4] = packet.get(16..20)?.try_into().ok()?;
     (packet[0] >> 4 == 4).then(|| site_of(address.into()))?
 }

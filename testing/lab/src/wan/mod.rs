@@ -5,6 +5,7 @@
 
 mod forward;
 mod pipe;
+pub mod router;
 mod topology;
 
 use std::net::Ipv4Addr;

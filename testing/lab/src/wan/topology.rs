@@ -200,6 +200,12 @@ impl Topology {
             .with_context(|| format!("there is no site {name}: choose from {}", self.names.join(", ")))
     }
 
+    /// The site that `lyon` or `lyon/2` names, and the one node in it, if any.
+    pub fn nodes(&self, name: &str) -> Result<(usize, Option<usize>)> {
+        let (site, number) = name.split_once('/').map_or((name, None), |(site, number)| (site, Some(number)));
+        Ok((self.site(site)?, number.map(str::parse).transpose()?))
+    }
+
     /// Without jitter or queues, and zero within a site.
     pub fn round_trip(&self, from: usize, to: usize) -> Duration {
         if from == to { Duration::ZERO } else { self.pairs[from][to].delay + self.pairs[to][from].delay }
