@@ -99,6 +99,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [commits-on-an-idle-disk.md](commits-on-an-idle-disk.md): winning back most of what a commit's second sync cost
 - [spinning-disks.md](spinning-disks.md): a log of our own for small bodies, against RocksDB used well
 - [old-desktops.md](old-desktops.md): dividing the keys between the replicas' caches, keeping the index in memory, and what old desktops then carry
+- [the-target.md](the-target.md): 120 old desktops behind home lines carry half the peak, and not the whole
 - [block-files.md](block-files.md): one file for each block, or packs
 - [cpu.md](cpu.md): where the CPU goes
 - [memory.md](memory.md): a leak that was two allocators
