@@ -184,18 +184,27 @@ def test_a_spreadsheet_gets_a_link_in_each_row(cluster, person, tmp_path):
 
 
 @pytest.fixture(scope="module")
-def provider(cluster, persons_browser, tmp_path_factory):
-    """Its host, as the page's buttons show it."""
+def provider_process(cluster, persons_browser, tmp_path_factory):
     files = [tmp_path_factory.mktemp("provider") / name for name in ("certificate.pem", "key.pem")]
     make = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -days 2 -subj /CN=provider"
     make += f" -addext subjectAltName=IP:{cluster.host} -addext basicConstraints=critical,CA:FALSE"
     run(*make.split(), "-out", files[0], "-keyout", files[1])
     command = ["node", ROOT / "tests/provider/serve.js", cluster.host, f"{persons_browser.origin}/", *files]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as process:
-        issuer = next(line.strip() for line in process.stdout if line.startswith("https://"))
+        issuer = announced_issuer(process)
         client = {"oidc_client_id": "cobble", "oidc_client_secret": "a secret"}
         persons_browser.set(oidc_issuer=issuer, oidc_root=files[0].read_text(), **client)
-        yield issuer.removeprefix("https://")
+        yield process, issuer
+
+
+@pytest.fixture(scope="module")
+def provider(provider_process):
+    """Its host, as the page's buttons show it."""
+    return provider_process[1].removeprefix("https://")
+
+
+def announced_issuer(process):
+    return next(line.strip() for line in process.stdout if line.startswith("https://"))
 
 
 def pass_provider(person, button, login):
@@ -260,6 +269,19 @@ def test_signing_up_through_the_provider_never_leads_into_the_account_of_a_names
         assert call(node, {"Action": "DeleteSignInMethod", "Id": method}, key)[0] == 403
         person.forget_session()
     assert names[0] == "newcomer" and names[1] == names[2] and names[1].startswith(f"{person.name}-")
+
+
+def test_signing_in_goes_on_when_the_provider_changes_its_key(person, provider, provider_process):
+    process, _ = provider_process
+    person.set(oidc_sign_up="true")
+    person.visit(person.origin)
+    # One more than there are nodes, so that the last comes back to a node that knows an earlier key.
+    for _ in range(len(person.cluster.nodes) + 1):
+        print(file=process.stdin, flush=True)
+        announced_issuer(process)
+        pass_provider(person, f"Sign in at {provider}", "3/regular")
+        person.wait_for("header", "regular")
+        person.forget_session()
 
 
 def test_the_page_goes_on_when_its_site_falls_silent(cluster, person, tmp_path):

@@ -11,9 +11,9 @@ use std::{
 use cobble_names::{ProviderSettings, Settings};
 use cobble_objects::{Date, short_hash};
 use openidconnect::{
-    AuthorizationCode, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest,
-    HttpResponse, IssuerUrl, Nonce, OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl,
-    RequestTokenError, Scope, SyncHttpClient, TokenResponse,
+    AuthorizationCode, ClaimsVerificationError, ClientId, ClientSecret, CsrfToken, EndpointMaybeSet, EndpointNotSet,
+    EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce, OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier,
+    RedirectUrl, RequestTokenError, Scope, SyncHttpClient, TokenResponse,
     core::{CoreAuthenticationFlow, CoreClient, CoreProviderMetadata, CoreUserInfoClaims},
 };
 use parking_lot::Mutex;
@@ -26,7 +26,7 @@ use crate::{Error, Result};
 const CALLS_AT_ONCE: usize = 4;
 const TIME_LIMIT: Duration = Duration::from_secs(10);
 const MAX_REPLY: u64 = 256 << 10;
-/// The provider's description and keys are fetched again after this.
+/// The provider's description and keys are fetched again after this, or when a token's signature does not fit them.
 const DESCRIPTION_LASTS: Duration = Duration::from_secs(60);
 
 type Client =
@@ -65,6 +65,33 @@ impl SyncHttpClient for Https {
     }
 }
 
+/// The means of one call to the provider.
+struct Contact {
+    https: Https,
+    provider: ProviderSettings,
+    issuer: IssuerUrl,
+    id: ClientId,
+    page: RedirectUrl,
+    described: Arc<Mutex<Described>>,
+}
+
+impl Contact {
+    /// Fetches the provider's description, unless the last one is younger than `max_age`.
+    fn client(&self, max_age: Duration) -> Result<Client> {
+        let known = self.described.lock().clone();
+        let description = match known.filter(|(at, of, _)| at.elapsed() < max_age && *of == self.provider) {
+            Some((.., description)) => description,
+            None => {
+                let fetched =
+                    CoreProviderMetadata::discover(&self.issuer, &self.https).map_err(failed("cannot be reached"))?;
+                self.described.lock().insert((Instant::now(), self.provider.clone(), fetched)).2.clone()
+            }
+        };
+        let secret = self.provider.client_secret.clone().map(ClientSecret::new);
+        Ok(CoreClient::from_provider_metadata(description, self.id.clone(), secret).set_redirect_uri(self.page.clone()))
+    }
+}
+
 /// The details are for operators.
 fn failed<E: std::error::Error>(what: &'static str) -> impl Fn(E) -> Error {
     move |error| {
@@ -87,7 +114,8 @@ impl Provider {
     /// Where to send the browser, and the state with which it must come back.
     pub async fn begin(&self, settings: &Settings, verifier: &str) -> Result<(String, String)> {
         let verifier = checked(verifier)?;
-        let begin = move |client: Client, _: &Https| {
+        let begin = move |contact: &Contact| {
+            let client = contact.client(DESCRIPTION_LASTS)?;
             let (state, nonce) = (CsrfToken::new(derived("state", &verifier)), Nonce::new(derived("nonce", &verifier)));
             let request = client.authorize_url(CoreAuthenticationFlow::AuthorizationCode, || state, || nonce);
             let challenge = PkceCodeChallenge::from_code_verifier_sha256(&verifier);
@@ -95,14 +123,15 @@ impl Provider {
             let is_safe = url.scheme() == "https";
             is_safe.then(|| (url.into(), state.into_secret())).ok_or(Error::Provider("does not use HTTPS"))
         };
-        self.with_client(settings, begin).await
+        self.with_contact(settings, begin).await
     }
 
     /// Trades the code that the browser has brought back. `now` is the cluster's time.
     pub async fn finish(&self, settings: &Settings, verifier: &str, code: &str, now: Date) -> Result<Identity> {
         let (verifier, code) = (checked(verifier)?, AuthorizationCode::new(code.into()));
         let needs_name = settings.provider.signs_up;
-        let finish = move |client: Client, https: &Https| {
+        let finish = move |contact: &Contact| {
+            let (client, https) = (contact.client(DESCRIPTION_LASTS)?, &contact.https);
             let nonce = Nonce::new(derived("nonce", &verifier));
             let request = client.exchange_code(code).map_err(failed("has no token endpoint"))?;
             let tokens = request.set_pkce_verifier(verifier).request(https).map_err(|error| match error {
@@ -112,9 +141,13 @@ impl Provider {
                 error => failed("does not answer")(error),
             })?;
             let now = SystemTime::UNIX_EPOCH + Duration::from_micros(now.micros());
-            let judge = client.id_token_verifier().set_time_fn(move || now.into());
             let token = tokens.id_token().ok_or(Error::Provider("sent no ID token"))?;
-            let claims = token.claims(&judge, &nonce).map_err(failed("sent an ID token that is not valid"))?;
+            let judge = |by: &Client| token.claims(&by.id_token_verifier().set_time_fn(move || now.into()), &nonce);
+            let claims = match judge(&client) {
+                Err(ClaimsVerificationError::SignatureVerification(_)) => judge(&contact.client(Duration::ZERO)?),
+                judged => judged,
+            };
+            let claims = claims.map_err(failed("sent an ID token that is not valid"))?;
             // Some providers put nothing but the subject into the token.
             let ask = || {
                 let request = client.user_info(tokens.access_token().clone(), Some(claims.subject().clone())).ok()?;
@@ -127,13 +160,13 @@ impl Provider {
                 name: name.map(|name| name.to_string()).unwrap_or_default(),
             })
         };
-        self.with_client(settings, finish).await
+        self.with_contact(settings, finish).await
     }
 
-    async fn with_client<T: Send + 'static>(
+    async fn with_contact<T: Send + 'static>(
         &self,
         settings: &Settings,
-        work: impl FnOnce(Client, &Https) -> Result<T> + Send + 'static,
+        work: impl FnOnce(&Contact) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (provider, described) = (settings.provider.clone(), self.described.clone());
         let page = settings.page_url.as_ref().and_then(|page| RedirectUrl::new(format!("{}/", page.origin)).ok());
@@ -144,19 +177,10 @@ impl Provider {
         let turn = timeout(TIME_LIMIT, self.turns.clone().acquire_owned()).await;
         let turn = turn.map_err(|_| Error::Provider("is busy"))?;
         let call = move || {
-            let (_turn, secret) = (turn, provider.client_secret.clone().map(ClientSecret::new));
+            let _turn = turn;
             let agent = cobble_certificates::https_agent(provider.root.as_deref(), TIME_LIMIT);
             let https = Https(agent.map_err(failed("has a root certificate that cannot be read"))?);
-            let known = described.lock().clone();
-            let description = match known.filter(|(at, of, _)| at.elapsed() < DESCRIPTION_LASTS && *of == provider) {
-                Some((.., description)) => description,
-                None => {
-                    let fetched =
-                        CoreProviderMetadata::discover(&issuer, &https).map_err(failed("cannot be reached"))?;
-                    described.lock().insert((Instant::now(), provider, fetched)).2.clone()
-                }
-            };
-            work(CoreClient::from_provider_metadata(description, id, secret).set_redirect_uri(page), &https)
+            work(&Contact { https, provider, issuer, id, page, described })
         };
         tokio::task::spawn_blocking(call).await.map_err(failed("could not be called"))?
     }
