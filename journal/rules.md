@@ -476,6 +476,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Sightings do not pile up | `notes_are_cleared` | `housekeeping_confirms_the_objects_of_dead_gateways_and_clears_the_sightings` |
 | A conditional write leaves no doubt | `lineage_tells_of_an_attempt` | `a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload` |
 | Nor does a write just after an upgrade, of what an earlier program left open | `write_ends_an_inherited_upload`, `switch_waits_for_inherited_uploads` | `an_upload_that_an_earlier_program_left_open_is_not_made_again_before_the_switch`, and its twin |
+| `upgrade finish --force` passes over no node that is in reach and still ends such uploads | `force_passes_over_no_held_switch` | `not_even_force_switches_while_a_node_in_reach_is_ending_such_uploads` |
 | Nor does the purging of tombstones | `housekeeping_settles_attempts` | `housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go` |
 | Nor does a move | `move_settles_attempts` | `a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind` |
 | A refused completion lists no attempt | — | `a_completion_that_was_forbidden_does_not_come_to_count_as_made` |

@@ -12,6 +12,7 @@ use cobble_table::replica::Txn;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::voter::AskLife;
 use crate::{Cluster, Error, Result};
 
 /// A node counts its trial in this many steps, and loses the one that a restart interrupts.
@@ -113,15 +114,21 @@ impl Cluster {
             return Ok(Vec::new());
         }
         let nodes = concerned_nodes(&layout);
-        let answers = self.poll(nodes.iter().copied(), &AskRelease).await;
+        let (answers, lives) =
+            futures::join!(self.poll(nodes.clone(), &AskRelease), self.poll(nodes.clone(), &AskLife));
         let answered = BTreeSet::from_iter(answers.iter().map(|(node, _)| *node));
         let old: Vec<_> = answers.iter().filter(|(_, it)| it.newest < format).map(|(node, _)| *node).collect();
         let absent: Vec<_> = nodes.difference(&answered).copied().collect();
+        // A node that holds the switch answers everything else.
+        let holds = |node: &NodeId| !answered.contains(node) && self.newest_format_of(*node) >= Some(format);
+        let holding = Vec::from_iter(lives.iter().map(|(node, _)| *node).filter(holds));
         let is_there = |node| answered.contains(&node);
         let can_do_without = layout.placements.iter().all(|placement| is_quorum(placement, is_there))
             && layout.voters(&[]).is_quorum(is_there);
         let why = if !old.is_empty() {
             format!("format {format} is too new for {}; upgrade first", self.named(&old))
+        } else if !holding.is_empty() && rule("force_passes_over_no_held_switch") {
+            format!("old uploads are still being checked by {}; try again in a while", self.named(&holding))
         } else if !absent.is_empty() && !force {
             format!("there is no answer from {}; wait, or add --force", self.named(&absent))
         } else if !can_do_without && rule("force_leaves_every_quorum") {
@@ -137,11 +144,15 @@ impl Cluster {
         // A node is ready only once another site has answered it, which in an older cluster has confirmed its format.
         let is_new = self.is_ready() && !self.peers.formats.state().is_confirmed;
         let Some(layout) = self.layout().filter(|_| is_new) else { return };
-        let newest = |node| Some(self.published_record(node)?.release?.newest_format);
-        let common = layout.nodes.iter().map(|node| newest(node.id)).min().flatten();
+        let common = layout.nodes.iter().map(|node| self.newest_format_of(node.id)).min().flatten();
         if let Some(common) = common {
             self.peers.formats.switch_to(common.min(self.newest_format()).max(self.format()));
         }
+    }
+
+    /// By what gossip says.
+    fn newest_format_of(&self, node: NodeId) -> Option<Format> {
+        Some(self.published_record(node)?.release?.newest_format)
     }
 
     fn named(&self, nodes: &[NodeId]) -> String {

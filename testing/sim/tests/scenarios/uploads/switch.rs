@@ -133,3 +133,22 @@ fn an_upload_that_an_earlier_program_left_open_is_not_made_again_after_the_switc
         });
     });
 }
+
+#[test]
+fn not_even_force_switches_while_a_node_in_reach_is_ending_such_uploads() {
+    needs_rule("force_passes_over_no_held_switch", || {
+        before_the_switch(None, async |s| {
+            let uploads = s.left_open_by_an_earlier_program().await;
+            s.w.crash(s.near);
+            let delay = s.w.net().hold(Calls::named("Read").from(s.near));
+            s.w.restart(s.near).await;
+            s.w.wait(25).await;
+            let forced = s.w.on(s.far, |cluster| async move { cluster.finish_upgrade(true).await }).await;
+            assert!(forced.unwrap_err().to_string().contains("still being checked"));
+            drop(delay);
+            s.w.wait(25).await;
+            s.switch().await;
+            s.replace_and_repeat(&uploads).await;
+        });
+    });
+}
