@@ -74,6 +74,8 @@ impl Placement {
         self.move_to(target, epoch);
         let places = target.into_iter().zip(regulars).map(|(node, absent)| StandIn { node, absent });
         self.stand_ins = places.filter(|it| it.node != it.absent).collect();
+        // As decoding gives them. A move back to the owners keeps their order, and not the target's.
+        self.stand_ins.sort_by_key(|it| self.replicas.iter().position(|&node| node == it.node));
     }
 }
 
@@ -192,6 +194,16 @@ mod tests {
         assert_eq!(spread(10 * GB, 100, GB / 4)[0], 18);
         let thin = spread(20 * GB, 10, 100 * GB);
         assert!(thin.iter().all(|taken| (8..=9).contains(taken)), "{thin:?}");
+    }
+
+    #[test]
+    fn stand_ins_are_in_the_order_of_the_replicas() {
+        let nodes = nodes(5, 5);
+        let [a, b, c, d, e] = std::array::from_fn(|at| nodes[at].id);
+        let stand_ins = [StandIn { node: b, absent: d }, StandIn { node: c, absent: e }];
+        let mut placement = Placement::settled(Epoch::default(), [a, b, c]);
+        placement.move_with([a, e, d], &stand_ins, |node| Some(&nodes[usize::from(node.0[0])].site), Epoch::default());
+        assert_eq!((placement.replicas, &placement.stand_ins[..]), ([a, b, c], &stand_ins[..]));
     }
 
     proptest! {
