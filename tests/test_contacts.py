@@ -89,6 +89,8 @@ def test_a_test_message_goes_every_way_and_a_failure_says_which(new_cluster, mai
     said = refusal("contact", "test", "gent")
     assert "by ntfy" in said and "403" in said
     assert "secret-topic" not in said + lyon.cli("audit").stdout
+    shown = lyon.cli("settings", "set", "smtp_password=open sesame").stdout + lyon.cli("settings", "show").stdout
+    assert "smtp_password" in shown and "sesame" not in shown
 
 
 def test_each_contact_hears_once_of_their_own_node_or_disk(new_cluster, mail, ntfy, tmp_path):
@@ -118,5 +120,6 @@ def test_each_contact_hears_once_of_their_own_node_or_disk(new_cluster, mail, nt
     wait_for("three messages", lambda: sum(map(len, told())) >= 3)
     findings = {it["name"]: it for it in json.loads(lyon.cli("doctor", "--json", check=False).stdout)}
     assert "the caretaker, in flat 2" in findings[f"node_away:{dead.id[:8]}"]["advice"]
+    assert f"smart:{gent.id[:8]}:Z1F2:failed" in findings
     time.sleep(EVERY_TURN)
     assert told() == [["porto@example.org", "/porto"], ["gent@example.org"]]

@@ -93,10 +93,12 @@ pub(super) async fn post(url: String, content_type: &'static str, body: String) 
     let send = move || {
         let crypto = cobble_certificates::provider();
         let tls = ureq::tls::TlsConfig::builder().unversioned_rustls_crypto_provider(crypto).build();
-        let agent =
-            ureq::Agent::config_builder().tls_config(tls).timeout_global(Some(DELIVERY_TIME)).build().new_agent();
+        let config = ureq::Agent::config_builder().tls_config(tls).timeout_global(Some(DELIVERY_TIME));
+        // A redirect would be followed by a GET, without the message.
+        let agent = config.max_redirects(0).build().new_agent();
         let sent = agent.post(&url).content_type(content_type).send(body);
-        sent.map(drop).map_err(|error| error.to_string().replace(&url, "its address"))
+        let status = sent.map_err(|error| error.to_string().replace(&url, "its address"))?.status();
+        status.is_success().then_some(()).ok_or(format!("it answers {status}; give the address to which that leads"))
     };
     aside(send).await
 }
@@ -119,4 +121,19 @@ fn slips_in_settings_are_refused_and_no_password_leaves_unencrypted() {
     let [url, from, password] = ["smtp://127.0.0.1:0", "cobble@example.org", "secret"].map(|it| Some(it.into()));
     let sent = mail(&MailSettings { url, from, password, user: None }, "ada@example.org", String::new(), String::new());
     assert!(sent.unwrap_err().contains("in the clear"));
+}
+
+#[tokio::test]
+async fn a_redirect_is_no_delivery() {
+    use axum::{Router, response::Redirect, routing::any};
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let routes = Router::new().route("/old", any(Redirect::to("/new"))).route("/new", any("taken"));
+    let send = |path| post(format!("http://{address}/{path}"), "text/plain", "text".into());
+    tokio::select! {
+        _ = axum::serve(listener, routes).into_future() => unreachable!(),
+        (old, new) = futures::future::join(send("old"), send("new")) => {
+            assert!(old.unwrap_err().contains("303") && new.is_ok());
+        }
+    }
 }

@@ -8,9 +8,13 @@ use crate::{
     words::{counted, listed, short},
 };
 
-/// The ATA attributes that count bad sectors. Makers agree on these, and on few others.
-const BAD_SECTORS: [(u64, &str); 3] =
-    [(5, "reallocated sector"), (197, "pending sector"), (198, "uncorrectable sector")];
+/// The ATA attributes that count bad sectors, by their names: some makers give their numbers other meanings.
+const BAD_SECTORS: [(&str, &str); 3] = [
+    ("Reallocated_Sector_Ct", "reallocated sector"),
+    ("Current_Pending_Sector", "pending sector"),
+    ("Offline_Uncorrectable", "uncorrectable sector"),
+];
+const FAILED_CHECK: &str = "a failed check of its health";
 const MAX_NAME: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,19 +29,20 @@ impl AilingDisk {
     /// `None` if the disk is well, or the report says nothing.
     pub fn from_report(json: &[u8]) -> Option<Self> {
         let report: Value = serde_json::from_slice(json).ok()?;
-        let count = |value: &Value, what| value.as_u64().filter(|&count| count > 0).map(|count| counted(count, what));
-        let mut signs =
-            Vec::from_iter((report["smart_status"]["passed"] == false).then(|| "a failed check of its health".into()));
+        let count = |value: Option<u64>, what| value.filter(|&count| count > 0).map(|count| counted(count, what));
+        let mut signs = Vec::from_iter((report["smart_status"]["passed"] == false).then(|| FAILED_CHECK.into()));
         for attribute in report["ata_smart_attributes"]["table"].as_array().into_iter().flatten() {
-            let sectors = BAD_SECTORS.iter().find(|(id, _)| attribute["id"] == *id);
+            let sectors = BAD_SECTORS.iter().find(|(name, _)| attribute["name"] == *name);
+            // The raw value may pack several numbers, which only its text tells apart.
+            let raw = attribute["raw"]["string"].as_str().and_then(|text| text.split(' ').next()?.parse().ok());
             let failing = || {
                 Some(format!("a failing {}", name(&attribute["name"])?)).filter(|_| attribute["when_failed"] == "now")
             };
-            signs.extend(sectors.and_then(|(_, what)| count(&attribute["raw"]["value"], *what)).or_else(failing));
+            signs.extend(sectors.and_then(|(_, what)| count(raw, *what)).or_else(failing));
         }
         let nvme = &report["nvme_smart_health_information_log"];
         signs.extend((nvme["critical_warning"].as_u64() > Some(0)).then(|| "a critical warning".into()));
-        signs.extend(count(&nvme["media_errors"], "media error"));
+        signs.extend(count(nvme["media_errors"].as_u64(), "media error"));
         let serial = name(&report["serial_number"]).or_else(|| name(&report["device"]["name"]))?;
         let model = name(&report["model_name"]).unwrap_or("of an unknown model".into());
         (!signs.is_empty()).then_some(Self { serial, model, signs })
@@ -45,8 +50,10 @@ impl AilingDisk {
 
     pub(super) fn finding(&self, node: &NodeStatus) -> Finding {
         let (Self { serial, model, signs }, id) = (self, short(&node.id));
+        // Contacts are told of each name once, and must hear of this too.
+        let verdict = if signs.iter().any(|sign| sign == FAILED_CHECK) { ":failed" } else { "" };
         Finding {
-            name: format!("smart:{id}:{serial}"),
+            name: format!("smart:{id}:{serial}{verdict}"),
             severity: Severity::Warning,
             problem: format!("The disk {serial} ({model}) of node {id} in {} reports {}.", node.site, listed(signs)),
             advice: "It may fail soon. Give the node another with `cobble disk add`, and empty this one with \
@@ -68,13 +75,15 @@ fn only_signs_of_failure_count() {
         report["serial_number"] = "Z1".into();
         AilingDisk::from_report(report.to_string().as_bytes()).map(|disk| disk.signs.join(", "))
     };
-    let ata = |id: u64, raw: u64, when_failed: &str| {
-        let table = [json!({"id": id, "name": "Spin_Up_Time", "when_failed": when_failed, "raw": {"value": raw}})];
+    let ata = |(name, raw, when_failed): (&str, &str, &str)| {
+        let raw = json!({"value": 1u64 << 40, "string": raw});
+        let table = [json!({"id": 198, "name": name, "when_failed": when_failed, "raw": raw})];
         signs(json!({"smart_status": {"passed": true}, "ata_smart_attributes": {"table": table}}))
     };
-    assert_eq!([ata(5, 0, ""), ata(1, 80_000_000, ""), ata(190, 45, "past")], [None, None, None]);
+    let well = [("Reallocated_Sector_Ct", "0 (2000 0)", ""), ("Host_Reads_GiB", "5120", ""), ("Airflow", "45", "past")];
+    assert_eq!(well.map(ata), [None, None, None]);
     assert_eq!(
-        [ata(197, 8, ""), ata(3, 0, "now")].map(Option::unwrap),
+        [("Current_Pending_Sector", "8", ""), ("Spin_Up_Time", "0", "now")].map(ata).map(Option::unwrap),
         ["8 pending sectors", "a failing Spin_Up_Time"]
     );
     let nvme = json!({"critical_warning": 4, "media_errors": 1});

@@ -49,7 +49,7 @@ pub struct Settings {
 
 #[derive(clap::Subcommand)]
 enum SettingsAction {
-    /// Show what is set
+    /// Show what is set. Only --json shows passwords
     Show(Output),
     /// Set keys on every node, with no restart
     #[command(after_help = KEYS)]
@@ -88,7 +88,10 @@ impl Settings {
 }
 
 fn describe_settings(ClusterSettings(settings): &ClusterSettings) -> String {
-    let row = |(key, value): (&String, &String)| [key.clone(), value.lines().next().unwrap_or_default().to_owned()];
+    let row = |(key, value): (&String, &String)| match key.as_str() {
+        "smtp_password" | "oidc_client_secret" => [key.clone(), "(hidden)".to_owned()],
+        _ => [key.clone(), value.lines().next().unwrap_or_default().to_owned()],
+    };
     table(["KEY", "VALUE"], settings.iter().map(row))
 }
 
