@@ -14,6 +14,8 @@ use super::{BlockDisks, disk::Disk, owner::is_labelled, start_tender};
 /// All that a new file system holds.
 const MADE_BY_MKFS: &str = "lost+found";
 const PAUSE: Duration = Duration::from_millis(20);
+/// After a power cut an emptied pack of a sound disk may turn out to hold more, and is read again within seconds.
+const WAITS_FOR_A_REREAD: u32 = 30;
 
 impl BlockDisks {
     fn find(&self, folder: &Path) -> Result<(Arc<Disk>, Vec<Arc<Disk>>), String> {
@@ -55,14 +57,23 @@ impl BlockDisks {
                 sleep(PAUSE).await;
             }
         }
-        while self.clear(&disk, partitions, &others, || disk.is_draining()).await > 0 {
-            sleep(PAUSE).await;
-        }
+        let mut waits = 0;
+        // Asked before the listing, which misses the blocks of a pack that is read after it.
+        let has_unread_packs = loop {
+            while self.clear(&disk, partitions, &others, || disk.is_draining()).await > 0 {
+                sleep(PAUSE).await;
+            }
+            match disk.run(|shelf| Ok(shelf.has_unread_packs())).await {
+                Ok(true) if waits < WAITS_FOR_A_REREAD => waits += 1,
+                known => break known.unwrap_or(true),
+            }
+            sleep(Duration::from_secs(1)).await;
+        };
         let mut left = 0;
         for partition in (0..partitions).map(PartitionId) {
             left += disk.run(move |shelf| shelf.list(partition)).await.map_err(|error| error.to_string())?.len();
         }
-        match disk.run(|shelf| Ok(shelf.has_unread_packs())).await {
+        match disk.run(move |shelf| Ok(has_unread_packs || shelf.has_unread_packs())).await {
             _ if !disk.is_draining() => Err("it was called off".into()),
             Ok(false) if left == 0 => Ok(()),
             Ok(false) => Err(format!("{left} of its blocks cannot be read, or find no room")),
