@@ -212,7 +212,10 @@ impl Folder {
         let start_empty = "delete meta/ and keep blocks/, and the node refills from the cluster";
         let Some(format) = format_of(&label).filter(|format| (Format::OLDEST..=newest).contains(format)) else {
             let advice = match label.format < u32::from(Format::OLDEST.0) {
-                true => "install the releases one at a time, and let the cluster switch its format after each",
+                true => {
+                    "install the releases one at a time, and let the cluster switch its format after each. If the cluster \
+                     has switched without this node, move meta/ away and keep blocks/, and the node refills from the cluster"
+                }
                 false => "the cluster has switched to it, so install the newer release again",
             };
             bail!(
