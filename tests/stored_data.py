@@ -13,6 +13,7 @@ import tarfile
 import tempfile
 import time
 from contextlib import closing
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
@@ -23,6 +24,13 @@ MIB = 1 << 20
 SIZES = {"empty": 0, "small": 900, "one block": 70_000, "blocks": 3 * MIB + 5}
 POLICY = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::plain/public/*"}
 RULE = {"ID": "old", "Status": "Enabled", "Filter": {"Prefix": "old/"}, "Expiration": {"Days": 90_000}}
+FAR = datetime(2100, 1, 1, tzinfo=UTC)
+LOCKS: dict[str, dict[str, Any]] = {
+    "compliance": {"ObjectLockMode": "COMPLIANCE", "ObjectLockRetainUntilDate": FAR},
+    "governance": {"ObjectLockMode": "GOVERNANCE", "ObjectLockRetainUntilDate": FAR},
+    "held": {"ObjectLockLegalHoldStatus": "ON"},
+}
+PROTECTION = {"ObjectLockEnabled": "Enabled", "Rule": {"DefaultRetention": {"Mode": "COMPLIANCE", "Years": 70}}}
 
 Json = dict[str, Any]
 
@@ -61,6 +69,21 @@ def fill(s3: Any, bucket: str, has_swaps: bool) -> None:
         s3.put_object(Bucket=bucket, Key="swapped", Body=b"2", IfMatch=etag)
         etag = s3.put_object(Bucket=bucket, Key="swapped", Body=b"3")["ETag"]
         s3.put_object(Bucket=bucket, Key="swapped", Body=b"4", IfMatch=etag)
+
+
+def lock(s3: Any) -> list[Json]:
+    """Returns the versions that no member may delete from now on."""
+    for bucket in ("locked", "protected"):
+        s3.create_bucket(Bucket=bucket, ObjectLockEnabledForBucket=True)
+
+    def put(bucket: str, key: str, **more: Any) -> Json:
+        at = {"Bucket": bucket, "Key": key}
+        return at | {"VersionId": s3.put_object(**at, **more, Body=body_of(key, 70_000))["VersionId"]}
+
+    versions = [put("locked", key, **more) for key, more in LOCKS.items() for _ in ("old", "current")]
+    versions.append(put("protected", "backup"))
+    s3.put_object_lock_configuration(Bucket="protected", ObjectLockConfiguration=PROTECTION, Token="rolling")
+    return [*versions, put("protected", "backup")]
 
 
 def contents(s3: Any, has_versions: bool) -> Json:
@@ -108,6 +131,7 @@ def store(cluster: Cluster) -> Json:
     s3.put_bucket_policy(Bucket="plain", Policy=json.dumps({"Version": "2012-10-17", "Statement": [POLICY]}))
     s3.put_bucket_lifecycle_configuration(Bucket="plain", LifecycleConfiguration={"Rules": [RULE]})
     uploads = [begin_upload(s3, bucket, "open") for bucket in modes]
+    locked = lock(s3) if lyon.status()["format"] >= 8 else []
 
     # Release 0.2 lets two keys have one name.
     keys = {name: cluster.new_key("ada") for name in ("guest", "limited", "revoked")}
@@ -134,6 +158,7 @@ def store(cluster: Cluster) -> Json:
         "nodes": [[node.dir.name, node.zone, node.host, node.port] for node in cluster.nodes],
         "keys": keys | {"owner": cluster.key},
         "uploads": uploads,
+        "locked": locked,
         "has_versions": has_versions,
         "contents": expected,
     }

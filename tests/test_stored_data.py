@@ -4,6 +4,7 @@ import fcntl
 import json
 import os
 import tarfile
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -24,6 +25,8 @@ def check(cluster, stored):
             assert read(guest, "plain", "empty") == b""
             assert refusal(lambda guest=guest: guest.put_object(Bucket="plain", Key="empty"))[0] == 403
             assert refusal(cluster.s3(node, keys["revoked"]).list_buckets)[0] == 403
+            for version in stored.get("locked", []):
+                assert refusal(partial(cluster.s3(node).delete_object, **version))[0] == 403
 
     check_reads(cluster.nodes)
     wait_for("the partitions to move", lambda: first.status()["moving_partitions"] == 0)

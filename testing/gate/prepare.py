@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+import tomllib
 from pathlib import Path
 
 from runner import COMPUTING, LOGS, ROOT, TARGET, Shell, Stage
@@ -49,9 +50,12 @@ def install_clients(shell: Shell) -> None:
 
 
 def last_release() -> str:
-    *_, word, commit = (ROOT / "testing/formats/releases.txt").read_text().split()
+    """The one from which a cluster comes to this version."""
+    version = tomllib.loads((ROOT / "Cargo.toml").read_text())["workspace"]["package"]["version"]
+    releases = map(str.split, (ROOT / "testing/formats/releases.txt").read_text().splitlines())
+    *_, word, commit = [release for release in releases if release[0] != version][-1]
     if word != "commit":
-        raise ValueError("the last line of testing/formats/releases.txt must end with `commit` and its hash")
+        raise ValueError("each line of testing/formats/releases.txt must end with `commit` and its hash")
     return commit
 
 
