@@ -54,7 +54,10 @@ That is not mended, and the scenario's first staging is kept as a known issue.
 ## Draws that do not need the rule
 
 About a dozen scenarios passed without their rule, or never came to it, in one or two of fifteen draws. Why has not been traced for each. `needs_rule` now goes on to another draw then,
-up to four in all. Each must pass as the code stands, so no failure is tried again, and one must fail without the rule.
+up to 32 in all. Each must pass as the code stands, so no failure is tried again, and one must fail without the rule.
+
+The limit was four at first. A scenario that needs its rule in a third of its draws then failed under one shift in five, and at `149164c` two did so under the first shift that we tried.
+With 32 that is one in 400,000. Draws are made only until one needs the rule, so this costs time only where a rule is not needed at all.
 
 ## Still open
 

@@ -22,7 +22,7 @@ use crate::{
 /// A scenario that lasts this long in simulated time is stuck.
 const LONGEST_SCENARIO: Duration = Duration::from_secs(6 * 3600);
 /// How many draws [`needs_rule`] looks at, and how far apart their seeds are.
-const DRAWS: u64 = 4;
+const DRAWS: u64 = 32;
 const BETWEEN_DRAWS: u64 = 1 << 32;
 
 thread_local! {

@@ -351,7 +351,8 @@ fn a_near_site_is_preferred_again_soon_after_its_queue_has_gone() {
                 w.get(node, "k").await.unwrap();
             }
             let (_, time) = timed(w, w.get(node, "k")).await;
-            assert!(time < expected + near / 2, "{time:?} with the near site at {round_trip:?}");
+            // Jitter adds up to a tenth.
+            assert!(time < expected * 11 / 10 + near / 5, "{time:?} with the near site at {round_trip:?}");
         }
     });
 }

@@ -143,7 +143,10 @@ fn interrupt_a_catch_up(seconds_to_resume: u64) {
         w.net().choke(&w.site_of(c), Some(100_000));
         w.until("half is done", async || w.cluster(c).entry_backlog().pulled > before + 5000).await;
         let backlog = w.cluster(c).entry_backlog();
-        assert!(backlog.missing > 0 && backlog.time_left.is_some() && w.cluster(c).recovering_partitions() > 0);
+        assert!(
+            backlog.missing > 0 && backlog.time_left.is_some() && w.cluster(c).recovering_partitions() > 0,
+            "{backlog:?}"
+        );
 
         w.isolate(&[c]);
         w.wait(60).await;
