@@ -71,3 +71,21 @@ Each is marked as a known issue that shows on some draws. The mark accepts only 
 
 `a_write_takes_a_slightly_longer_trip…` once sent a body another way. That has not been traced, is not marked, and did not recur in thirty draws.
 [random-streams.md](random-streams.md) goes on from here.
+
+## Ten shifts before release 0.4
+
+At `149164c` we ran the simulator's 1,085 tests under the shifts 41001 to 41010. Each shift failed one to four of them, and none by the judge's verdict.
+
+| What failed | Shifts | Cause | Now |
+|---|---|---|---|
+| A layout was not equal to its own decoding | 8 | A move back to the owners left two stand-ins in another order | Mended |
+| Three scenarios did not need their rules | 6 | Four draws were too few | 32 draws |
+| A read beside a queued site took 275 ms | 1 | The bound lay inside the fake network's jitter | The bound follows the jitter |
+| A far change of tags among 30 near writers took over 6 s | 2, and 10 of 60 others | See below | Known issue 56 |
+| A catch-up showed no backlog halfway | 1 | It had just finished one of two partitions. We suppose that it had not surveyed the other | Known issue 210 |
+| A read was refused although one disk had time | 1 | Not traced. We suspect the budget for retries | Known issue 66 |
+| 500 reads took 527 seeks, against a bound of 525 | 1 | Not traced | It still fails under 41010 |
+| An heir found no block, or did not get every partition whose blocks it had found | 1 | Not traced | It still fails under 41009 |
+
+**The far change.** Its promise makes some plain writes late. Those go first, and their accepts set back the count of vain turns, after which plain writes would have waited for it.
+So we counted vain turns for each request, on the branch `vain-turns-of-each-request`. With limits of 4, 2 and 1, it still took over 6 s in 11, 6 and 3 of 40 draws. That count is not the whole cause, and we left it as it was.

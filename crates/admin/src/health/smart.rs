@@ -9,8 +9,10 @@ use crate::{
 };
 
 /// The ATA attributes that count bad sectors, by their names: some makers give their numbers other meanings.
-const BAD_SECTORS: [(&str, &str); 3] = [
+const BAD_SECTORS: [(&str, &str); 5] = [
     ("Reallocated_Sector_Ct", "reallocated sector"),
+    ("Reallocate_NAND_Blk_Cnt", "reallocated block"),
+    ("Retired_Block_Count", "retired block"),
     ("Current_Pending_Sector", "pending sector"),
     ("Offline_Uncorrectable", "uncorrectable sector"),
 ];

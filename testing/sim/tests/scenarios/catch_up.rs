@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::{Error, Tuning};
-use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
@@ -136,6 +136,11 @@ fn nobody_pulls_old_entries_from_a_replica_that_takes_a_moment_to_resume() {
     needs_rule("laggard_has_time_to_begin", || interrupt_a_catch_up(3));
 }
 
+#[test]
+fn the_backlog_shows_between_two_partitions_too() {
+    known_issue(Shows::Rarely, "it shows no backlog", || interrupt_a_catch_up(0));
+}
+
 fn interrupt_a_catch_up(seconds_to_resume: u64) {
     let cost = cost_of_missing(10_000, 10_000, async |w| {
         let c = w.replicas("k")[2];
@@ -145,7 +150,7 @@ fn interrupt_a_catch_up(seconds_to_resume: u64) {
         let backlog = w.cluster(c).entry_backlog();
         assert!(
             backlog.missing > 0 && backlog.time_left.is_some() && w.cluster(c).recovering_partitions() > 0,
-            "{backlog:?}"
+            "it shows no backlog: {backlog:?}"
         );
 
         w.isolate(&[c]);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::Error;
-use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -59,15 +59,22 @@ fn one_slow_disk_of_three_is_not_asked_for_bodies() {
 
 #[test]
 fn a_read_succeeds_while_any_one_disk_has_time() {
-    needs_rule("third_disk_is_tried", || {
-        for free in 0..3 {
-            Setup::default().run(async |w| {
-                fill(w, 60).await;
-                w.nodes_except(&[w.nodes()[free]]).into_iter().for_each(|node| w.disk(node).refuse_seeks());
-                assert_eq!(read(w, 0..60, 20).await, []);
-            });
-        }
-    });
+    needs_rule("third_disk_is_tried", read_with_one_free_disk);
+}
+
+#[test]
+fn no_draw_refuses_a_read_while_one_disk_has_time() {
+    known_issue(Shows::Rarely, "refused beside a free disk", read_with_one_free_disk);
+}
+
+fn read_with_one_free_disk() {
+    for free in 0..3 {
+        Setup::default().run(async |w| {
+            fill(w, 60).await;
+            w.nodes_except(&[w.nodes()[free]]).into_iter().for_each(|node| w.disk(node).refuse_seeks());
+            assert_eq!(read(w, 0..60, 20).await, [], "refused beside a free disk");
+        });
+    }
 }
 
 #[test]
