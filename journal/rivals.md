@@ -82,7 +82,7 @@ One key takes a completion about every six trips, so twelve clients at 200 ms wa
 - Among plain writes a prepare waits about half a trip. A gateway that dies in its turn, or whose last packet is lost, holds up other swaps for 2 s.
 - The first swap of a busy key can still make a few writes late, as can an upload that asked over 4 s before it ended. The slowest of 1,574 writes took 14 trips.
 - Versions are still made one at a time, in about four trips each. So some 16 clients at 300 ms reach the 20 s after which a request gives up.
-- Until an upgrade from 0.3 has ended, registers keep their turns by leads, without the jump and the shifted clock. An operator's change gets the greatest lead instead.
+- Until an upgrade from 0.3 has ended, registers keep their turns by leads, without the jump. An operator's change gets the greatest lead instead.
 - `table` has grown: the queue and the riders are more code than the leads were.
 
 ## On real processes
@@ -95,4 +95,5 @@ and made a new last version. Both steps now share one ticket and one deadline, a
 The slowest of three runs took 8, 8 and 13 s, in place of 53, 53 and 54 (`test_null_deletions.py`). We did not try the two halves apart.
 
 `read_does_not_chase_completions` has no test that is known to fail without it. The random runs and the outside checker still have their excuses for waits among swaps.
-Turns by leads lost their shifted clock, which format 7 still needs where ballots are far ahead: known issue 125.
+Turns by leads lost their shifted clock, which format 7 still needs where ballots are far ahead: six sites starved each other. It is back, for a ballot over 2 s ahead, and without 0.3's test for a rival.
+So until the upgrade has ended, even a lone change of such a register waits 1.5 s.

@@ -67,6 +67,10 @@ pub trait Decision {
     /// Whether its ballots are stamps of entries, and so go by the stamp clock. Others go by the date.
     const IS_OF_AN_ENTRY: bool = false;
 
+    /// Whether it still takes turns by leads where wrong clocks have left the ballots far ahead. It then waits a turn even
+    /// if it has no rival.
+    const FOLLOWS_BALLOTS_AHEAD: bool = false;
+
     /// Whether its acceptors keep the [turns](cobble_model::turns), so that it can ask again at once.
     fn has_a_place(&self) -> bool {
         false
@@ -89,6 +93,8 @@ impl Peers {
     pub async fn propose<D: Decision>(&self, mut decision: D, mut highest: Ballot) -> Result<D::Outcome> {
         let (born, mut losses) = (Instant::now(), 0);
         let now = || if D::IS_OF_AN_ENTRY { self.now() } else { self.date() }.micros();
+        // In microseconds: how far ahead of the clock the rivals' time is.
+        let mut shift = 0u64;
         while losses < MIN_BALLOTS || born.elapsed() < CONTENTION_TIMEOUT {
             let (began, has_a_place) = (Instant::now(), decision.has_a_place());
             let is_senior = losses > 0 && !has_a_place && rule("oldest_proposer_goes_first");
@@ -97,13 +103,20 @@ impl Peers {
             } else {
                 Duration::ZERO
             });
-            let ballot = Ballot::after(highest, now().saturating_add(lead.as_micros() as u64), self.random());
+            let ahead = shift.saturating_add(lead.as_micros() as u64);
+            let ballot = Ballot::after(highest, now().saturating_add(ahead), self.random());
             highest = match try_ballot(&mut decision, ballot).await {
                 Ok(outcome) | Err(Stop::Done(outcome)) => return Ok(outcome),
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Outbid(other)) => other.max(ballot),
             };
-            let rivals_lead = Duration::from_micros(highest.round.saturating_sub(now()));
+            let mut rivals_lead = Duration::from_micros(highest.round.saturating_sub(now()));
+            let is_far_ahead = D::FOLLOWS_BALLOTS_AHEAD && !has_a_place && rivals_lead > LONGEST_TURN;
+            if is_far_ahead && rule("turns_follow_ballots_that_are_ahead") {
+                // As if that ballot had the greatest lead, so that this proposer passes nobody who was there before.
+                shift = shift.max((rivals_lead - MAX_LEAD).as_micros() as u64);
+                rivals_lead = rivals_lead.saturating_sub(Duration::from_micros(shift));
+            }
             let rivals_turn =
                 if highest > ballot && rivals_lead <= LONGEST_TURN { rivals_lead } else { Duration::ZERO };
             // A ballot that takes longer loses its place, and two such could outbid each other for ever.

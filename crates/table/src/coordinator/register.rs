@@ -168,6 +168,7 @@ struct Change<'a, F> {
 impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F> {
     type Value = Bytes;
     type Outcome = Option<Agreed>;
+    const FOLLOWS_BALLOTS_AHEAD: bool = true;
 
     async fn prepare(&mut self, ballot: Ballot) -> Phase<Bytes, Self> {
         let (table, name, has_rivals) = (self.table, self.name, std::mem::replace(&mut self.has_lost, true));

@@ -8,7 +8,7 @@ use cobble_cluster::{
     requester::{Requester, Withdrawn, on_behalf_of},
 };
 use cobble_model::{Format, NodeId};
-use cobble_sim::{Calls, Setup, Shows, Started, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, Started, World, needs_rule};
 use futures::future::{BoxFuture, join_all};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -127,10 +127,9 @@ fn six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead() {
     needs_rule("oldest_ticket_goes_first", || take_turns_an_hour_ahead(Format::NEWEST));
 }
 
-/// Known issue 125.
 #[test]
 fn so_they_do_before_an_upgrade_has_ended() {
-    known_issue(Shows::OnSomeDraws, "Overloaded", || take_turns_an_hour_ahead(Format::RELEASE_0_3));
+    needs_rule("turns_follow_ballots_that_are_ahead", || take_turns_an_hour_ahead(Format::RELEASE_0_3));
 }
 
 fn take_turns_an_hour_ahead(newest_format: Format) {
