@@ -1,8 +1,9 @@
 //! What a completion costs, and that its overlapping steps keep their order.
 
 use cobble_objects::MAX_PARTS;
-use cobble_sim::Calls;
+use cobble_sim::{Calls, Shows, known_issue};
 use futures::{StreamExt, stream};
+use tokio::time::timeout;
 
 use super::*;
 
@@ -14,6 +15,21 @@ impl Scene<'_> {
             self.w.net().set_round_trip(&self.w.site_of(self.far), &self.w.site_of(replica), TRIP);
         }
         self.w.wait(60).await;
+    }
+
+    async fn upload_of(&self, parts: u16) -> Upload {
+        let begun = self.uploads("k", 1).await.remove(0);
+        let upload = self.w.objects(self.near).multipart(&self.bucket, &begun.key, begun.id).await.unwrap();
+        let store = |number: u16| {
+            let upload = upload.clone();
+            self.at(self.near, move |objects, _| async move {
+                let mut part = objects.draft_part(&upload, number);
+                part.body.write(&number.to_be_bytes()).await?;
+                part.commit(Etag::default(), None, None).await.map(drop)
+            })
+        };
+        stream::iter(1..=parts).map(store).buffered(64).try_collect::<()>().await.unwrap();
+        begun
     }
 
     async fn trips(&self, request: impl Started<Summary>) -> f64 {
@@ -51,17 +67,8 @@ fn a_completion_takes_four_trips_with_or_without_a_site_away() {
 #[test]
 fn the_most_parts_take_no_call_each() {
     scene(Setup { fast_writes: true, ..calm() }, None, async |s| {
-        let Upload { key, id } = s.uploads("k", 1).await.remove(0);
-        let upload = s.w.objects(s.near).multipart(&s.bucket, &key, id).await.unwrap();
-        let store = |number: u16| {
-            let upload = upload.clone();
-            s.at(s.near, move |objects, _| async move {
-                let mut part = objects.draft_part(&upload, number);
-                part.body.write(&number.to_be_bytes()).await?;
-                part.commit(Etag::default(), None, None).await.map(drop)
-            })
-        };
-        stream::iter(1..=MAX_PARTS).map(store).buffered(64).try_collect::<()>().await.unwrap();
+        let upload = s.upload_of(MAX_PARTS).await;
+        let (key, id) = (upload.key.clone(), upload.id);
         s.move_apart().await;
         let reads = || s.w.net().traffic(|_, _, name| name == "Read").messages;
         let before = reads();
@@ -80,6 +87,33 @@ fn the_most_parts_take_no_call_each() {
         });
         assert_eq!(tail.await.unwrap().concat(), [8191u16, 8192, 8193, 8194].map(u16::to_be_bytes).concat());
     });
+}
+
+/// Known issue 83. With small limits a trip claims 8 blocks in place of 4,096, so these 160 stand for 80 GiB.
+#[test]
+fn a_completion_that_outlasts_its_clients_patience_ends_in_some_retry() {
+    const PARTS: u16 = 160;
+    let complete_with = |patience| {
+        scene(Setup { small_limits: true, ..calm() }, None, async |s| {
+            let upload = s.upload_of(PARTS).await;
+            s.move_apart().await;
+            for _ in 0..10 {
+                let (key, id) = (upload.key.clone(), upload.id);
+                let attempt = s.at(s.far, move |objects, bucket| async move {
+                    let numbers = Vec::from_iter(1..=PARTS);
+                    let (upload, parts) = objects.multipart_to_complete(&bucket, (&key, id), &numbers).await?;
+                    let completion = objects.complete(upload, parts.into_iter().flatten().collect(), UPLOADED);
+                    timeout(patience, completion).await.ok().transpose()
+                });
+                if attempt.await.unwrap().is_some() {
+                    return;
+                }
+            }
+            panic!("every retry began again");
+        })
+    };
+    complete_with(1000 * TRIP);
+    known_issue(Shows::Always, "every retry began again", || complete_with(15 * TRIP));
 }
 
 #[test]
