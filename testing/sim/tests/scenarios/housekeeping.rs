@@ -101,6 +101,26 @@ fn a_housekeeper_expires_objects_unasked_while_a_site_is_away() {
     );
 }
 
+/// Its notice and its promise stay behind.
+#[test]
+fn what_an_interrupted_pass_has_left_goes_in_the_next_daily_one() {
+    let long_ago = Rule { expiry: Some(Expiry::At(Date::from_micros(0))), ..Rule::default() };
+    with_rule(long_ago, async |w, bucket, [a, b, _]| {
+        put(w, a, bucket, b"old".into()).await.unwrap();
+        let stalled = w.net().hold(Calls::named("PrepareSwap").from(b));
+        w.objects(b).tidy_soon(bucket.clone());
+        stalled.catches(2).await;
+        w.restart(b).await;
+        stalled.release();
+        w.wait(60).await;
+        assert_eq!(get(w, a, bucket).await.unwrap(), b"old");
+        w.wait(20 * 60).await;
+        w.nodes().into_iter().for_each(|node| w.clock(node).set_error(24 * 60 * 60));
+        w.wait(21 * 60).await;
+        assert_eq!(get(w, b, bucket).await, None);
+    });
+}
+
 #[test]
 fn clocks_that_all_jump_ahead_expire_nothing_and_abort_no_upload() {
     crate::staging::needs_rule_without("rules_wait_for_the_proven_time", "steady_time", || {
