@@ -41,6 +41,8 @@ const STEADY_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// More than the proven time can be ahead of that of a node which takes writes: by what a blackout kept from being saved,
 /// and what a site that was cut off counted before it noticed.
 const PROOF_MARGIN: Duration = Duration::from_secs(10 * 60);
+/// After a blackout, nodes may start with the time at which they stopped, or an earlier one, until NTP corrects them.
+const LONGEST_BLACKOUT: Duration = Duration::from_secs(30 * 24 * 3600);
 
 /// What the time may be. The two are the same unless most clocks have jumped.
 #[derive(Clone, Copy, Debug)]
@@ -73,10 +75,12 @@ impl Times {
         self.earliest().min(if rule("locks_wait_for_the_proven_time") { proven } else { Date::MAX })
     }
 
-    /// The time from which a default retention counts, in whole seconds. It follows no jump of the clocks: one back would
-    /// shorten the retention, and one ahead would lock versions for years.
+    /// The time from which a default retention counts, in whole seconds. It follows no jump back, which would shorten
+    /// the retention. It follows one ahead only if that may be a correction, since any other would lock versions for years.
     pub fn of_new_locks(self) -> Date {
-        Date::from_seconds(self.steady.max(self.proven.unwrap_or(self.latest())).seconds() + 1)
+        let before = self.steady.max(self.proven.unwrap_or(self.latest()));
+        let may_be_right = self.median <= before + LONGEST_BLACKOUT && rule("default_follows_corrected_clocks");
+        Date::from_seconds(if may_be_right { before.max(self.median) } else { before }.seconds() + 1)
     }
 
     /// The time by which to drop records that have had their day. Of two clocks it waits for both.
