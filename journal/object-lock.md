@@ -32,6 +32,9 @@ Delete markers are not locked, as in S3. So a thief can bring pruned files back,
 
 - **A retention ends by the proven time, without the rules' margin of ten minutes.** That margin covers the date of an object, and a retention names its own date.
 - **A default counts from the steady time.** Objects are dated by the later of the two times, which is safe for a rule. For a lock it would turn a day of clocks that are 70 years ahead into 70 years of compliance.
+- **Except after a jump ahead of up to 30 days.** A tester cut all power for two days, started the nodes with slow clocks, and let NTP correct them. A default of one day then counted from before the cut, and ended at `confirm-time`.
+  No node can tell that correction from a wrong jump, so the error goes to the safe side: a lock may last 30 days too long. Following only where the steady time lies before the proven one would miss clocks that resume where they stopped.
+  A version that is made while all clocks are still behind counts from the start of the cut, since nobody knows better.
 
 ## Wrong guesses
 
@@ -44,8 +47,7 @@ Delete markers are not locked, as in S3. So a thief can bring pruned files back,
 - I took it that keeping every version was enough. An AI tester found no way to remove one in 23 kinds of request, but began an upload in parts and completed it later. S3 dates that by its start, so the guide's rescue
   fetched the thief's bytes. In a bucket with object lock it is now dated by its completion.
 - A step looked at the seal only when it read its head. The tester froze a gateway amid 120 requests and turned protection on: 15 of 33 deletions then removed a current version. The swap's prepare now heeds the seal too, at no cost.
-  An accept that is already on its way still passes (known issue 140). Refusing it needs the step in `AcceptSwap`, which is a new call. Even then, one that an absent replica took before the seal could surface later, as any failed write can.
-  Only a fence on all three replicas would stop that, and the switch would then not work with a site away.
+  An accept that was already on its way still passed. I thought that only a fence on all three replicas could stop that, but [a quorum's promises](bug-140-steps-under-way.md) are enough.
 
 ## What we measured
 

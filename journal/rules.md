@@ -83,6 +83,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | And always, even if the key of the same name is deleted | `tombstone_is_no_common_prefix`, `prefix_outlasts_the_tombstone_of_its_name` | `every_listing_shows_a_folder_whose_own_key_is_deleted`, `every_listing_shows_every_folder_while_its_bucket_moves` |
 | A proposer that keeps losing goes before younger ones | `oldest_proposer_goes_first` | `so_they_do_before_an_upgrade_has_ended` |
 | Replicas let the oldest request go first, also where ballots are ahead of the clock | `oldest_ticket_goes_first` | `six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead` |
+| Turns by leads work there too | `turns_follow_ballots_that_are_ahead` | `so_they_do_before_an_upgrade_has_ended` |
 | A node's changes of one register share a ballot | `changes_share_a_ballot` | `twenty_changes_through_each_of_twelve_sites_all_take_effect_in_one_order` |
 | So do a site's | `site_shares_a_ballot` | `changes_through_120_nodes_at_once_all_succeed` |
 | A rider's result is that of a chosen ballot | `rider_heeds_only_its_last_ballot` | `a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_that_was_chosen` |
@@ -456,6 +457,9 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Nor by wrong clocks | `locks_wait_for_the_proven_time` | `no_clock_ends_a_retention` |
 | A new default holds at once | `change_of_lock_seals_the_shards` | `a_new_default_holds_through_a_gateway_that_has_not_heard_of_it` |
 | Also for a step that has read its head | `step_heeds_a_later_seal` | `a_step_that_read_its_head_before_a_rolling_default_goes_by_it` |
+| And for one that has its promises | `new_default_buries_stale_steps`, `stale_steps_of_the_old_set_are_buried`, `step_heeds_a_later_record` | those in `versions/locks.rs` that begin with `so_does_one` |
+| No open ballot is overlooked, or outlasts its burial | `survey_of_ballots_seals_first`, `unanswered_promise_is_open`, `entry_on_one_replica_is_open`, `ballot_is_open_until_a_quorum_has_resolved_it`, `burial_passes_the_promise` | the model `open_ballots.rs` |
+| A default counts from clocks that were corrected | `default_follows_corrected_clocks` | `a_default_counts_from_the_right_time_once_the_clocks_are_corrected` |
 | A rolling default protects old files | `rolling_default_keeps_the_current_version`, `rolling_default_keeps_what_is_replaced`, `rolling_default_outlasts_its_end` | the two in `versions/locks.rs` that name it |
 
 ## Multipart uploads and copies

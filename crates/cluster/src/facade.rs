@@ -210,6 +210,16 @@ impl Cluster {
         self.table.fence(shard, prefix, seal, limit).await
     }
 
+    pub async fn open_ballots(
+        &self,
+        shard: PartitionId,
+        set: BucketId,
+        seal: u64,
+        from: Bytes,
+    ) -> Result<(Vec<(Key, Watermark)>, Option<Bytes>)> {
+        self.table.open_ballots(shard, set, seal, from).await
+    }
+
     pub async fn seal_all_and_digest(
         &self,
         shard: PartitionId,

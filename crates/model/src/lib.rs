@@ -14,6 +14,7 @@ pub mod id;
 pub mod layout;
 pub mod lock;
 pub mod mutation;
+pub mod open_ballots;
 pub mod position;
 pub mod quorum;
 pub mod ranges;

@@ -17,6 +17,7 @@ mod fresh_start;
 mod leases;
 mod listings;
 mod moves;
+mod open_ballots;
 mod registers;
 mod removed_rules;
 mod shard_moves;

@@ -1,7 +1,8 @@
 //! Giving a bucket [object lock](cobble_model::lock), and changing its default.
 //!
 //! Invariant: a bucket with object lock has versioning enabled, since one register holds both. A request that begins after
-//! a change has been answered goes by it, as with [versioning](crate::buckets::versioning).
+//! a change has been answered goes by it, as with [versioning](crate::buckets::versioning). One that began before has
+//! replaced its version by then, or goes by the change too.
 
 use std::sync::Arc;
 
@@ -29,6 +30,9 @@ impl Objects {
         // Also if nothing has changed, since whoever made the change may have failed here.
         if rule("change_of_lock_seals_the_shards") {
             self.seal_with_step(&changed).await?;
+            if default.is_some() && rule("new_default_buries_stale_steps") {
+                Box::pin(self.bury_stale_steps(&changed)).await?;
+            }
         }
         Ok(Arc::new(changed))
     }

@@ -4,6 +4,7 @@
 //! record to be out of date in a way that matters. Otherwise the request starts again with a newer record. A bucket at
 //! rest pays one comparison.
 
+pub(crate) mod burial;
 pub(crate) mod freezing;
 pub(crate) mod intent;
 pub(crate) mod notes;

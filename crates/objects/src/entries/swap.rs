@@ -170,6 +170,17 @@ impl Objects {
         key: &str,
         confirming: Option<Arc<Provisional>>,
     ) -> Result<bool> {
+        self.renew_object_above(bucket, key, confirming, Watermark::default()).await
+    }
+
+    /// The same, under a stamp that passes `least`.
+    pub(crate) async fn renew_object_above(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        confirming: Option<Arc<Provisional>>,
+        least: Watermark,
+    ) -> Result<bool> {
         let key = bucket.object_key(key);
         let test = |current: Option<(Stamp, &Bytes)>| {
             current.is_some_and(|(_, head)| confirming.is_none() || Provisional::of(&key, head) == confirming)
@@ -183,6 +194,7 @@ impl Objects {
             keeps_blocks: true,
             frees_room: true,
             passes_fence: true,
+            least,
             ..Swap::new(None, &test)
         };
         let sighted = confirming.as_ref().map(|it| it.permit);
@@ -221,6 +233,7 @@ impl Objects {
         (swap, progress): (&mut Swap<'_>, &mut SwapProgress),
         upload: Option<&Upload>,
     ) -> Result<(Key, SwapOutcome)> {
+        let judged_by = bucket.settings.lock;
         let (mut bucket, mut place, mut redirected) = (self.latest(bucket).into_owned(), key.clone(), None);
         loop {
             if progress.first_attempt().is_none() {
@@ -232,7 +245,10 @@ impl Objects {
                     return Err(Error::PreconditionFailed);
                 }
             }
-            if !swap.passes_fence && bucket.is_fenced_against(&place) {
+            // A set of shards that is newer than a change of the lock has no seal that tells of it.
+            let is_stale =
+                swap.latest_step.is_some() && bucket.settings.lock != judged_by && rule("step_heeds_a_later_record");
+            if is_stale || (!swap.passes_fence && bucket.is_fenced_against(&place)) {
                 progress.meet_fence();
             }
             swap.least = swap.least.max(bucket.least_stamp());

@@ -27,10 +27,11 @@ use cobble_model::{
 };
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{
     Bucket, BucketSettings, Error, Objects, Result,
+    entries::burial::BURIALS_AT_ONCE,
     schema::note::{NOTE, Subject, TARGETS, Target},
 };
 
@@ -41,10 +42,6 @@ const BYTES_IN_NOTICE: u64 = 12 << 10;
 /// So many are recalled at once. A pass that has more under way has found room for bulk work, and so will their recall.
 const FEW_NOTICES: Limit = Limit::new(4, 1);
 const MANY_NOTICES: usize = 256;
-/// A member waits for these.
-const BURIALS_AT_ONCE: usize = 64;
-/// How often the burial of one key may lose to others who change it.
-const BURIAL_ATTEMPTS: u32 = 8;
 /// Nodes of 0.3 post no notices. They go on deleting for this long after they have read the rules.
 const LEASE_OF_0_3: Duration = Duration::from_secs(3);
 
@@ -239,23 +236,16 @@ impl Objects {
 
     /// Stores the target again as it is, unless it is gone.
     async fn bury_deletions(&self, bucket: &Arc<Bucket>, target: Target) -> Result<()> {
-        for attempt in (0..BURIAL_ATTEMPTS).filter(|_| rule("recall_buries_deletions")) {
-            let began = Instant::now();
-            let is_buried = match &target {
-                Target::Object(key) => self.renew_object(bucket, key, None).await.map(|_| true),
-                Target::Upload(key, id) => match self.find_multipart(bucket, key, *id).await? {
-                    Some(it) => self.change_upload(&it, Some(it.progress.clone())).await,
-                    None => Ok(true),
-                },
-            };
-            match is_buried {
-                Ok(true) => break,
-                Ok(false) | Err(Error::Contended | Error::Conflict) if attempt + 1 < BURIAL_ATTEMPTS => {
-                    self.cluster.back_off(began, attempt).await;
-                }
-                outcome => return outcome.and(Err(Error::Contended)),
+        match &target {
+            _ if !rule("recall_buries_deletions") => Ok(()),
+            Target::Object(key) => self.bury_swaps_of(bucket, key, Default::default()).await,
+            Target::Upload(key, id) => {
+                let store_again = || async {
+                    let Some(it) = self.find_multipart(bucket, key, *id).await? else { return Ok(true) };
+                    self.change_upload(&it, Some(it.progress.clone())).await
+                };
+                self.bury_by(store_again).await
             }
         }
-        Ok(())
     }
 }

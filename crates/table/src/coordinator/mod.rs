@@ -10,6 +10,7 @@ mod fence;
 mod list;
 mod lookup;
 mod median;
+mod open_ballots;
 mod quorum;
 mod read;
 mod register;
@@ -102,6 +103,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     acknowledged::routes(router);
     site_cache::routes(router);
     fence::routes(router);
+    open_ballots::routes(router);
     riders::routes(router);
     tally::routes(router);
 }

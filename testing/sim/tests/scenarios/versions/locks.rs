@@ -5,10 +5,11 @@ use std::sync::Arc;
 use cobble_model::{
     lock::{Authority, DefaultRetention, Locked, Mode, Period},
     mutation,
+    shard_move::Stage,
 };
 use cobble_objects::{Bucket, DAY, Error, Quota, Removal, VersionId, VersionRule, Versioning};
-use cobble_sim::{Calls, Failure, Setup, Shows, known_issue, needs_rule};
-use futures::future::join;
+use cobble_sim::{Calls, Failure, Setup, needs_rule};
+use futures::future::{join, join_all};
 use tokio::time::{Duration, sleep};
 
 use super::{Scene, calm, scene_in, unversioned};
@@ -169,10 +170,103 @@ fn a_step_that_read_its_head_before_a_rolling_default_goes_by_it() {
     needs_rule("step_heeds_a_later_seal", || stalls_over_the_switch("PrepareSwap"));
 }
 
-/// Known issue 140.
 #[test]
 fn so_does_one_that_had_been_sent_already() {
-    known_issue(Shows::OnSomeDraws, "is unprotected", || stalls_over_the_switch("AcceptSwap"));
+    needs_rule("new_default_buries_stale_steps", || stalls_over_the_switch("AcceptSwap"));
+}
+
+#[test]
+fn so_does_one_that_lies_on_a_replica_which_is_away() {
+    needs_rule("new_default_buries_stale_steps", || {
+        scene_in(calm(), async |s| {
+            let ([_, id], away) = ([s.put().await, s.put().await], s.w.replicas("")[2]);
+            s.w.converge().await;
+            let others =
+                [0, 1].map(|it| s.w.net().hold(Calls::named("AcceptSwap").from(s.far).to(s.w.replicas("")[it])));
+            let switch = async {
+                join_all(others.iter().map(|it| it.catches(1))).await;
+                s.w.wait(1).await;
+                s.w.crash(s.far);
+                s.w.crash(away);
+                s.set_default(Some(ROLLING)).await;
+            };
+            assert!(join(s.w.delete_versions(s.far, &s.bucket, "k", &[id]), switch).await.0.is_err());
+            drop(others);
+            s.w.heal().await;
+            s.w.converge().await;
+            assert!(s.is_kept(id).await, "the version that was current is unprotected");
+        })
+    });
+}
+
+#[test]
+fn so_does_one_in_the_old_shards_of_a_move() {
+    for call in ["PrepareSwap", "AcceptSwap"] {
+        needs_rule("stale_steps_of_the_old_set_are_buried", || {
+            scene_in(calm(), async |s| {
+                let [_, id] = [s.put().await, s.put().await];
+                // The move goes no further while it cannot compare the old shard's replicas.
+                let comparing = s.w.net().hold(Calls::named("Count"));
+                s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
+                let known = || s.w.known_record(s.far, &s.bucket);
+                while known().moving_to().is_none_or(|(stage, _)| stage != Stage::Draining) {
+                    sleep(Duration::from_millis(5)).await;
+                }
+                let stalled = s.w.net().hold(Calls::named(call).from(s.far));
+                let switch = async {
+                    stalled.catches(2).await;
+                    s.set_default(Some(ROLLING)).await;
+                    stalled.release();
+                };
+                drop(join(s.w.delete_versions(s.far, &known(), "k", &[id]), switch).await);
+                comparing.release();
+                assert!(s.is_kept(id).await, "the version that was current is unprotected");
+            })
+        });
+    }
+}
+
+#[test]
+fn so_does_one_that_goes_on_in_shards_which_are_newer_than_the_default() {
+    needs_rule("step_heeds_a_later_record", || {
+        scene_in(calm(), async |s| {
+            let [_, id] = [s.put().await, s.put().await];
+            let stalled = s.w.net().hold(Calls::named("PrepareSwap").from(s.far));
+            let switch = async {
+                stalled.catches(2).await;
+                s.set_default(Some(ROLLING)).await;
+                s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
+                while s.w.known_record(s.near, &s.bucket).moving_to().is_some_and(|(stage, _)| stage < Stage::Copying) {
+                    sleep(Duration::from_millis(5)).await;
+                }
+                stalled.release();
+            };
+            drop(join(s.w.delete_versions(s.far, &s.bucket, "k", &[id]), switch).await);
+            assert!(s.is_kept(id).await, "the version that was current is unprotected");
+        })
+    });
+}
+
+#[test]
+fn a_new_default_stores_only_those_keys_again_that_have_a_step_under_way() {
+    scene_in(Setup { small_limits: true, ..calm() }, async |s| {
+        for key in ["a", "b", "c", "d", "e", "f", "g"] {
+            s.mark(key).await;
+        }
+        s.w.converge().await;
+        let stalled = s.w.net().hold(Calls::named("AcceptSwap").from(s.far));
+        let steps = join_all(["b", "c", "g"].map(|key| s.w.put_marker(s.far, &s.bucket, key)));
+        let [near, other] = [s.near, s.w.replicas("")[1]].map(|it| s.w.site_of(it));
+        let swaps = || s.w.net().traffic(|from, to, name| (from, to, name) == (&near, &other, "AcceptSwap")).messages;
+        let switch = async {
+            stalled.catches(9).await;
+            let before = swaps();
+            s.set_default(Some(ROLLING)).await;
+            assert_eq!(swaps() - before, 3);
+            stalled.release();
+        };
+        join(steps, switch).await;
+    })
 }
 
 #[test]
@@ -200,6 +294,21 @@ fn a_default_counts_from_the_right_time_while_all_clocks_are_wrong() {
             assert!((due..due + DAY / 24).contains(&lock.retention.unwrap().until), "{lock:?}");
         })
     }
+}
+
+/// The clocks stood still in a blackout of two days, and NTP has just corrected them.
+#[test]
+fn a_default_counts_from_the_right_time_once_the_clocks_are_corrected() {
+    needs_rule("default_follows_corrected_clocks", || {
+        with_lock(calm(), Some(FOR_A_DAY), async |s| {
+            s.w.wait(60).await;
+            let due = s.w.objects(s.near).now() + 3 * DAY;
+            set_clocks(s.w, &s.w.nodes(), 48 * 3600).await;
+            s.put().await;
+            let lock = s.w.objects(s.near).get(&s.bucket, "k").await.unwrap().unwrap().attributes.lock;
+            assert!((due..due + DAY / 24).contains(&lock.retention.unwrap().until), "{lock:?}");
+        })
+    });
 }
 
 #[test]
