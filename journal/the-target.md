@@ -17,7 +17,7 @@ First, on three machines: can one virtual machine forward all the packets of a s
 
 ## The answers
 
-1. **No.** No answer of 36 million was wrong, but 2 to 4% of the requests failed at the whole peak, and 18% while nodes were added. Half the peak
+1. **No.** No answer of 38 million was wrong, but 2 to 4% of the requests failed at the whole peak, and 18% while nodes were added. Half the peak
    failed nothing while all was well, and its PUTs missed the bar. The machines were poor, so the share on good ones is not known.
 2. **Yes: 974 of 2.1 million,** all but 4 in a cut that began before the stand-ins had caught up.
 3. **Not shown.** Three quarters of the late entries were made in 6 minutes, a pace at which all would take 8.
@@ -96,7 +96,7 @@ gateways logged seven eighths of the refusals, and seven eighths said that a nod
 
 **Convergence.** The 80 s under load moved 5 of 1,748 partitions. With the limits lifted, the rest took 230 s. Then 547 of 15.7 million keys were not settled. The five that
 the judge named had one version in three sites, and lacked blocks only in Athens, where a stand-in votes without them. The others were not looked at.
-Nine slow nodes were still being inspected when the last reads began, and those reads were stopped after 70 s, so not every key was read again.
+Nine slow nodes were still being inspected when the last reads began, and those reads were stopped after 70 s, so not every key was read again. Of those 1.7 million, none was wrong and 1,085 timed out, probably at the lost machine, which was still among their endpoints.
 
 ## Late third copies
 
