@@ -32,6 +32,21 @@ Five nodes in network namespaces, three of them in a site with a cap of 5 Mbit/s
 | Six, at three nodes | 505 | 4.7 | 4.2 | 9 ms, 31 ms |
 | The same, while a PUT's blocks leave the site | 402 | 4.95 | 0.55 | 9 ms, 41 ms |
 
+### On a real uplink, with clients outside
+
+`tests/outside_clients.py uplink --mbit 20 --round-trip-ms 60`, with the code of `207c609`, one run on a busy machine. Two visitors download from a site of three nodes, where a member makes 400 requests of 5 kB of each kind. None failed.
+
+| Cap | Downloads, Mbit/s | GET p50 / p99, ms | PUT |
+|---|---|---|---|
+| none, idle | 0 | 135 / 148 | 201 / 285 |
+| none | 19.4 | 472 / **1,170** | 667 / **2,065** |
+| 16 | 15.2 | 145 / **268** | 230 / **453** |
+
+The cap holds, and the medians with it. **The bar of 1.5 times the idle p99 is missed:** 1.6 to 1.8 times with the cap, and 7 to 8 without, where TCP fills the router's queue.
+Pacing downloads by the line's measured rate would need no cap, and was not tried.
+
+A first run let clients follow the name. They then received 37 Mbit/s, more than the line carries, so some had been led to other sites. That run was discarded.
+
 ## What it costs
 
 - With a cap, a write to a client passes through one more task, and a site at its cap sends 100 reports a second to each node over its LAN. With none, a write takes one more read lock.

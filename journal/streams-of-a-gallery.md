@@ -28,7 +28,23 @@ Chromium loads a page of 200 pictures of 26 kB. It and three sites are all 150 m
 
 A plain server was not measured on these links. One visitor can hold all of a node's loans, and the others then have their 16.
 
-## Presigned URLs still get HTTP/1.1
+## Presigned URLs get HTTP/1.1 at the S3 name
 
 They share their host name with S3 tools and with browsers' uploads, and the protocol is chosen before any request is seen. Writes need HTTP/1.1 for [their probes](given-up-probes.md).
 A way that is still untried: offer HTTP/2 only to a browser's TLS hello, and reset each write with `HTTP_1_1_REQUIRED`. It needs a trial in Safari and Firefox first, or their uploads could break.
+
+## So websites' names take them too
+
+Those names already have HTTP/2, a wildcard certificate and no writes. A presigned GET or HEAD of an object at `BUCKET.web.DOMAIN` now goes to S3, and waits for streams as a visitor does.
+No S3 client sees a change. The price is that an application must sign for that name.
+
+`tests/outside_clients.py gallery`, with the code of `207c609`: the same pictures, 100 ms apart, on lines of 100 Mbit/s. Medians of three visits, in ms. The bar is the plain server's time and 200.
+
+| | First visit | Later visit, nothing cached |
+|---|---|---|
+| A plain server of HTTP/2 (Node) | 1,620 | 955 |
+| A website | **2,033** | 961 |
+| Presigned for the website's name | 1,815 | 974 |
+| Presigned for the S3 name | **9,888 once, twice over 10,000** | **9,017** |
+
+A first visit needs a quorum for the page and another for the pictures, which is the whole allowance. It also asks a far name server, where the plain server's name came from beside the resolver.
