@@ -35,10 +35,15 @@ Two or three runs shared five cores. The machine's load average was 6 to 189.
 **Wrong guesses.** To show issue 140 more often we first turned the switch on more often. That found nothing in 98 switches. Holding one gateway's messages found it in both runs.
 We also took `jumps_about` for a return of [starved settings](bug-61-settings-starved.md) over long links. Its links are short, and the trips were long for want of CPU. Whether long links alone do the same is not tested.
 
+## After the last fixes
+
+`a2a88fc` has [the fix of issue 140](bug-140-steps-under-way.md). 7 runs had no breach, and `new_held` lost none of 560 versions: new_full 102005, new_held 102001, new_held 102003, new_restarts 102007, new_stand_ins 102008, new_storm 102004, roll_new 102002.
+
 ## A second reading of changed tests
 
-The stagings in `swaps.rs`, the model in `versions.rs` and the test of the operators' guide are as strict as before. The price of skipped names changed no test, but was fitted to three and is not measured. Two checks were lost:
+The stagings in `swaps.rs`, the model in `versions.rs` and the test of the operators' guide are as strict as before. The price of skipped names changed no test, but was fitted to three and is not measured. Three checks were lost:
 
+- The bound of 6 s on a far change of tags in `rivals.rs` is now marked as a known issue that shows rarely, so the gate demands only that the change succeeds.
 - `15fe1ff` took `rolling_default_keeps_what_is_replaced` from the bugs that random runs must find. 18 of 30 seeds find it, and a scenario still needs the rule.
 - The deleted test of an upgrade from 0.2 was the only one in which a command refuses a name that two accounts share.
 
