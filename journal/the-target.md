@@ -108,7 +108,7 @@ These are read between samples 30 s apart. The oldest had then waited 19 minutes
 40% full. Members paid for it, as the table above shows.
 
 **Late blocks are hidden while any partition moves.** The metric fell from 36,568 to 0 when a stand-in took 51 partitions, and stayed there. `late_copies` reports no blocks on any node during a move,
-though only those of the moving partitions have three old copies. This is not mended, and has no test.
+though only those of the moving partitions have three old copies. This is known issue 170.
 
 ## A dead machine and an absent site
 

@@ -67,7 +67,11 @@ fn the_first_seeds_with_object_lock_keep_every_promise() {
     find_planted_bugs(
         &mixes[0],
         ANY_FAILURE,
-        &[("removal_heeds_the_lock", 0), ("step_follows_the_head_that_it_read", 0)],
+        &[
+            ("removal_heeds_the_lock", 0),
+            ("step_follows_the_head_that_it_read", 0),
+            ("rolling_default_keeps_what_is_replaced", 1),
+        ],
     );
 }
 
