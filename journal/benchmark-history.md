@@ -629,7 +629,7 @@ With `--objects 200000`, of 16 bytes each:
 | Refused p99, s | 0.5 | 0.28, 0.25 | **4.1, 4.2** |
 | All is normal again after, s | 5 | 5, **6** | **10 or more** |
 
-Short of CPU, a node [holds back a flood's refusals](protocols/overload.md#limits). At 5 times that fills the clients' 18,000 connections, so most attempts are never sent.
+Short of CPU, a node [holds back a flood's refusals](../docs/protocols/overload.md#limits). At 5 times that fills the clients' 18,000 connections, so most attempts are never sent.
 
 ### Twelve sites at one key
 

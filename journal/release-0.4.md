@@ -131,3 +131,43 @@ The judge asks for linearizable keys, which Garage does not promise, and our sho
 | Large p99 in s, cut | 4.4, 4.9 / 3.6, 5.5 / 4.5, 7.6 / 4.3, 5.4 / 8.3, 11.2 / 4.9, 10.6 | 15 to failed, failed |
 | Failed at connected sites | 0 | 112 / 121 / 207 / 97 / 98 / 127 |
 | Wrong answers | 0 | 0 / 1 / 1 / 0 / 1 / 0 |
+
+## Third sitting: the release's code
+
+The product is that of `a2a88fc4`, but for a few lines that read SMART attributes. No request failed, no answer was wrong, and no run was void. `peak` and `homes` are as in the second sitting, side by side with 0.3.
+
+| GET, PUT | 0.4 | 0.3 |
+|---|---|---|
+| `peak`, small p99: healthy | 277, 269 / 276, 270 / 275, 265 | 275, 267 / 276, 266 / 275, 268 |
+| Cut, trips | 1.02, 1.10 / 1.00, 1.04 / 1.01, 1.05 | 1.00, 0.96 / 1.10, 1.04 / 0.96, 1.10 |
+| Choked, trips | 1.04, 1.00 / 1.03, 1.03 / 1.03, 1.05 | 1.06, 1.09 / 1.06, 1.04 / 1.03, 1.05 |
+| The worst 5 s | 306, 316 / 291, 308 / 306, 306 | 310, 317 / 310, 312 / 307, 313 |
+| The worst site's p99, cut | 503, 585 / 338, 505 / 313, 632 | 312, 499 / 498, 496 / 507, 429 |
+| CPU for a request, µs | 1,769 / 1,715 / 1,642 | 1,676 / 1,712 / 1,579 |
+| WAN bytes for a request | 4,829 / 4,725 / 4,942 | 4,897 / 4,765 / 4,695 |
+| The largest node, MiB | 121 / 122 / 122 | 116 / 116 / 107 |
+| `homes`, cut, trips | 0.93, 0.95 / 0.93, 1.03 / 1.02, 1.03 | 0.93, 0.96 / 0.93, 1.03 / 0.93, 0.95 |
+| Choked | 0.93, 0.94 / 0.93, 0.99 / 0.93, 0.92 | 0.93, 0.91 / 0.94, 0.95 / 0.91, 0.92 |
+
+| 0.4 alone | |
+|---|---|
+| WAN bytes of a GET, and a PUT | 400, 1,036 / 406, 1,032 / 406, 1,035 |
+| `lines` at half, in trips: healthy; cut; healed; choked. The host withheld 61 s of CPU | 1.38, 1.50; 1.10, 1.13; 1.34, 1.43; 1.26, 1.24 |
+| `photos`, small p99: idle links; cut; choked | 275, 264; 309, 292; 340, 270 |
+| Its large p99 during the cut, s | 1.9, 3.8 |
+| `grow-lines`, in trips: at rest; adding; removing | 1.10, 1.61; 1.10, 1.68; 1.10, 1.70 |
+| Of keys that are being rewritten | 1.33, 2.08; 1.21, 2.19; 1.34, 2.19 |
+| One upload and download, % of the line | 78, 85 |
+| Idle traffic of each of 120 nodes, B/s | 886 |
+
+`homes` at a quarter, the operations and the large buckets' pages are also of this sitting. Up to five clusters shared ten cores for the operations, each with some rows (`--only`). We stopped `large-bucket` after 280 s, before its deletions and jobs.
+The whole peak of `homes` in slow motion is of `3936f8b`, and [the target's run](the-target.md) of `149164c`.
+
+## What got worse
+
+We traced none of these.
+
+- **A GET's bytes miss their bar of 400,** which 0.3 met.
+- **`lines` at half missed 1.25 trips when choked in two runs of four.** The host withheld CPU in both, but 0.3 held 1.18 in a run that lost as much as the milder one.
+- **GETs of rewritten keys missed 1.5 trips during a move in one valid run of two.**
+- **Idle traffic is five times that of 0.2,** which was 174 B/s, and is near its bar of 1,000. We did not measure 0.3's.
