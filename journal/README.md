@@ -190,6 +190,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-100-late-disks.md](bug-100-late-disks.md): a disk that came after `accept-loss` lost blocks
 - [bug-110-inherited-uploads.md](bug-110-inherited-uploads.md): an upload that an early build left half completed was made again
 - [bug-120-lost-deletions.md](bug-120-lost-deletions.md): why `accept-loss` keeps an object whose deletion and references were both lost
+- [bug-140-steps-under-way.md](bug-140-steps-under-way.md): how a new default of object lock stops the steps that are under way, with a site away too
+- [last-mends-of-0.4.md](last-mends-of-0.4.md): sign-ins, alerts, SMART, drains and the switch of formats
 - [bug-idle-dead-disk.md](bug-idle-dead-disk.md): an idle node did not notice a dead disk
 - [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why no program can tell
 - [bug-82-date-of-an-upload.md](bug-82-date-of-an-upload.md): an upload in parts was dated by its end

@@ -61,6 +61,7 @@ races with the poll. Now a quota in the kernel passes 9 MB and then a trickle, u
 Both runs had been put in the background, and the shell that started them ended during the freeze. Doing that on purpose killed the frozen node in two tries of two. Use `setsid` for a run in the background.
 
 **What is left.** Some fault tests bound a wait, since the wait is the bug: 2 s in `test_neighbours.py`, and 5 and 10 s in `test_revocations.py`. Their limits are unchanged, and they passed in every run here.
+The first has since failed twice, both times with other work on the machine. At `a2a88fc` a read took 3.3 s beside another member's batch deletions. That is not traced.
 
 Among the `slow` tests, `test_an_order_outlasts_an_authority_that_refuses_half_of_all_nonces` failed in one run of five, and got no certificate. That is not traced. We suspect that
 four tries are too few for a step of several requests, when half of all requests are refused.
