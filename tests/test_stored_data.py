@@ -53,7 +53,7 @@ def check(cluster, stored):
     assert read(cluster.s3(key=rotated), "limited", "only") == b"one"
 
 
-@pytest.mark.parametrize("name", ["0.2.0-by-way-of-0.3.0", "6f2fd36", "0.3.0"])
+@pytest.mark.parametrize("name", ["0.2.0-by-way-of-0.3.0", "6f2fd36", "0.3.0", "0.4.0"])
 def test_folders_that_an_earlier_program_wrote_open_whole(new_cluster, name):
     cluster, path = new_cluster(), ARCHIVES / f"{name}.tar.xz"
     with tarfile.open(path) as archive:
