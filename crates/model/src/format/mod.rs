@@ -26,8 +26,10 @@ impl Format {
     pub const RELEASE_0_3: Self = Self(7);
     /// All that release 0.4 adds.
     pub const RELEASE_0_4: Self = Self(8);
+    /// All that release 0.5 adds.
+    pub const RELEASE_0_5: Self = Self(9);
     /// The newest that this release reads.
-    pub const NEWEST: Self = Self::RELEASE_0_4;
+    pub const NEWEST: Self = Self::RELEASE_0_5;
 
     /// Whether this release can work in it.
     pub fn is_supported(self) -> bool {
