@@ -190,6 +190,10 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-100-late-disks.md](bug-100-late-disks.md): a disk that came after `accept-loss` lost blocks
 - [bug-110-inherited-uploads.md](bug-110-inherited-uploads.md): an upload that an early build left half completed was made again
 - [bug-120-lost-deletions.md](bug-120-lost-deletions.md): why `accept-loss` keeps an object whose deletion and references were both lost
+- [bug-306-confirmed-time.md](bug-306-confirmed-time.md): `confirm-time` ended locks and expired new objects
+- [bug-308-settings-that-read-as-on.md](bug-308-settings-that-read-as-on.md): protection that had failed read as on
+- [bug-312-408-forced-deletions.md](bug-312-408-forced-deletions.md): `bucket delete` destroyed what it had not shown
+- [bug-320-retention-that-has-ended.md](bug-320-retention-that-has-ended.md): an upload escaped the bucket's lock
 - [bug-140-steps-under-way.md](bug-140-steps-under-way.md): how a new default of object lock stops the steps that are under way, with a site away too
 - [last-mends-of-0.4.md](last-mends-of-0.4.md): sign-ins, alerts, SMART, drains and the switch of formats
 - [bug-idle-dead-disk.md](bug-idle-dead-disk.md): an idle node did not notice a dead disk

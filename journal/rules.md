@@ -34,6 +34,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Not even after the other has restarted | `restart_takes_back_no_date` | `not_even_if_the_only_other_node_then_restarts_and_takes_its_time`, `nor_if_the_node_whose_clock_has_crept_restarts_after_that` |
 | Nor does it stamp anything in the past | `time_heeds_the_calendar` | `a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_the_past` |
 | No clocks bring an expiry forward | `rules_wait_for_the_proven_time` | `clocks_that_are_ahead_expire_nothing_early_after_a_blackout`, `clocks_that_are_slewed_ahead_bring_no_expiry_forward` |
+| Nor does confirming the time | `confirmed_time_ages_nothing_newer`, `confirmed_time_is_the_operators` | `confirming_the_right_time_expires_only_what_is_older_than_the_blackout`, `a_time_that_the_operators_clock_does_not_show_is_not_confirmed` |
 | Not by dating back either | `no_date_before_the_proven_time` | `clocks_that_are_all_behind_make_nothing_expire_early_once_they_are_set_right` |
 | Retired sites do not stop the calendar | `calendar_counts_the_layouts_sites` | `rules_lose_no_time_once_half_of_the_sites_have_retired` |
 | No clocks revive a URL or a key | `what_ran_out_stays_so` | `clocks_that_go_back_in_a_blackout_revive_nothing` |

@@ -79,11 +79,11 @@ export function restrictions({ place, name, state, quota, suspending, deleting, 
     },
     ...more,
   });
-  // It is counted again now, and the node refuses if there is more by the time that the operator has agreed.
+  // It is counted again now, and the node refuses if it has changed by the time that the operator has agreed.
   const askToDelete = async () => {
     const details = await get(place).catch(() => null);
     if (!details) return refresh();
-    const shown = { buckets: details.buckets ?? [name], ...details.usage };
+    const shown = { buckets: details.buckets ?? [name], ...details.usage, fingerprint: details.fingerprint };
     const what = `${counted(shown.objects, "object")} of ${bytes(shown.bytes)} in ${counted(shown.buckets.length, "bucket")}`;
     restrict("Delete", deleting(what), { isGrave: true, typed: name }, shown)();
   };

@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::{
     BlockBacklog, Cluster, Contact, Direction, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord, Rank,
-    Restamp, Result, Room, Swap, SwapOutcome, SwapProgress, Tally, Times, Upload, Written,
+    Restamp, Result, Room, ShardTally, Swap, SwapOutcome, SwapProgress, Times, Upload, Written,
 };
 
 impl Cluster {
@@ -87,8 +87,12 @@ impl Cluster {
         self.peers.time_to_confirm()
     }
 
-    pub fn confirm_time(&self) -> Result<Date> {
-        self.peers.confirm_time()
+    pub fn confirm_time(&self, now: Date) {
+        self.peers.confirm_time(now)
+    }
+
+    pub async fn end_of_blackout(&self) -> Option<Date> {
+        self.peers.end_of_blackout().await
     }
 
     pub async fn round_trips_from(&self, site: &Site) -> BTreeMap<Site, Duration> {
@@ -167,12 +171,7 @@ impl Cluster {
         self.settings.tuning.collection_delay / 2
     }
 
-    pub async fn tally(
-        &self,
-        shard: PartitionId,
-        bucket: BucketId,
-        kinds: [Kind; 3],
-    ) -> Result<([Tally; 3], bool, u64)> {
+    pub async fn tally(&self, shard: PartitionId, bucket: BucketId, kinds: [Kind; 3]) -> Result<ShardTally> {
         self.table.tally(shard, bucket, kinds).await
     }
 

@@ -41,8 +41,8 @@ use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};
 pub use cobble_table::{
     EntryBacklog,
     coordinator::{
-        Found, ListQuery, Listed, Listing, Outcome as SwapOutcome, Progress as SwapProgress, Restamp, ShardIs, Swap,
-        Swapped, Test, Written,
+        Found, ListQuery, Listed, Listing, Outcome as SwapOutcome, Progress as SwapProgress, Restamp, ShardIs,
+        ShardTally, Swap, Swapped, Test, Written,
     },
     replica::{Rank, Tally, rows::LAYOUT_ROW},
 };

@@ -23,6 +23,7 @@ pub mod register;
 pub mod safety;
 pub mod shard_move;
 pub mod shards;
+pub mod skipped_time;
 pub mod swap;
 pub mod tree;
 pub mod turns;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Date, mutation::rule};
+use crate::{Date, mutation::rule, skipped_time::Proven};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Mode {
@@ -64,19 +64,21 @@ impl Lock {
         *self != Self::default()
     }
 
-    /// Here and below, `proven` is a time that has certainly come.
-    pub fn check_removal(&self, proven: Date, authority: Authority) -> Result<(), Locked> {
+    /// `made` is the version's date.
+    pub fn check_removal(&self, (now, made): (Proven, Date), authority: Authority) -> Result<(), Locked> {
         if authority == Authority::Operator || !rule("removal_heeds_the_lock") {
             return Ok(());
         } else if self.hold == Some(true) {
             return Err(Locked::Held);
         }
         let kept = self.kept_until.map(|until| Retention { mode: Mode::Compliance, until });
-        let binding = self.retention.into_iter().chain(kept).filter(|it| it.binds(proven, authority));
+        let kept = kept.filter(|it| it.binds(now.for_any_since(made), authority));
+        let binding = self.retention.filter(|it| it.binds(now.for_retention(made), authority)).into_iter().chain(kept);
         binding.max_by_key(|it| it.until).map_or(Ok(()), |it| Err(Locked::Retained(it)))
     }
 
-    /// With another retention, or none. One that binds can only be made longer.
+    /// With another retention, or none. One that binds can only be made longer. Here and below, `proven` is a time that has certainly
+    /// come.
     pub fn retained(self, new: Option<Retention>, proven: Date, authority: Authority) -> Result<Self, Locked> {
         let is_extended = |old: &Retention| new.is_some_and(|new| new.mode == old.mode && new.until >= old.until);
         match self.retention.filter(|old| old.binds(proven, authority) && !is_extended(old)) {
@@ -130,10 +132,10 @@ impl BucketLock {
         self.default.is_some_and(|it| it.is_rolling)
     }
 
-    /// The lock of a version that is made `now`, and has `asked` for this one.
+    /// The lock of a version that is made `now`, and has `asked` for this one. A retention may have ended during the upload.
     pub fn for_new_version(&self, asked: Lock, now: Date) -> Lock {
         let default = self.default.map(|it| Retention { mode: it.mode, until: now + it.period.length() });
-        Lock { retention: asked.retention.or(default), ..asked }
+        Lock { retention: asked.retention.filter(|own| own.until >= now).or(default).or(asked.retention), ..asked }
     }
 
     /// Until when a version must stay that is current `now`.
@@ -145,7 +147,7 @@ impl BucketLock {
     pub fn check_removal(&self, proven: Date, authority: Authority) -> Result<(), Locked> {
         match self.keeps_current_until(proven).filter(|_| rule("rolling_default_keeps_the_current_version")) {
             Some(_) if self.is_rolling() && authority != Authority::Operator => Err(Locked::Current),
-            kept_until => Lock { kept_until, ..Lock::default() }.check_removal(proven, authority),
+            kept_until => Lock { kept_until, ..Lock::default() }.check_removal((proven.into(), proven), authority),
         }
     }
 
@@ -166,6 +168,10 @@ mod tests {
         Date::UNIX_EPOCH + Period::Days(number).length()
     }
 
+    fn at(time: Date) -> (Proven, Date) {
+        (time.into(), day(0))
+    }
+
     fn retention() -> impl Strategy<Value = Retention> {
         let mode = prop_oneof![Just(Mode::Governance), Just(Mode::Compliance)];
         (mode, 0..10u16).prop_map(|(mode, until)| Retention { mode, until: day(until) })
@@ -182,9 +188,9 @@ mod tests {
             let authority = if bypasses { Authority::Bypass } else { Authority::None };
             let lock = Lock { retention: Some(first), ..Lock::default() };
             let binds = first.until > day(today) && (first.mode == Mode::Compliance || !bypasses);
-            prop_assert_eq!(lock.check_removal(day(today), authority).is_err(), binds);
+            prop_assert_eq!(lock.check_removal(at(day(today)), authority).is_err(), binds);
             let last = changes.into_iter().fold(lock, |it, new| it.retained(new, day(today), authority).unwrap_or(it));
-            prop_assert!(!binds || last.check_removal(first.until - Duration::from_micros(1), authority).is_err());
+            prop_assert!(!binds || last.check_removal(at(first.until - Duration::from_micros(1)), authority).is_err());
         }
 
         #[test]
@@ -203,7 +209,7 @@ mod tests {
     #[test]
     fn a_hold_yields_only_to_an_operator() {
         let held = Lock { hold: Some(true), ..Lock::default() };
-        assert_eq!(held.check_removal(Date::MAX, Authority::Bypass), Err(Locked::Held));
-        assert_eq!(held.check_removal(day(0), Authority::Operator), Ok(()));
+        assert_eq!(held.check_removal(at(Date::MAX), Authority::Bypass), Err(Locked::Held));
+        assert_eq!(held.check_removal(at(day(0)), Authority::Operator), Ok(()));
     }
 }

@@ -18,6 +18,7 @@ mod quota;
 mod reads;
 mod record;
 mod schema;
+mod skipped_time;
 mod upkeep;
 mod uploads;
 mod versions;
@@ -31,7 +32,7 @@ pub use accounts::{
     Manager, NewKey, Place, Scope, SharedLink, SignInMethod, Signer, WebAccess, short_hash,
 };
 pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
-pub use buckets::{catalog::NewBucket, holdings::MAX_BUCKETS};
+pub use buckets::{catalog::NewBucket, holdings::MAX_BUCKETS, usage::Census};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::Times;
 pub use cobble_model::{Date, Format, lock, shards::MAX_SHARDS};
@@ -82,6 +83,8 @@ pub struct Objects {
     account_lookups: Semaphore,
     uses: accounts::Uses,
     open_uploads: writes::inherited_uploads::OpenUploads,
+    skipped_time: skipped_time::LastRead,
+    enforced: buckets::enforcing::Enforced,
 }
 
 impl Objects {
@@ -104,6 +107,8 @@ impl Objects {
             account_lookups: Semaphore::new(accounts::MAX_LOOKUPS),
             uses: Default::default(),
             open_uploads: Default::default(),
+            skipped_time: Default::default(),
+            enforced: Default::default(),
         });
         objects.cluster.gossip().watch(upkeep::moving::is_moving);
         objects.cluster.spawn(upkeep::housekeeping::run(objects.clone()));
@@ -112,6 +117,7 @@ impl Objects {
         objects.cluster.spawn(upkeep::revival::run(objects.clone()));
         objects.cluster.spawn(upkeep::fitting::run(objects.clone()));
         objects.cluster.spawn(upkeep::forced_deletion::run(objects.clone()));
+        objects.cluster.spawn(skipped_time::note_blackout(objects.clone()));
         objects.cluster.spawn(writes::inherited_uploads::end_all_before_the_switch(objects.clone()));
         objects
     }

@@ -27,7 +27,9 @@ type History = versions::History<Tag>;
 const HELD: Tag = 0x80;
 
 fn may_remove(tag: Tag) -> bool {
-    Lock { hold: Some(tag & HELD != 0), ..Lock::default() }.check_removal(Date::MAX, Authority::Bypass).is_ok()
+    Lock { hold: Some(tag & HELD != 0), ..Lock::default() }
+        .check_removal((Date::MAX.into(), Date::UNIX_EPOCH), Authority::Bypass)
+        .is_ok()
 }
 
 const SETS: [BucketId; 2] = [BucketId([1; 8]), BucketId([2; 8])];

@@ -89,6 +89,9 @@ pub struct BucketDetails {
     pub usage: Amount,
     /// What counts toward the quota besides: the bytes of metadata, and the number of unfinished uploads.
     pub overhead: Amount,
+    /// It changes with what is held. Give it to a deletion, as a part of `shown`.
+    #[serde(default)]
+    pub fingerprint: String,
     pub quota: Amount,
     /// The canned one, such as `public-read`. Each object has its own too.
     #[serde(default)]

@@ -49,6 +49,9 @@ pub struct AccountDetails {
     pub account: Account,
     /// What counts toward the quota besides: the bytes of metadata, and the number of unfinished uploads.
     pub overhead: Amount,
+    /// It changes with what is held. Give it to a deletion, as a part of `shown`.
+    #[serde(default)]
+    pub fingerprint: String,
     /// The buckets that it owns.
     pub buckets: Vec<String>,
     pub keys: Vec<Key>,

@@ -32,6 +32,9 @@ pub struct Contents {
     pub buckets: Vec<String>,
     pub bytes: u64,
     pub objects: u64,
+    /// With it, nothing is deleted after any write, nor another bucket that has taken the name.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fingerprint: Option<String>,
 }
 
 /// An entry of the audit log.

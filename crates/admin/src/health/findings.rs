@@ -339,7 +339,7 @@ impl Findings {
             );
         }
         let confirm =
-            "Check `date` on a node. If it is wrong, set the clocks. If it is right, run `cobble confirm-time`.";
+            "Check `date` on a node. If it is wrong, set the clocks. If it is right, run `cobble confirm-time` there.";
         if status.setback_seconds >= LEAST_SETBACK {
             let back = about(status.setback_seconds);
             let problem = format!("Most clocks have gone back by {back}, so presigned URLs and keys run out early.");

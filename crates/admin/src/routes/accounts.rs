@@ -6,7 +6,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_objects::{AccountState, Usage};
+use cobble_objects::{AccountState, Census, Usage};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
@@ -99,15 +99,14 @@ async fn create_account(
 #[utoipa::path(get, path = "/accounts/{name}", responses((status = OK, body = AccountDetails)))]
 async fn account(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> Answer<AccountDetails> {
     let (objects, id) = (&admin.objects, admin.objects.account_named(&name).await?.id);
-    let (account, buckets, usage, uses) = futures::try_join!(
-        objects.current_account(&id),
-        objects.buckets_of(&id),
-        objects.account_usage(&id),
-        objects.last_uses(&id)
-    )?;
+    let (account, buckets, uses) =
+        futures::try_join!(objects.current_account(&id), objects.buckets_of(&id), objects.last_uses(&id))?;
+    let buckets: Vec<_> = buckets.into_iter().map(Arc::unwrap_or_clone).collect();
+    let Census { usage, fingerprint, .. } = objects.count(&buckets).await?;
     Ok(Json(AccountDetails {
         account: describe(&admin, &account, Some(usage)),
         overhead: Amount::overhead(usage),
+        fingerprint: fingerprint.to_string(),
         buckets: buckets.iter().map(|bucket| bucket.name.clone()).collect(),
         keys: account.keys.iter().map(|key| keys::describe(&admin, &account, key, uses.get(&key.id))).collect(),
     }))

@@ -8,7 +8,7 @@ use axum::{
 };
 use bytes::Bytes;
 use cobble_cluster::requester::urgently;
-use cobble_objects::{AccountState, Acl, Document, MAX_SHARDS, Rights, Standing};
+use cobble_objects::{AccountState, Acl, Census, Document, MAX_SHARDS, Rights, Standing};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -69,11 +69,12 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
         write,
         owner,
     };
-    let (usage, traffic) = futures::join!(admin.objects.bucket_usage(&bucket), admin.objects.bucket_traffic(&bucket));
+    let (census, traffic) =
+        futures::join!(admin.objects.count(std::slice::from_ref(&bucket)), admin.objects.bucket_traffic(&bucket));
     let per_hour = traffic.iter().map(|(site, it)| (site.to_string(), (it.lately * 3600.0).round() as u64));
     let mut requests: Vec<_> = per_hour.map(|(site, per_hour)| SiteRequests { site, per_hour }).collect();
     requests.sort_by_key(|site| std::cmp::Reverse(site.per_hour));
-    let usage = usage?;
+    let Census { usage, fingerprint, .. } = census?;
     let acl = match bucket.settings.acl {
         Acl::Private => "private",
         Acl::AuthenticatedRead => "authenticated-read",
@@ -85,6 +86,7 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
         bucket: describe(&admin, &bucket),
         usage: usage.into(),
         overhead: Amount::overhead(usage),
+        fingerprint: fingerprint.to_string(),
         quota: bucket.settings.quota.into(),
         acl: acl.into(),
         policy: bucket.settings.documents.get(&Document::Policy).map(read),

@@ -35,7 +35,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(apply))
         .routes(routes!(accept_loss))
         .routes(routes!(finish_upgrade))
-        .routes(routes!(confirm_time))
+        .routes(routes!(time_to_confirm, confirm_time))
         .routes(routes!(pair_sites))
 }
 
@@ -159,6 +159,12 @@ async fn accept_loss(State(admin): State<Arc<Admin>>, Json(asked): Json<AcceptLo
 async fn finish_upgrade(State(admin): State<Arc<Admin>>, Json(asked): Json<FinishUpgrade>) -> Answer<Switched> {
     let passed_over = admin.cluster.finish_upgrade(asked.force).await?.iter().map(ToString::to_string).collect();
     Ok(Json(Switched { format: admin.cluster.format().0, passed_over }))
+}
+
+/// The time that would be confirmed now. It is refused unless this node's clock and most sites' show it
+#[utoipa::path(get, path = "/time/confirm", responses((status = OK, body = String)))]
+async fn time_to_confirm(State(admin): State<Arc<Admin>>) -> Answer<String> {
+    Ok(Json(date(admin.cluster.time_to_confirm()?)))
 }
 
 /// Vouches for the cluster's time, and returns it. Lifecycle rules then go by it, and so do the ends of URLs and keys

@@ -116,7 +116,17 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         ];
         router = router.route(path, get(async move || (headers, text)));
     }
-    router.layer(middleware::from_fn(|request, next: Next| expendable(next.run(request)))).with_state(admin)
+    router.layer(middleware::from_fn(run_to_its_end)).with_state(admin)
+}
+
+/// A change may have several steps, so it gets a task of its own, which goes on when its client leaves.
+async fn run_to_its_end(request: Request, next: Next) -> Result<Response, Refusal> {
+    let (is_read, work) = (request.method().is_safe(), expendable(next.run(request)));
+    if is_read {
+        return Ok(work.await);
+    }
+    let failed = |_| Refusal::new(StatusCode::INTERNAL_SERVER_ERROR, "the node has met a bug; its log has the details");
+    tokio::spawn(work).await.map_err(failed)
 }
 
 async fn check_token(State(expected): State<blake3::Hash>, request: Request, next: Next) -> Result<Response, Refusal> {

@@ -7,7 +7,7 @@ use axum::{
     extract::{Path, State},
     http::StatusCode,
 };
-use cobble_objects::{AccountState, Doomed, Standing};
+use cobble_objects::{AccountState, Census, Doomed, Standing};
 use utoipa_axum::routes;
 
 use super::{Answer, Refusal, Routes};
@@ -82,9 +82,11 @@ async fn delete(admin: &Admin, doomed: Doomed, order: DeletionOrder) -> Answer<D
     if order.shown.is_some() || !order.even_if_locked {
         check(admin, &doomed, &order).await?;
         // The check that decides is made while members can add nothing, and lock nothing.
-        if set_suspended(admin, &doomed, true).await?
-            && let Err(refusal) = check(admin, &doomed, &order).await
-        {
+        let was_in_service = set_suspended(admin, &doomed, true).await?;
+        if let Err(refusal) = check(admin, &doomed, &order).await {
+            if !was_in_service {
+                return Err(refusal);
+            }
             return Err(match set_suspended(admin, &doomed, false).await {
                 Ok(_) => refusal,
                 Err(Refusal(status, problem)) => Refusal::new(
@@ -122,7 +124,7 @@ async fn set_suspended(admin: &Admin, doomed: &Doomed, is_suspended: bool) -> Re
     Ok(true)
 }
 
-/// That the deletion destroys no more than the operator has agreed to.
+/// That the deletion destroys only what the operator has agreed to.
 async fn check(admin: &Admin, doomed: &Doomed, order: &DeletionOrder) -> Result<(), Refusal> {
     let buckets = match doomed {
         Doomed::Bucket { name, .. } => vec![admin.objects.current_bucket(name).await?],
@@ -138,14 +140,15 @@ async fn check(admin: &Admin, doomed: &Doomed, order: &DeletionOrder) -> Result<
     }
     let Some(shown) = &order.shown else { return Ok(()) };
     let buckets: Vec<_> = buckets.into_iter().map(Arc::unwrap_or_clone).collect();
-    let usage = admin.objects.usage_of(&buckets).await?;
-    let are_shown = buckets.iter().all(|bucket| shown.buckets.contains(&bucket.name));
+    let Census { usage, fingerprint, .. } = admin.objects.count(&buckets).await?;
+    let are_shown = buckets.iter().all(|bucket| shown.buckets.contains(&bucket.name))
+        && shown.fingerprint.as_ref().is_none_or(|shown| *shown == fingerprint.to_string());
     if are_shown && usage.bytes <= shown.bytes && usage.objects <= shown.objects {
         return Ok(());
     }
     let why = format!(
-        "nothing was deleted, since there is more than you were shown: now {} of {} in {}. Look at it again, and suspend it \
-         first if it keeps growing",
+        "nothing was deleted, since it has changed, and may hold more than you were shown: now {} of {} in {}. Look at it \
+         again, and suspend it first if it keeps changing",
         counted(usage.objects, "object"),
         size(usage.bytes),
         counted(buckets.len(), "bucket"),

@@ -158,7 +158,7 @@ fn row(account: &api::Account) -> [String; 5] {
     [account.name.clone(), account.state.clone(), keys, usage, amounts(account.quota)]
 }
 
-fn describe(AccountDetails { account, overhead, buckets, keys }: &AccountDetails) -> String {
+fn describe(AccountDetails { account, overhead, buckets, keys, .. }: &AccountDetails) -> String {
     let api::Account { name, id, state, usage, quota, .. } = account;
     let mut lines = vec![format!("{name} ({id}) is {state}, and owns {}.", describe_buckets(buckets))];
     lines.extend(usage.map(|usage| describe_usage(usage, *overhead, *quota)));

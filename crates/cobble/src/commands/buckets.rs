@@ -153,7 +153,7 @@ fn describe_requests(sites: &[SiteRequests]) -> String {
 }
 
 fn describe(
-    BucketDetails { bucket, usage, overhead, quota, acl, policy, grants, domains, shards, requests }: &BucketDetails,
+    BucketDetails { bucket, usage, overhead, quota, acl, policy, grants, domains, shards, requests, .. }: &BucketDetails,
 ) -> String {
     let mut lines = vec![
         format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.account, bucket.created),

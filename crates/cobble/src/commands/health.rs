@@ -357,7 +357,14 @@ pub struct ConfirmTime {
 
 impl ConfirmTime {
     pub fn run(self, client: &Client) -> Result<()> {
-        self.consent.ask("If most clocks are ahead, lifecycle rules will delete early. Are the clocks right?")?;
+        const JUMP: Duration = Duration::from_secs(60);
+        let (shown, asked) = (client.get::<String>("time/confirm")?, Instant::now());
+        self.consent.ask(&format!(
+            "The clocks say {shown}. If that is ahead, retentions end and lifecycle rules delete early. Is it right?"
+        ))?;
+        let now = humantime::parse_rfc3339(&client.get::<String>("time/confirm")?)?;
+        let latest = humantime::parse_rfc3339(&shown)? + asked.elapsed() + JUMP;
+        ensure!(now < latest, "nothing was changed, since the clocks have jumped meanwhile");
         say(format!("The cluster now goes by {}.", client.post::<String>("time/confirm", &())?))
     }
 }

@@ -58,7 +58,7 @@ impl Restriction {
             }
             Self::Delete { subject: Subject { name, reason }, no_wait, even_if_locked, consent } => {
                 let shown = (!consent.yes).then(|| contents(kind, &name, client)).transpose()?;
-                if let Some(Contents { buckets, bytes, objects }) = &shown {
+                if let Some(Contents { buckets, bytes, objects, .. }) = &shown {
                     let (objects, buckets) = (counted(*objects, "object"), counted(buckets.len(), "bucket"));
                     let what = format!("{objects} of {} in {buckets}", size(*bytes));
                     consent.ask(&format!("Delete the {kind} {name}? That destroys {what}, and cannot be undone."))?;
@@ -82,12 +82,12 @@ impl Restriction {
 
 fn contents(kind: &str, name: &str, client: &Client) -> Result<Contents> {
     let path = format!("{kind}s/{}", escaped(name));
-    let (buckets, usage) = match kind {
-        "account" => client.get(&path).map(|it: AccountDetails| (it.buckets, it.account.usage))?,
-        _ => client.get(&path).map(|it: BucketDetails| (vec![it.bucket.name], Some(it.usage)))?,
+    let (buckets, usage, fingerprint) = match kind {
+        "account" => client.get(&path).map(|it: AccountDetails| (it.buckets, it.account.usage, it.fingerprint))?,
+        _ => client.get(&path).map(|it: BucketDetails| (vec![it.bucket.name], Some(it.usage), it.fingerprint))?,
     };
     let (bytes, objects) = usage.and_then(|it| it.bytes.zip(it.objects)).unwrap_or_default();
-    Ok(Contents { buckets, bytes, objects })
+    Ok(Contents { buckets, bytes, objects, fingerprint: Some(fingerprint).filter(|it| !it.is_empty()) })
 }
 
 #[derive(clap::Args)]

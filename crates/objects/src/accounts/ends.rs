@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cobble_cluster::requester::urgently;
-use cobble_model::{Date, mutation::rule};
+use cobble_model::{Date, Format, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{AccessKey, Account};
@@ -59,6 +59,7 @@ impl Objects {
     /// Has the calendar start again from the cluster's time, on an operator's word that this is right. If it fails, the calendar
     /// is as it was, and it can be repeated.
     pub async fn confirm_time(&self) -> Result<Date> {
+        self.require_format(Format::RELEASE_0_5)?;
         self.cluster.time_to_confirm()?;
         if rule("confirmed_time_takes_back_ends") {
             self.cluster.catch_up().await?;
@@ -77,7 +78,7 @@ impl Objects {
             let ids: Vec<String> = ahead.map(|account| account.id).collect();
             stream::iter(ids).map(take_back).buffer_unordered(ACCOUNTS_AT_ONCE).try_collect::<()>().await?;
         }
-        Ok(self.cluster.confirm_time()?)
+        self.skip_to_the_present().await
     }
 
     /// Call it before refusing a URL, a form or a key because `end` has come.

@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use cobble_model::{Format, lock::DefaultRetention, mutation::rule};
+use cobble_cluster::Times;
+use cobble_model::{Date, Format, lock::DefaultRetention, mutation::rule};
 
 use crate::{Bucket, Error, Objects, Result, Versioning};
 
@@ -29,11 +30,14 @@ impl Objects {
         }
         // Also if nothing has changed, since whoever made the change may have failed here.
         if rule("change_of_lock_seals_the_shards") {
-            self.seal_with_step(&changed).await?;
-            if default.is_some() && rule("new_default_buries_stale_steps") {
-                Box::pin(self.bury_stale_steps(&changed)).await?;
-            }
+            self.enforce_settings(&changed).await?;
         }
         Ok(Arc::new(changed))
+    }
+
+    /// Until when a former rolling default keeps the current versions, if it still does.
+    pub async fn promised_until(&self, bucket: &Bucket) -> Result<Option<Date>> {
+        let now = self.proven(Times::of_locks).await?.for_any_since(bucket.created);
+        Ok(bucket.settings.lock.and_then(|lock| lock.promised).filter(|&until| until > now))
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Add};
 
+use cobble_cluster::ShardTally;
 use cobble_model::{BucketId, shard_move::Stage};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
@@ -16,6 +17,16 @@ use crate::{
 
 const SHARDS_AT_ONCE: usize = 128;
 
+/// What some buckets hold.
+#[derive(Clone, Copy, Default)]
+pub struct Census {
+    pub usage: Usage,
+    /// Whether the replicas of some shard differed. The latest writes may then be missing from `usage`.
+    pub is_disputed: bool,
+    /// It differs for other buckets, and after any write that was acknowledged. A move or a late copy may change it too.
+    pub fingerprint: u64,
+}
+
 impl Objects {
     pub async fn bucket_usage(&self, bucket: &Bucket) -> Result<Usage> {
         self.usage_of(std::slice::from_ref(bucket)).await
@@ -27,7 +38,7 @@ impl Objects {
     }
 
     pub async fn usage_of(&self, buckets: &[Bucket]) -> Result<Usage> {
-        Ok(self.count(buckets).await?.0)
+        Ok(self.count(buckets).await?.usage)
     }
 
     /// This node's copies of the buckets that an account owns.
@@ -36,9 +47,8 @@ impl Objects {
         Ok(buckets.filter(|bucket| bucket.exists() && bucket.owner == owner).collect())
     }
 
-    /// Also says whether the replicas of every shard agreed. Otherwise the latest writes may be missing.
-    pub(crate) async fn count(&self, buckets: &[Bucket]) -> Result<(Usage, bool)> {
-        let (mut buckets, mut sum, mut all_agreed) = (buckets.to_vec(), Usage::default(), true);
+    pub async fn count(&self, buckets: &[Bucket]) -> Result<Census> {
+        let (mut buckets, mut sum) = (buckets.to_vec(), Census::default());
         while !buckets.is_empty() {
             let counts = self.count_sets(&buckets, Bucket::overlay).await?;
             for bucket in std::mem::take(&mut buckets) {
@@ -47,15 +57,19 @@ impl Objects {
                 let signs = Signs { seal: new.seal, old_seal: old.seal, ..Signs::default() };
                 match self.superseding(&bucket, signs).await {
                     Ok(Some(newer)) => buckets.push(*newer),
-                    // Their sum would count each copy twice, and refuse members who have room.
-                    Ok(None) => sum = sum + new.usage.max(old.usage),
+                    Ok(None) => {
+                        // Their sum would count each copy twice, and refuse members who have room.
+                        sum.usage = sum.usage + new.usage.max(old.usage);
+                        let parts = [u64::from_le_bytes(bucket.id.0), new.digest, old.digest];
+                        sum.fingerprint = parts.into_iter().fold(sum.fingerprint, u64::wrapping_add);
+                    }
                     Err(Error::NoSuchBucket | Error::BucketReplaced) => {}
                     Err(error) => return Err(error),
                 }
-                all_agreed &= !new.is_disputed && !old.is_disputed;
+                sum.is_disputed |= new.is_disputed || old.is_disputed;
             }
         }
-        Ok((sum, all_agreed))
+        Ok(sum)
     }
 
     /// Of a bucket that is moving: how many objects its present stage has dealt with, and how many there are. While they are
@@ -89,11 +103,12 @@ impl Objects {
             |(shard, prefix, kinds)| self.cluster.tally(shard, prefix, kinds).map_ok(move |it| (prefix, kinds, it));
         let (mut tallies, mut counts) =
             (stream::iter(shards).map(count).buffer_unordered(SHARDS_AT_ONCE), BTreeMap::new());
-        while let Some((prefix, kinds, (tallies, is_agreed, seal))) = tallies.try_next().await? {
+        while let Some((prefix, kinds, ShardTally { tallies, is_agreed, seal, digest })) = tallies.try_next().await? {
             let count: &mut Count = counts.entry(prefix).or_default();
             let usages = kinds.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally));
             let is_disputed = count.is_disputed || !is_agreed;
-            *count = Count { usage: usages.fold(count.usage, Usage::add), is_disputed, seal: count.seal.max(seal) };
+            let (seal, digest) = (count.seal.max(seal), count.digest.wrapping_add(digest));
+            *count = Count { usage: usages.fold(count.usage, Usage::add), is_disputed, seal, digest };
         }
         Ok(counts)
     }
@@ -105,4 +120,5 @@ struct Count {
     usage: Usage,
     is_disputed: bool,
     seal: u64,
+    digest: u64,
 }

@@ -54,7 +54,7 @@ impl Objects {
         }
         // Also if nothing has changed, since whoever made the change may have failed here.
         if rule("change_of_versioning_seals_the_shards") {
-            self.seal_with_step(&changed).await?;
+            self.enforce_settings(&changed).await?;
         }
         Ok(Arc::new(changed))
     }

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use self::estimate::{CHARGE, Charge, Estimate, LOWERED_AFTER, Published};
-use crate::{Account, Bucket, Error, Objects, Quota, QuotaChange, Result, Usage};
+use crate::{Account, Bucket, Census, Error, Objects, Quota, QuotaChange, Result, Usage};
 
 /// One gateway counts 100 shards a second for one quota, which is 400 packets, after a burst of two seconds' worth.
 const TIME_PER_SHARD: Duration = Duration::from_millis(10);
@@ -264,9 +264,9 @@ impl Objects {
         };
         let shards = buckets.iter().map(|bucket| bucket.shards().len() as u32).sum::<u32>();
         *paid_at = began.max(*paid_at) + TIME_PER_SHARD * (1 + shards);
-        let (usage, is_agreed) = self.count(&buckets).await?;
+        let Census { usage, is_disputed, .. } = self.count(&buckets).await?;
         let charge = Charge::from(usage);
-        book.estimate.lock().end_count(before, charge, is_agreed, published.version, began);
+        book.estimate.lock().end_count(before, charge, !is_disputed, published.version, began);
 
         let (latest, now) = (self.published(book), self.now().micros());
         let may_lower = Duration::from_micros(now.abs_diff(latest.version)) >= LOWERED_AFTER && latest == published;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_model::Date;
+use cobble_model::{Date, skipped_time::Proven};
 use serde::{Deserialize, Serialize};
 
 use crate::{BucketSettings, Summary, Tag};
@@ -77,8 +77,13 @@ impl Rule {
 
 impl BucketSettings {
     /// Whether some rule expires the object by `now`, if it has the right tags.
-    pub(crate) fn may_expire(&self, key: &str, summary: &Summary, now: Date) -> bool {
+    pub(crate) fn may_expire(&self, key: &str, summary: &Summary, now: Proven) -> bool {
+        let now = now.for_age(summary.modified);
         self.lifecycle.iter().any(|rule| rule.expires(key, summary).is_some_and(|time| time <= now))
+    }
+
+    pub(crate) fn has_expired(&self, key: &str, summary: &Summary, tags: &[Tag], now: Proven) -> bool {
+        self.expiry(key, summary, tags).is_some_and(|(time, _)| time <= now.for_age(summary.modified))
     }
 
     /// When an object expires, and by which rule.

@@ -11,7 +11,8 @@
 use std::{collections::BTreeSet, iter::repeat, sync::Arc, time::Duration};
 
 use cobble_cluster::Error::Fenced;
-use cobble_model::{BucketId, Date, Kind, PartitionId, mutation::rule};
+use cobble_cluster::Times;
+use cobble_model::{BucketId, Kind, PartitionId, mutation::rule, skipped_time::Proven};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::{
@@ -150,12 +151,12 @@ impl Objects {
     }
 
     async fn tidy_now(self: &Arc<Self>, bucket: &Bucket) -> Result<()> {
-        self.tidy(bucket, self.times().await?.of_rules()).await
+        self.tidy(bucket, self.proven(Times::of_rules).await?).await
     }
 
     /// Does everything that is due in this bucket at the time `now`.
-    pub async fn tidy(self: &Arc<Self>, bucket: &Bucket, now: Date) -> Result<()> {
-        let bucket = self.current(bucket).await?;
+    pub async fn tidy(self: &Arc<Self>, bucket: &Bucket, now: impl Into<Proven>) -> Result<()> {
+        let (now, bucket) = (now.into(), self.current(bucket).await?);
         if !bucket.settings.lifecycle.is_empty() || !rule("bucket_without_rules_is_not_scanned") {
             self.tidy_uploads(&bucket, now).await?;
         }
@@ -174,10 +175,10 @@ impl Objects {
         if bucket.versioning().is_some() && rule("housekeeping_completes_deletions") {
             self.complete_all_writes(&bucket).await?;
         }
-        self.fit(&bucket, now).await
+        self.fit(&bucket, now.time).await
     }
 
-    async fn expire_under(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
+    async fn expire_under(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Proven) -> Result<()> {
         let target = move |bucket: &Bucket, row: &Row| {
             let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
             let may_expire = bucket.fence.is_none() && bucket.settings.may_expire(&key, &summary, now);
@@ -195,16 +196,14 @@ impl Objects {
         self.work_off(|feed| feed.give_all(scan, |row| !matches!(target(bucket, row), Ok(None))), expire_all).await
     }
 
-    async fn expire_if_due(&self, bucket: &Bucket, row: &Row, now: Date) -> Result<()> {
+    async fn expire_if_due(&self, bucket: &Bucket, row: &Row, now: Proven) -> Result<()> {
         if bucket.fence.is_some() {
             return Ok(());
         }
         // A listing does not show the tags, and a swap that is refused would still get in the way of the key's writers.
         let (place, Some(entry)) = self.read_entry(bucket, &row.key).await? else { return Ok(()) };
         let key = names::parse_object(&place.name)?;
-        let is_due = |it: &Object| {
-            bucket.settings.expiry(&key, &it.summary, &it.attributes.tags).is_some_and(|(time, _)| time <= now)
-        };
+        let is_due = |it: &Object| bucket.settings.has_expired(&key, &it.summary, &it.attributes.tags, now);
         // The rules were read after the listing, and may have been removed before a later version was stored.
         let listed = Summary::decode(&row.head, row.stamp)?;
         let Some(object) = Object::decode(place, entry)?.filter(|it| it.summary == listed && is_due(it)) else {
@@ -226,13 +225,13 @@ impl Objects {
         let has_parts = |bucket: &Bucket| prefixes.contains(&bucket.prefix(PART, b"").into());
         let is_due = |bucket: &Bucket| bucket.exists() && bucket.settings.lifecycle.is_empty() && has_parts(bucket);
         for bucket in self.all_cached().filter(|bucket| is_due(bucket)).collect::<Vec<_>>() {
-            self.tidy_uploads(&self.current(&bucket).await?, self.times().await?.of_rules()).await?;
+            self.tidy_uploads(&self.current(&bucket).await?, self.proven(Times::of_rules).await?).await?;
         }
         Ok(())
     }
 
     /// Gives up the uploads that a rule says to, and removes the parts that have no upload.
-    async fn tidy_uploads(self: &Arc<Self>, bucket: &Bucket, now: Date) -> Result<()> {
+    async fn tidy_uploads(self: &Arc<Self>, bucket: &Bucket, now: Proven) -> Result<()> {
         // Parts are listed first. Each had its upload by then, so an upload that is missing afterwards has ended.
         let mut orphans = self.uploads_with_parts(bucket).await?;
         if orphans.is_empty() && bucket.settings.lifecycle.is_empty() {
@@ -244,7 +243,10 @@ impl Objects {
             let with_parts: BTreeSet<_> = uploads.iter().map(|(_, id)| *id).filter(|id| orphans.remove(id)).collect();
             let ended = Mutex::new(BTreeSet::new());
             let is_due = |bucket: &Bucket, (key, id): &(String, MultipartId)| {
-                bucket.settings.abandonment(key, id.initiated()).is_some_and(|(time, _)| time <= now)
+                bucket
+                    .settings
+                    .abandonment(key, id.initiated())
+                    .is_some_and(|(time, _)| time <= now.for_age(id.initiated()))
             };
             let target = |bucket: &Bucket, it: &_| Ok(is_due(bucket, it).then(|| Target::Upload(it.0.clone(), it.1)));
             let abandon = |bucket: Arc<Bucket>, upload: &(String, MultipartId)| {

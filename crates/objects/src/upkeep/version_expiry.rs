@@ -9,6 +9,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use cobble_model::{
     Date, Key, Kind,
     mutation::{Limit, rule},
+    skipped_time::Proven,
     versions::Number,
 };
 
@@ -43,7 +44,7 @@ impl Versions {
     }
 
     /// Whether some rule may delete any of them, depending on their tags.
-    fn may_be_due(&self, settings: &BucketSettings, key: &str, now: Date) -> bool {
+    fn may_be_due(&self, settings: &BucketSettings, key: &str, now: Proven) -> bool {
         self.old.iter().any(|(version, rank)| is_due(settings, key, (&version.summary, *rank), None, now))
             || self.current.is_some_and(|(ListedVersion { summary, .. }, is_alone)| match summary.is_marker {
                 true => is_alone && is_marker_due(settings, key, &summary, now),
@@ -58,20 +59,20 @@ fn is_due(
     key: &str,
     (summary, rank): (&Summary, Rank),
     tags: Option<&[Tag]>,
-    now: Date,
+    now: Proven,
 ) -> bool {
     let rules = settings.version_rules.iter().filter(|it| tags.is_none_or(|tags| it.filter.matches(tags)));
-    rules.filter_map(|it| it.expires(key, summary, rank)).any(|time| time <= now)
+    rules.filter_map(|it| it.expires(key, summary, rank)).any(|time| time <= now.for_age(rank.1))
 }
 
 /// As in S3, a rule that expires objects after some days does the same to lone markers.
-fn is_marker_due(settings: &BucketSettings, key: &str, marker: &Summary, now: Date) -> bool {
+fn is_marker_due(settings: &BucketSettings, key: &str, marker: &Summary, now: Proven) -> bool {
     settings.version_rules.iter().any(|it| it.removes_lone_markers && it.filter.applies(key, marker))
-        || settings.expiry(key, marker, &[]).is_some_and(|(time, _)| time <= now)
+        || settings.has_expired(key, marker, &[], now)
 }
 
 impl Objects {
-    pub(crate) async fn expire_versions(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Date) -> Result<()> {
+    pub(crate) async fn expire_versions(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Proven) -> Result<()> {
         let target = move |bucket: &Bucket, (key, versions): &(String, Versions)| {
             Ok(versions.may_be_due(&bucket.settings, key, now).then(|| Target::Object(key.clone())))
         };
@@ -93,7 +94,7 @@ impl Objects {
         &self,
         bucket: &Bucket,
         prefix: &str,
-        now: Date,
+        now: Proven,
         feed: Feed<(String, Versions)>,
     ) -> Result<()> {
         let (mut request, mut after_version) =
@@ -140,7 +141,7 @@ impl Objects {
         bucket: &Bucket,
         key: &str,
         Versions { current, mut old }: Versions,
-        now: Date,
+        now: Proven,
     ) -> Result<()> {
         let is_due =
             |summary: &Summary, rank, tags: Option<&[Tag]>| is_due(&bucket.settings, key, (summary, rank), tags, now);
@@ -167,7 +168,7 @@ impl Objects {
         }
     }
 
-    async fn expire_lone_marker(&self, bucket: &Bucket, key: &str, marker: ListedVersion, now: Date) -> Result<()> {
+    async fn expire_lone_marker(&self, bucket: &Bucket, key: &str, marker: ListedVersion, now: Proven) -> Result<()> {
         let summary = &marker.summary;
         if is_marker_due(&bucket.settings, key, summary, now) {
             // Versions are only ever added above it, so it is alone whenever it is the current one.
@@ -179,14 +180,14 @@ impl Objects {
         Ok(())
     }
 
-    async fn expire_current(&self, bucket: &Bucket, key: &str, listed: ListedVersion, now: Date) -> Result<()> {
+    async fn expire_current(&self, bucket: &Bucket, key: &str, listed: ListedVersion, now: Proven) -> Result<()> {
         if !bucket.settings.may_expire(key, &listed.summary, now) {
             return Ok(());
         }
         let is_still_due = |seen: &Seen<'_>| {
             let (version, history) = seen.current.as_ref().ok_or(Error::NoSuchKey)?;
             let Object { summary, attributes, .. } = seen.object(version, history.current, history)?;
-            let is_due = bucket.settings.expiry(key, &summary, &attributes.tags).is_some_and(|(time, _)| time <= now);
+            let is_due = bucket.settings.has_expired(key, &summary, &attributes.tags, now);
             if is_due && summary == listed.summary { Ok(()) } else { Err(Error::NoSuchKey) }
         };
         match self.add_version(bucket, key, (self.delete_marker(), Claims::None), is_still_due).await {

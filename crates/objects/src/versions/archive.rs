@@ -69,6 +69,10 @@ impl Version {
         Summary { version: VersionId::of(number, history), ..self.head.summary(Stamp::default()) }
     }
 
+    pub(crate) fn date(&self) -> Date {
+        self.head.modified.unwrap_or(Date::UNIX_EPOCH)
+    }
+
     /// The result does not depend on the format in force, since everybody must make the same bytes.
     pub(crate) fn amended(&self, Amendment { tags, acl, lock }: &Amendment) -> Result<Self> {
         let (mut attributes, manifest, tail) = body::decode(&self.body)?;

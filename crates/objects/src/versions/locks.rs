@@ -4,10 +4,12 @@
 
 use std::{borrow::Cow, time::Duration};
 
+use cobble_cluster::Times;
 use cobble_model::{
     Date,
     lock::{Authority, Locked},
     mutation::{reached, rule},
+    skipped_time::Proven,
     versions::Number,
 };
 use tokio::time::sleep;
@@ -66,14 +68,16 @@ impl Objects {
         if !own.is_set() && of_bucket.is_none() {
             return Ok(None);
         }
-        let at = |time| {
-            of_bucket.unwrap_or_default().check_removal(time, authority).and(own.check_removal(time, authority)).err()
+        let at = |now: Proven| {
+            let of_bucket =
+                of_bucket.unwrap_or_default().check_removal(now.for_any_since(seen.bucket.created), authority);
+            of_bucket.and(own.check_removal((now, version.date()), authority)).err()
         };
-        let times = self.times().await?;
-        let lag = times.earliest().since(times.of_locks());
-        if lag < USUAL_LAG && at(times.of_locks()).is_some() && at(times.earliest()).is_none() {
+        let (now, time) = (self.proven(Times::of_locks).await?, self.known_times().earliest());
+        let lag = time.since(now.time);
+        if lag < USUAL_LAG && at(now).is_some() && at(Proven { time, ..now }).is_none() {
             sleep(lag).await;
         }
-        Ok(at(self.known_times().of_locks()))
+        Ok(at(self.proven(Times::of_locks).await?))
     }
 }

@@ -15,7 +15,10 @@ use crate::{
     Attributes, Bucket, Error, Object, Objects, Result, Tag, Usage, VersionId,
     entries::swap::Claims,
     schema::{body, object::Head, versioning::Amendment},
-    versions::{archive::Seen, changes::Attempt},
+    versions::{
+        archive::{Seen, Version},
+        changes::Attempt,
+    },
 };
 
 /// How long a request waits for competing swaps. It is less than clients wait.
@@ -81,7 +84,7 @@ impl Objects {
             change(attributes);
             Ok(())
         };
-        Box::pin(self.amend_version(bucket, (key, id), change)).await
+        Box::pin(self.amend_version(bucket, (key, id), |attributes, _| change(attributes))).await
     }
 
     /// The content of `object` after a change, and by how many bytes it has grown.
@@ -142,7 +145,7 @@ impl Objects {
         self: &Arc<Self>,
         bucket: &Bucket,
         (key, id): (&'k str, Option<VersionId>),
-        change: impl Fn(&mut Attributes) -> Result<()>,
+        change: impl Fn(&mut Attributes, &Version) -> Result<()>,
     ) -> Result<VersionId> {
         let change = &change;
         let attempt = |seen: Seen<'k>| async move {
@@ -154,7 +157,7 @@ impl Objects {
                 return self.unless_moved(&seen, None).await;
             };
             let mut attributes = Attributes { lock: version.head.lock, ..body::decode(&version.body)?.0 };
-            change(&mut attributes)?;
+            change(&mut attributes, &version)?;
             let to = Amendment { tags: attributes.tags, acl: attributes.acl, lock: attributes.lock };
             let amended = version.amended(&to)?;
             let metadata = amended.head.metadata.saturating_sub(version.head.metadata);

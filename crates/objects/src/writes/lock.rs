@@ -3,9 +3,13 @@
 
 use std::sync::Arc;
 
-use cobble_model::lock::{Authority, Lock, Retention};
+use cobble_cluster::Times;
+use cobble_model::{
+    Date,
+    lock::{Authority, Lock, Retention},
+};
 
-use crate::{Attributes, Bucket, Error, Objects, Result, VersionId};
+use crate::{Attributes, Bucket, Error, Objects, Result, VersionId, versions::archive::Version};
 
 impl Objects {
     /// Here and below, it is about the version with this id, or else the current one, and returns its id.
@@ -16,9 +20,10 @@ impl Objects {
         retention: Option<Retention>,
         authority: Authority,
     ) -> Result<VersionId> {
-        let proven = self.times().await?.of_locks();
-        self.change_lock(bucket, version, |lock| lock.retained(retention, proven, authority).map_err(Error::Locked))
-            .await
+        let now = self.proven(Times::of_locks).await?;
+        let change =
+            |lock: Lock, made| lock.retained(retention, now.for_retention(made), authority).map_err(Error::Locked);
+        self.change_lock(bucket, version, change).await
     }
 
     pub async fn set_legal_hold(
@@ -27,18 +32,20 @@ impl Objects {
         version: (&str, Option<VersionId>),
         is_held: bool,
     ) -> Result<VersionId> {
-        self.change_lock(bucket, version, |lock| Ok(Lock { hold: Some(is_held), ..lock })).await
+        self.change_lock(bucket, version, |lock, _| Ok(Lock { hold: Some(is_held), ..lock })).await
     }
 
     async fn change_lock(
         self: &Arc<Self>,
         bucket: &Bucket,
         version: (&str, Option<VersionId>),
-        change: impl Fn(Lock) -> Result<Lock>,
+        change: impl Fn(Lock, Date) -> Result<Lock>,
     ) -> Result<VersionId> {
         bucket.settings.lock.ok_or(Error::NoObjectLock)?;
         self.note_request(bucket);
-        let change = |attributes: &mut Attributes| change(attributes.lock).map(|lock| attributes.lock = lock);
+        let change = |attributes: &mut Attributes, version: &Version| {
+            change(attributes.lock, version.date()).map(|lock| attributes.lock = lock)
+        };
         self.admit(Box::pin(self.amend_version(bucket, version, change))).await
     }
 }

@@ -58,6 +58,8 @@ pub struct Times {
     /// The calendar's two times, if there is one yet.
     pub proven: Option<Date>,
     pub remembered: Option<Date>,
+    /// How often an operator has confirmed those.
+    pub confirmations: u64,
     /// What the stamp clock reads, unless it may be about to jump.
     stamp: Option<Date>,
 }
@@ -219,6 +221,8 @@ struct ClockState {
     has_jumped: bool,
     is_agreed: bool,
     has_heard: bool,
+    /// The first date that this node could give, if it has started at a time when no site had kept the steady time.
+    end_of_blackout: Option<Date>,
 }
 
 impl ClusterClock {
@@ -238,6 +242,7 @@ impl ClusterClock {
             has_jumped: false,
             is_agreed: false,
             has_heard: false,
+            end_of_blackout: None,
         };
         Self(RwLock::new(state), Arc::default(), StampClock::default())
     }
@@ -292,7 +297,11 @@ impl ClusterClock {
         let carried = carried(&readings, median).filter(|_| rule("steady_time"));
         let voters = if rule("steady_time_begins_with_most_sites") { all_sites } else { readings.len() };
         let is_confirmed = carried.map_or(has_all && is_most_of(voters), |steady| steady.matches(median));
-        state.has_heard |= is_confirmed || has_all;
+        if !state.has_heard && (is_confirmed || has_all) {
+            let before_blackout = self.1.saved().filter(|_| carried.is_none());
+            (state.has_heard, state.end_of_blackout) =
+                (true, before_blackout.map(|it| median.max(it.proven() - AGREEMENT)));
+        }
         let steady = if is_confirmed { Some(Steady { time: median, confirmed: median }) } else { carried };
         let steady = steady.filter(|_| state.has_heard);
 
@@ -353,6 +362,7 @@ impl ClusterClock {
             reached: wall + state.lag,
             proven: state.calendar.map(|note| note.proven() + state.reading.at.elapsed()),
             remembered: state.calendar.map(|note| note.reached + state.reading.at.elapsed()),
+            confirmations: state.calendar.map_or(0, CalendarNote::confirmations),
             stamp: self.2.now().filter(|_| self.2.is_settled()),
         }
     }
@@ -442,15 +452,28 @@ impl Peers {
         if !self.clock.0.read().is_borne_out {
             return Err(Error::Refused("most sites' clocks must be heard, and agree; see `cobble doctor`".into()));
         }
-        Ok(self.times().median)
+        // The operator can have checked only this machine's clock.
+        let median = self.times().median;
+        if median.abs_diff(self.runtime.wall_clock()) >= JUMP && rule("confirmed_time_is_the_operators") {
+            let why = "most sites' clocks differ from this machine's; correct those that are wrong first";
+            return Err(Error::Refused(why.into()));
+        }
+        Ok(median)
     }
 
-    /// Has the calendar start again from the cluster's time, on an operator's word that this is right.
-    pub fn confirm_time(&self) -> Result<Date> {
-        let now = self.time_to_confirm()?;
+    /// The first date that this node could give, if it has started after a blackout. It waits until other sites have answered.
+    pub async fn end_of_blackout(&self) -> Option<Date> {
+        while !self.clock.has_heard() {
+            sleep(crate::TICK).await;
+        }
+        self.clock.0.read().end_of_blackout
+    }
+
+    /// Has the calendar start again from a [time](Self::time_to_confirm), on an operator's word that it is right.
+    pub fn confirm_time(&self, now: Date) {
+        self.adjust_clock();
         self.clock.1.confirm(now);
         self.adjust_clock();
-        Ok(now)
     }
 }
 

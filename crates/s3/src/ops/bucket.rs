@@ -119,6 +119,7 @@ pub(crate) async fn get_bucket_versioning(
     input: GetBucketVersioningInput,
 ) -> Reply<GetBucketVersioningOutput> {
     let bucket = call.current_bucket(&input.bucket, Action::administer("s3:GetBucketVersioning")).await?;
+    call.objects().enforce_settings(&bucket).await?;
     let status = STATUSES.into_iter().find(|(_, versioning)| bucket.versioning() == Some(*versioning));
     let status = status.map(|(name, _)| BucketVersioningStatus::from_static(name));
     reply(GetBucketVersioningOutput { status, ..Default::default() })

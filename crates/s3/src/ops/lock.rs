@@ -71,6 +71,7 @@ pub(crate) async fn get_object_lock_configuration(
     let bucket = call.current_bucket(&input.bucket, Action::administer("s3:GetBucketObjectLockConfiguration")).await?;
     let lock = bucket.settings.lock;
     let lock = lock.ok_or_else(|| refusal!(ObjectLockConfigurationNotFoundError, "This bucket has no object lock."))?;
+    call.objects().enforce_settings(&bucket).await?;
     let rule = lock.default.map(|default| {
         let (days, years) = match default.period {
             Period::Days(days) => (Some(days.into()), None),
@@ -81,7 +82,7 @@ pub(crate) async fn get_object_lock_configuration(
     let object_lock_enabled = Some(ObjectLockEnabled::from_static(ObjectLockEnabled::ENABLED));
     let object_lock_configuration = Some(ObjectLockConfiguration { object_lock_enabled, rule });
     let mut response = reply(GetObjectLockConfigurationOutput { object_lock_configuration })?;
-    let promised = lock.promised.filter(|&until| until > call.objects().known_times().of_locks());
+    let promised = call.objects().promised_until(&bucket).await?;
     if let Some(state) = lock.is_rolling().then(|| "on".into()).or(promised.map(exact_iso_date)) {
         response.headers.insert(ROLLING_HEADER, header_value(state)?);
     }

@@ -46,6 +46,7 @@ pub use self::{
     read::Found,
     register::{Agreed, Changed, Known},
     swap::{Outcome, Progress, Restamp, ShardIs, Swap, Swapped, Test},
+    tally::ShardTally,
     votes::{Vote, Votes},
     write::{Heard, Written},
 };

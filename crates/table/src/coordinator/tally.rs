@@ -1,6 +1,6 @@
 //! Reading the replicas' running counts, so that measuring a bucket moves a few bytes and not its listing.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use cobble_model::{BucketId, Key, Kind, NodeId, PartitionId};
 use cobble_peers::{
@@ -58,21 +58,29 @@ async fn count(
     table.vote_reading(gateway, partition_epoch, |_| look()).await
 }
 
+/// What a quorum has counted.
+pub struct ShardTally {
+    /// For each kind, the greatest numbers that any replica gave.
+    pub tallies: [Tally; 3],
+    /// If not, writes are on their way.
+    pub is_agreed: bool,
+    /// The highest.
+    pub seal: u64,
+    /// It differs after any write that was acknowledged, since one replica of every quorum has that.
+    pub digest: u64,
+}
+
 impl Table {
-    /// Counts a bucket's entries of each kind in one shard, and says whether a quorum agreed. If not, writes are on
-    /// their way, and these are the greatest numbers that any replica gave. Last comes the highest seal.
-    pub async fn tally(
-        self: &Arc<Self>,
-        shard: PartitionId,
-        bucket: BucketId,
-        kinds: [Kind; 3],
-    ) -> Result<([Tally; 3], bool, u64)> {
+    /// Counts a bucket's entries of each kind in one shard.
+    pub async fn tally(self: &Arc<Self>, shard: PartitionId, bucket: BucketId, kinds: [Kind; 3]) -> Result<ShardTally> {
         let votes = self.gather(shard, Fanout::Nearest, || Count { bucket, kinds }).await?;
         let greatest = std::array::from_fn(|index| {
             let tallies = votes.answers().filter_map(|counted| counted.tallies.get(index));
             tallies.fold(Tally::default(), |most, tally| most.combine(*tally, u64::max))
         });
         let is_agreed = votes.answers().all(|counted| counted.tallies == greatest);
-        Ok((greatest, is_agreed, votes.answers().map(|counted| counted.seal).max().unwrap_or(0)))
+        let seal = votes.answers().map(|counted| counted.seal).max().unwrap_or(0);
+        let digests: BTreeSet<u64> = votes.answers().map(|counted| counted.digest).collect();
+        Ok(ShardTally { tallies: greatest, is_agreed, seal, digest: digests.into_iter().fold(0, u64::wrapping_add) })
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_model::{Date, NodeId};
-use cobble_objects::{Manager, NewKey};
+use cobble_objects::{Expiry, Manager, NewKey, Rule};
 use cobble_sim::{Setup, World, needs_rule};
 use futures::future::join_all;
 
@@ -139,6 +139,37 @@ fn the_length_of_a_blackout_counts_once_an_operator_confirms_the_time() {
         s.rules_are_late_by_at_most(11);
         s.black_out(0, 0).await;
         s.rules_are_late_by_at_most(12);
+    });
+}
+
+/// The clocks stand still in a blackout of three days, and NTP corrects them once the newer object is stored.
+#[test]
+fn confirming_the_right_time_expires_only_what_is_older_than_the_blackout() {
+    needs_rule("confirmed_time_ages_nothing_newer", || {
+        scene(async |s| {
+            let (node, rule) = (s.nodes[0], Rule { expiry: Some(Expiry::AfterDays(1)), ..Rule::default() });
+            let bucket = s.w.create_bucket(node, "backups").await.unwrap();
+            let bucket = s.w.objects(node).configure(&bucket, |it| it.lifecycle = vec![rule.clone()]).await.unwrap();
+            s.w.objects(node).put(&bucket, "older", "a backup".into()).await.unwrap();
+            s.black_out(0, 0).await;
+            s.w.objects(node).put(&bucket, "newer", "a backup".into()).await.unwrap();
+            s.black_out(0, 72 * 3600).await;
+            s.confirm_time().await;
+            s.w.objects(s.nodes[1]).tidy_soon(bucket.clone());
+            s.w.wait(60).await;
+            assert!(s.w.objects(node).get(&bucket, "older").await.unwrap().is_none());
+            assert!(s.w.objects(node).get(&bucket, "newer").await.unwrap().is_some(), "it has lived for minutes");
+        })
+    });
+}
+
+#[test]
+fn a_time_that_the_operators_clock_does_not_show_is_not_confirmed() {
+    needs_rule("confirmed_time_is_the_operators", || {
+        scene(async |s| {
+            set_clocks(s.w, &s.nodes[1..], YEAR).await;
+            assert!(s.w.objects(s.nodes[0]).confirm_time().await.is_err());
+        })
     });
 }
 

@@ -41,7 +41,8 @@ impl Scene<'_> {
     /// As if so many hours had passed since the start.
     async fn confirm_hours(&self, hours: i64) {
         set_clocks(self.w, &self.w.nodes(), hours * 3600).await;
-        self.w.cluster(self.near).confirm_time().unwrap();
+        let cluster = self.w.cluster(self.near);
+        cluster.confirm_time(cluster.time_to_confirm().unwrap());
         self.w.wait(30).await;
     }
 }

@@ -1,0 +1,33 @@
+# `confirm-time` ended locks and expired new objects
+
+A model found it, by trying what the documents admitted on real nodes of 774372d.
+
+**How it showed.** In three ways, each with the command run as `doctor` advised.
+
+1. All sites were off for three days, and started with the time at which they had stopped. A backup was stored before NTP corrected them. After the right time was confirmed, a rule of one day deleted it within seconds, and a default retention of two days was over.
+2. After 40 days off, a backup was stored with every clock right. Its default of 30 days counted from the time before the jump, so it had ended when it was given.
+3. Two clocks of three were 40 days ahead. `date` on the operator's machine was right, and the command confirmed the median.
+
+**The cause.** A confirmation adds the blackout's length to the proven time. That is right for what was stored before the blackout, and wrong for what was dated by clocks that had lost it. And the time that was confirmed was not the one that the operator had checked.
+
+**The fix** (`model/src/skipped_time.rs`, `objects/src/skipped_time.rs`). A node that starts when no site has kept the steady time notes its first date in a register. A confirmation adds a **skip** to that register: from that date until now, dates may be too early by this length. Only then does the calendar move.
+A node reads the register by quorum once for each confirmation that it hears of, so it never has the new time without the skip.
+
+| End | Is put off by |
+|---|---|
+| A rule's, for a date within the skip | its length, but as if the object were no newer than the confirmation |
+| A retention, for a version dated within it | its length, since in the second story the date is right and the retention is not |
+| What a rolling default keeps, for a version or bucket from before the confirmation | its length, since nothing says when that period began |
+
+The command is refused unless the node's own clock is within a minute of the median. Its question shows the time, and it stops if the clocks jump while it waits.
+
+| Option | Why not |
+|---|---|
+| 503 for locked writes while the two times differ | It misses the first story, where nothing differs yet |
+| The skips in the calendar's note | Every heartbeat would carry them |
+| Count the skip against all that exists | The command would then end no delay, which is its purpose |
+
+**The cost.** Locks that were given between a blackout and its confirmation end late by the blackout's length. The register is of format 9, so the command is refused until an upgrade has finished. Small requests do not pass this code.
+A blackout that release 0.4 lived through was not noted. If no later one is, the skip reaches back to the last confirmation, which only delays.
+
+**Tests.** `tests/faults/test_skipped_time.py`, which also demands that the command succeeds and that the lock ends. The property test `nothing_counts_as_older_than_it_is` is the model of the rule. The scenario is `confirming_the_right_time_expires_only_what_is_older_than_the_blackout`.

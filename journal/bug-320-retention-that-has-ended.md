@@ -1,0 +1,11 @@
+# An upload whose own retention had ended escaped the bucket's lock
+
+A model found it on real nodes of 774372d.
+
+**How it showed.** An upload in parts asked for a retention that ended before its completion. Under a default of 30 days, its version could be erased as soon as it was stored.
+
+**The cause.** A version's own retention takes the place of the default, and was checked only when the upload began.
+
+**The fix** (`BucketLock::for_new_version`). A retention that does not outlast the second in which the version is made yields to the default. One that still runs stays, also if it is shorter. It costs nothing.
+
+**Test.** `test_an_upload_whose_own_retention_has_ended_gets_the_default_or_is_refused`.

@@ -1,0 +1,87 @@
+"""`bucket delete` and `account delete` destroy only what their question showed, and leave nothing half done."""
+
+import signal
+import os
+import subprocess
+import time
+import pytest
+from harness import each, eventually, need, with_control
+from injector import hold_the_same
+from steps import answered, done, put
+
+
+class Question:
+    """A command on a terminal, which has come as far as its question."""
+
+    def __init__(self, node, *words):
+        self.terminal, self.input = os.openpty()
+        command = [os.environ["COBBLE"], *words, "--dir", node.dir]
+        self.process = subprocess.Popen(command, stdin=self.input, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        self.asked = ""
+        while "[y/N]" not in self.asked:
+            self.asked += need(self.process.stdout.read1(), f"a question, and got {self.asked}").decode()
+
+    def agree(self):
+        """Says yes to this question, and no to any other. Returns what the command says afterwards."""
+        os.write(self.terminal, b"y\nn\nn\n")
+        said = self.process.communicate(timeout=90)[0].decode()
+        each(os.close, [self.terminal, self.input])
+        return said
+
+
+def held(node, path, **options):
+    status, body = answered(lambda: node.s3("GET", path, **options))
+    return body if status == 200 else status
+
+
+@with_control
+@pytest.mark.parametrize("kind", ["bucket", "account"])
+@pytest.mark.parametrize("change", ["overwritten", "rotated"])
+def test_a_deletion_destroys_nothing_that_was_written_after_its_question(lyon, kind, change, control):
+    """While the operator reads the question, the member overwrites her file, or stores a new backup of the same size
+    and drops the old one. In the control she does nothing."""
+    ada = lyon.cluster.new_member("ada")
+    done(lyon.s3("PUT", "/ada/monday", bytes(1000), key=ada))
+    need(eventually(lambda: hold_the_same(lyon.cluster.nodes), 30), "the third copy")
+    question = Question(lyon, kind, "delete", "ada")
+    if control:
+        assert "is deleted" in question.agree()
+        return
+    path = "/ada/monday" if change == "overwritten" else "/ada/tuesday"
+    done(lyon.s3("PUT", path, body := os.urandom(1000), key=ada))
+    if change == "rotated":
+        done(lyon.s3("DELETE", "/ada/monday", key=ada))
+    said = question.agree()
+    assert held(lyon, path, key=ada) == body and "nothing was deleted" in said, said
+
+
+@with_control
+def test_bucket_delete_spares_another_members_bucket_that_took_the_name(lyon, control):
+    """While the operator reads the question, the owner deletes the bucket herself. Another member takes the name, and
+    stores as many bytes as were shown, or in the control more."""
+    other = lyon.cluster.new_member("other")
+    put(lyon, "/photos/spam", bytes(1000))
+    question = Question(lyon, "bucket", "delete", "photos")
+    done(lyon.s3("DELETE", "/photos/spam"))
+    done(lyon.s3("DELETE", "/photos"))
+    done(lyon.s3("PUT", "/photos", key=other))
+    done(lyon.s3("PUT", "/photos/wedding", body := os.urandom(1000 + control), key=other))
+    said = question.agree()
+    assert held(lyon, "/photos/wedding", key=other) == body, question.asked + said
+
+
+@with_control
+def test_a_deletion_that_its_operator_interrupts_leaves_no_bucket_suspended(new_cluster, control):
+    """The operator presses Ctrl-C just after `bucket delete` has begun, except in the control."""
+    lyon, gent, _ = new_cluster(delays_ms=(75, 75, 75)).nodes
+    lyon.store("photo", 3, 100)
+    command = [os.environ["COBBLE"], "bucket", "delete", "photos", "--yes", "--dir", lyon.dir]
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL) as deletion:
+        deadline = time.monotonic() + 20
+        while not control and lyon.s3("GET", "/photos?location").status == 200:
+            need(time.monotonic() < deadline, "the deletion to begin")
+        if not control:
+            deletion.send_signal(signal.SIGINT)
+
+    is_served_or_gone = eventually(lambda: gent.s3("GET", "/photos/photo0").status in (200, 404), 40)
+    assert is_served_or_gone, f"{gent.s3('GET', '/photos/photo0')}\n{gent.cli('audit')}{gent.cli('doctor')}"
