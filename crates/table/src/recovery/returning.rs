@@ -28,7 +28,7 @@ use crate::{
 
 impl State {
     /// Whether nobody relies on what this node holds of the partition, and all of it can be read.
-    pub(super) fn may_mirror(&self, PartitionEpoch { partition, since }: PartitionEpoch) -> bool {
+    pub(crate) fn may_mirror(&self, PartitionEpoch { partition, since }: PartitionEpoch) -> bool {
         let is_unused =
             self.placement(partition).is_some_and(|it| it.since == since && !it.owners().contains(&self.id));
         is_unused && self.partition(partition).entered != since && self.is_unharmed(partition)
@@ -46,6 +46,10 @@ impl Table {
     pub async fn catch_up_for_return(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
         let (state, mut by_owners) = (self.replica.state(), BTreeMap::<Vec<NodeId>, Vec<PartitionEpoch>>::new());
         for (partition, placement) in partitions.iter().filter_map(|&it| Some((it, state.placement(it)?))) {
+            // Under any other placement its join mirrors the partition, and two mirrors would undo each other.
+            if !placement.is_absent(state.id) && rule("only_an_absent_node_catches_up") {
+                continue;
+            }
             let present = placement.owners().into_iter().filter(|&node| !self.peers.is_away(node));
             by_owners.entry(present.collect()).or_default().push(PartitionEpoch { partition, since: placement.since });
         }

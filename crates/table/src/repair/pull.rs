@@ -103,6 +103,13 @@ impl Terms {
                 || !rule("pull_from_current_incarnation"));
         if hold { Ok(()) } else { Err(PullError::Overtaken) }
     }
+
+    /// The same for a pull in this mode. A mirror undoes whatever is newer than its snapshot, so it must change nothing
+    /// once the node may have voted.
+    fn check_for(&self, mode: Mode, state: &State) -> Result<(), PullError> {
+        let is_late = matches!(mode, Mode::Mirror) && !state.may_mirror(self.partition_epoch);
+        if is_late && rule("mirror_ends_when_the_node_votes") { Err(PullError::Overtaken) } else { self.check(state) }
+    }
 }
 
 pub(crate) struct Pull {
@@ -237,7 +244,7 @@ impl Pull {
         if self.is_incomplete.load(Relaxed) {
             return Err(Refusal::DiskFull.into());
         }
-        self.terms.check(&self.table.replica.state())
+        self.terms.check_for(self.mode, &self.table.replica.state())
     }
 
     /// Settles a span, or returns those of its parts that differ.
@@ -328,13 +335,14 @@ impl Pull {
 
     /// Removes the entries of a span that the source lacks, where the mode says so.
     async fn drop_extras(&self, span: Span, is_extra: impl Fn(&Key, &Entry) -> bool) -> Result<(), PullError> {
-        let (terms, resolved) = (self.terms, self.status.watermarks.resolved);
+        let (terms, mode, resolved) = (self.terms, self.mode, self.status.watermarks.resolved);
+        let allowed = move |state: &State| terms.check_for(mode, state);
         if matches!(self.mode, Mode::Merge) && rule("only_a_joiner_drops") {
             return Ok(());
         }
         if matches!(self.mode, Mode::Mirror) {
             let entries = Entries::new(terms.partition_epoch.partition, span);
-            return self.table.remove_entries(entries, is_extra, move |state| terms.check(state)).await.map(drop);
+            return self.table.remove_entries(entries, is_extra, allowed).await.map(drop);
         }
         let may_be_lost = |key: &Key| self.damage.names.contains(&key.name) && rule("lost_is_not_purged");
         // Resolved watermarks know only of writes, so a source that holds the write says nothing against its edit.
@@ -352,7 +360,7 @@ impl Pull {
         };
         let entries =
             Entries::new(terms.partition_epoch.partition, Span { last: span.last.min(resolved.time), ..span });
-        self.table.remove_entries(entries, doomed, move |state| terms.check(state)).await.map(drop)
+        self.table.remove_entries(entries, doomed, allowed).await.map(drop)
     }
 }
 
@@ -379,7 +387,7 @@ impl Table {
             let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE.get()));
             let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
             let table = self.clone();
-            let change = move |txn: &mut Txn| terms.check(txn.state()).map(|()| take(&table, txn, mode, some));
+            let change = move |txn: &mut Txn| terms.check_for(mode, txn.state()).map(|()| take(&table, txn, mode, some));
             let mut refused = self.update_in_background(keys, change).await??;
             self.repair.backlog.pulled(terms.partition_epoch.partition, count);
             self.repair.late.pulled(terms.partition_epoch.partition, count);
