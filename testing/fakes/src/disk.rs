@@ -1,7 +1,12 @@
 //! A machine's disks, in memory. A write is kept only once it is synced; at a power cut, any that were under way may
 //! or may not have made it.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cobble_host::{
@@ -38,23 +43,39 @@ enum Change {
     Block((PartitionId, BlockHash), Option<Bytes>),
 }
 
+/// What a disk tells its [watcher](Disk::watch), once it is synced.
+pub enum DiskEvent {
+    Row {
+        key: Bytes,
+        before: Option<Bytes>,
+        after: Option<Bytes>,
+    },
+    /// An intact block was removed.
+    Freed(PartitionId, BlockHash),
+    Tampered,
+}
+
 impl Image {
     pub fn has_intact(&self, partition: PartitionId, hash: BlockHash) -> bool {
         self.blocks.contains_key(&(partition, hash)) && !self.rotten.contains(&(partition, hash))
     }
 
-    fn apply(&mut self, change: Change) {
+    fn apply(&mut self, change: Change) -> Vec<DiskEvent> {
         match change {
-            Change::Block(name, bytes) => {
+            Change::Block(name @ (partition, hash), bytes) => {
+                let is_freed = bytes.is_none() && self.has_intact(partition, hash);
                 self.rotten.remove(&name);
                 set(&mut self.blocks, name, bytes);
+                Vec::from_iter(is_freed.then_some(DiskEvent::Freed(partition, hash)))
             }
             Change::Rows(batch) => {
-                for (from, until) in batch.erase {
-                    let erased: Vec<Bytes> = self.rows.range(from..until).map(|(key, _)| key.clone()).collect();
-                    erased.into_iter().for_each(|key| self.set_row(key, None));
-                }
-                batch.rows.into_iter().for_each(|(key, value)| self.set_row(key, value));
+                let erased = batch.erase.into_iter().flat_map(|(from, until)| self.rows.range(from..until));
+                let rows: Vec<_> = erased.map(|(key, _)| (key.clone(), None)).chain(batch.rows).collect();
+                let keys = BTreeSet::from_iter(rows.iter().map(|(key, _)| key.clone()));
+                let before: Vec<_> = keys.iter().map(|key| self.rows.get(key).cloned()).collect();
+                rows.into_iter().for_each(|(key, value)| self.set_row(key, value));
+                let event = |(key, before)| DiskEvent::Row { after: self.rows.get(&key).cloned(), key, before };
+                keys.into_iter().zip(before).map(event).collect()
             }
         }
     }
@@ -116,6 +137,7 @@ pub struct Disk {
     state: Mutex<State>,
     hung: watch::Sender<bool>,
     stalled: watch::Sender<bool>,
+    watcher: OnceLock<Box<dyn Fn(DiskEvent) + Send + Sync>>,
 }
 
 impl Disk {
@@ -123,7 +145,21 @@ impl Disk {
         let state = Mutex::new(State { slowness: 1, ..State::default() });
         let [reads, syncs, accidents] = ["reads", "syncs", "accidents"].map(|name| dice.of(name));
         let (hung, stalled) = (watch::Sender::new(false), watch::Sender::new(false));
-        Arc::new(Self { reads, syncs, accidents, state, hung, stalled })
+        Arc::new(Self { reads, syncs, accidents, state, hung, stalled, watcher: OnceLock::new() })
+    }
+
+    /// Sets the disk's one watcher, which may look at the disk.
+    pub fn watch(&self, watcher: impl Fn(DiskEvent) + Send + Sync + 'static) {
+        assert!(self.watcher.set(Box::new(watcher)).is_ok(), "the disk has a watcher already");
+    }
+
+    fn report(&self, events: impl IntoIterator<Item = DiskEvent>) {
+        self.watcher.get().inspect(|watcher| events.into_iter().for_each(watcher));
+    }
+
+    fn sync(&self, change: Change) {
+        let events = self.state.lock().image.apply(change);
+        self.report(events);
     }
 
     /// The disk as one process sees it: its [`Store`] and its [`BlockStore`].
@@ -206,6 +242,7 @@ impl Disk {
 
     /// Changes what is stored behind the node's back.
     pub fn tamper<T>(&self, change: impl FnOnce(&mut Image) -> T) -> T {
+        self.report([DiskEvent::Tampered]);
         let state = &mut *self.state.lock();
         let outcome = change(&mut state.image);
         state.has_had_damage |= !state.image.damage.is_empty();
@@ -234,11 +271,9 @@ impl Disk {
     pub fn lose_power(&self) {
         let mut state = self.state.lock();
         let unsynced = std::mem::take(&mut state.unsynced).into_values();
-        for change in state.refused.take().into_iter().chain(unsynced) {
-            if self.accidents.chance(0.5) {
-                state.image.apply(change);
-            }
-        }
+        let changes = state.refused.take().into_iter().chain(unsynced);
+        drop(state);
+        changes.filter(|_| self.accidents.chance(0.5)).for_each(|change| self.sync(change));
     }
 
     async fn read(&self) {
@@ -273,9 +308,8 @@ impl Disk {
         };
         self.work(self.syncs.millis(SYNC_MILLIS)).await;
         wait_out(&self.stalled).await;
-        let mut state = self.state.lock();
-        let change = state.unsynced.remove(&number).ok_or_else(power_cut)?;
-        state.image.apply(change);
+        let change = self.state.lock().unsynced.remove(&number).ok_or_else(power_cut)?;
+        self.sync(change);
         Ok(())
     }
 }

@@ -12,7 +12,7 @@ mod processor;
 
 pub use calls::{Calls, Trap};
 pub use dice::{Dice, shifted};
-pub use disk::{Disk, Image};
+pub use disk::{Disk, DiskEvent, Image};
 pub use net::{Network, Traffic};
 pub use process::until_a_task_panics;
 pub use process::{Clock, Process};

@@ -10,6 +10,7 @@
 
 mod client;
 mod convergence;
+mod custody;
 mod edits;
 pub mod explore;
 mod known_issue;

@@ -63,7 +63,8 @@ impl Setup {
     /// Starts the cluster, gives it a layout, runs the scenario, and judges every request that it recorded.
     ///
     /// # Panics
-    /// If the record is not linearizable, or else if the scenario or any node does. So no other failure hides a wrong answer.
+    /// If the record is not linearizable, if a node has thrown away a copy that was needed, or else if the scenario or any
+    /// node does. So no other failure hides a wrong answer.
     pub fn run<T>(mut self, scenario: impl AsyncFnOnce(&World) -> T) -> T {
         self.seed = shifted(self.seed).wrapping_add(REDRAWN_BY.get());
         self.tuning.quiet_after = self.tuning.quiet_after.filter(|_| self.fast_writes);
@@ -85,6 +86,7 @@ impl Setup {
             let outcome = AssertUnwindSafe(until_a_task_panics(story)).catch_unwind().await;
             let verdict = world.record.lock().verdict();
             assert!(verdict.is_clean(), "{verdict}");
+            world.custody.lock().first_breach.take().inspect(|breach| panic!("{breach}"));
             outcome.unwrap_or_else(|panic| resume_unwind(panic))
         };
         runtime.block_on(whole)

@@ -12,6 +12,7 @@ use tracing::info;
 
 use crate::{
     Failure, Setup,
+    custody::Custody,
     fake::{Calls, Clock, Dice, Disk, Image, Network, Process, Trap},
     record::Record,
     trail::Trail,
@@ -51,6 +52,7 @@ pub struct World {
     net: Arc<Network>,
     machines: Arc<Mutex<BTreeMap<NodeId, Machine>>>,
     pub(crate) record: Arc<Mutex<Record>>,
+    pub(crate) custody: Arc<Mutex<Custody>>,
     /// That of the request which is just being started, if anybody follows it.
     trail: Arc<Mutex<Option<Trail>>>,
     /// Who makes the requests that go through this handle.
@@ -70,6 +72,7 @@ impl World {
             net,
             machines: Arc::default(),
             record,
+            custody: Arc::default(),
             trail: Arc::default(),
             member: 0,
         }
@@ -102,6 +105,7 @@ impl World {
         let mut id = NodeId(std::array::from_fn(|_| dice.within(0..=u8::MAX)));
         id.0[..4].copy_from_slice(&(machines.len() as u32).to_be_bytes());
         let (disk, clock) = (Disk::new(dice.of("disk")), Arc::new(Clock::new(self.began)));
+        Custody::watch(&self.custody, id, &disk);
         let site_name = self.site_name(site);
         machines.insert(
             id,

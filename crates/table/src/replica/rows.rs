@@ -62,7 +62,7 @@ impl Keyspace {
     }
 }
 
-record!(pub(crate) const HEAD: Head = "head of an entry");
+record!(pub const HEAD: Head = "head of an entry");
 record!(pub(crate) const CONTENT: Option<Content> = "content of an entry");
 record!(pub const LAYOUT: std::sync::Arc<Layout> = "layout");
 fixture!("keys of rows", bytes {
@@ -82,17 +82,17 @@ pub struct Head {
 }
 
 impl Head {
-    pub(crate) fn version(&self) -> Version {
+    pub fn version(&self) -> Version {
         Version { stamp: self.stamp, live: self.head.is_some() }
     }
 }
 
-pub(crate) fn head_key(key: &Key) -> Bytes {
+pub fn head_key(key: &Key) -> Bytes {
     Keyspace::Heads.key(&[&key.partition.0.to_be_bytes(), &key.name])
 }
 
 /// The entry whose head this row is, if it is one.
-pub(super) fn key_of_head(row: &Bytes) -> Option<Key> {
+pub fn key_of_head(row: &Bytes) -> Option<Key> {
     let &[table, high, low] = row.first_chunk()?;
     let partition = PartitionId(u16::from_be_bytes([high, low]));
     (table == Keyspace::Heads as u8).then(|| Key { partition, name: row.slice(PREFIX..) })

@@ -10,6 +10,7 @@ mod one_trip;
 mod pieces;
 mod placing;
 mod resyncing;
+mod returns;
 mod safety;
 mod stand_ins;
 mod strays;

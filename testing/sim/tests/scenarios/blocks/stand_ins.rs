@@ -13,13 +13,13 @@ use crate::staging::SEVERAL_COLLECTIONS;
 
 const DELAY: u64 = 30;
 
-fn prompt(sites: usize) -> Setup {
+pub(super) fn prompt(sites: usize) -> Setup {
     let [stand_in_after, stand_in_for_site_after, collection_delay] = [DELAY, 4 * DELAY, 5].map(Duration::from_secs);
     let tuning = Tuning { stand_in_after, stand_in_for_site_after, collection_delay, ..Tuning::default() };
     Setup { sites, nodes_per_site: 2, tuning, ..Setup::default() }
 }
 
-async fn is_relieved(w: &World, node: NodeId) {
+pub(super) async fn is_relieved(w: &World, node: NodeId) {
     let is_out = async || w.layout().placements.iter().all(|it| it.voters().all(|voter| voter != node));
     w.until("others stand in", is_out).await;
     w.wait(5).await;

@@ -1,0 +1,111 @@
+//! The judge of what nodes throw away. It watches the disks, so a breach shows although no site fails afterwards.
+//!
+//! A key's newest version is **saved** once the disks of a quorum hold it, as they do before any write is acknowledged.
+//! No node may then drop its copy if that leaves a quorum without one, nor free the last copy of a block that it refers to.
+//!
+//! Left out: whatever was saved before a scenario last changed a disk behind its node's back, and the entries that such
+//! a node drops, since it may be joining and not vote.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
+
+use bytes::Bytes;
+use cobble_model::{BlockHash, Key, Kind, Layout, NodeId, PartitionId, quorum::is_quorum, verdict::Version};
+use cobble_table::replica::rows::{HEAD, LAYOUT, LAYOUT_ROW, head_key, key_of_head};
+use parking_lot::Mutex;
+
+use crate::fake::{Disk, DiskEvent};
+
+struct Newest {
+    version: Version,
+    /// The number of tamperings there had been when it was last seen on a quorum.
+    saved_after: Option<usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct Custody {
+    disks: BTreeMap<NodeId, Weak<Disk>>,
+    /// The newest that any disk has held.
+    layout: Arc<Layout>,
+    newest: BTreeMap<Key, Newest>,
+    /// Whose disk it was, each time.
+    tamperings: Vec<NodeId>,
+    pub first_breach: Option<String>,
+}
+
+fn version_in(row: &Bytes) -> Option<Version> {
+    HEAD.decode(row).ok().map(|head| head.version())
+}
+
+impl Custody {
+    pub fn watch(custody: &Arc<Mutex<Self>>, node: NodeId, disk: &Arc<Disk>) {
+        custody.lock().disks.insert(node, Arc::downgrade(disk));
+        let custody = custody.clone();
+        disk.watch(move |event| {
+            let mut custody = custody.lock();
+            if let Some(breach) = custody.judge(node, event) {
+                tracing::error!("{node:?} {breach}");
+                custody.first_breach.get_or_insert(format!("{node:?} {breach}"));
+            }
+        });
+    }
+
+    /// Returns what is wrong with the event, if anything.
+    fn judge(&mut self, node: NodeId, event: DiskEvent) -> Option<String> {
+        match event {
+            DiskEvent::Tampered => self.tamperings.push(node),
+            DiskEvent::Freed(partition, hash) => return self.judge_freeing(partition, hash),
+            DiskEvent::Row { key, after, .. } if key == LAYOUT_ROW => {
+                self.layout = LAYOUT.decode(&after?).ok().filter(|layout| layout.epoch > self.layout.epoch)?;
+            }
+            DiskEvent::Row { key, before, after } => {
+                let (key, [before, after]) = (key_of_head(&key)?, [before, after].map(|row| version_in(&row?)));
+                match before.filter(|before| after.is_none_or(|after| after.stamp < before.stamp)) {
+                    Some(_) if self.tamperings.contains(&node) => {}
+                    Some(dropped) => return self.judge_dropping(&key, dropped),
+                    None => self.note_stored(key, after?),
+                }
+            }
+        }
+        None
+    }
+
+    fn held(&self, node: NodeId, key: &Key) -> Option<Version> {
+        version_in(self.disks.get(&node)?.upgrade()?.image().rows.get(&head_key(key))?)
+    }
+
+    fn is_saved(&self, newest: &Newest) -> bool {
+        newest.saved_after == Some(self.tamperings.len())
+    }
+
+    fn note_stored(&mut self, key: Key, version: Version) {
+        let is_known = |it: &Newest| it.version.stamp > version.stamp || (it.version == version && self.is_saved(it));
+        if !self.newest.get(&key).is_some_and(is_known) {
+            let holds = |node| self.held(node, &key) == Some(version);
+            let is_saved = self.layout.placement(key.partition).is_some_and(|placement| is_quorum(placement, holds));
+            self.newest.insert(key, Newest { version, saved_after: is_saved.then_some(self.tamperings.len()) });
+        }
+    }
+
+    fn judge_dropping(&self, key: &Key, dropped: Version) -> Option<String> {
+        self.newest.get(key).filter(|newest| newest.version == dropped && self.is_saved(newest))?;
+        let placement = self.layout.placement(key.partition)?;
+        // A tombstone is needed for as long as an owner holds what it deletes.
+        let lasts = |version| !key.kind().is_mortal(version);
+        let revives = |node| self.held(node, key).is_some_and(lasts) && !self.tamperings.contains(&node);
+        let is_needed = lasts(dropped) || placement.owners().into_iter().any(revives);
+        (is_needed && is_quorum(placement, |node| self.held(node, key) != Some(dropped)))
+            .then(|| format!("has dropped a saved write, which a quorum now lacks: {key:?} at {}", dropped.stamp))
+    }
+
+    fn judge_freeing(&self, partition: PartitionId, hash: BlockHash) -> Option<String> {
+        let first = Key::new(partition, Kind::REFERENCE, &[&hash.0]);
+        let is_reference = |key: &Key| key.partition == partition && key.name.starts_with(&first.name);
+        let mut references = self.newest.range(&first..).take_while(|(key, _)| is_reference(key));
+        references.find(|(_, newest)| newest.version.live && self.is_saved(newest))?;
+        let has_copy = self.disks.values().flat_map(Weak::upgrade).any(|disk| disk.image().has_intact(partition, hash));
+        (!has_copy).then(|| format!("has freed the last copy of a block that is needed: {hash:?} of {partition:?}"))
+    }
+}
