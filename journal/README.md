@@ -254,3 +254,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-unheard-holder.md](bug-unheard-holder.md): just after a start, blocks with one copy could be fetched last
 - [bug-29-flagged-answers.md](bug-29-flagged-answers.md): answers that the judge had flagged on old desktops did not recur
 - [bug-88-repair-under-jitter.md](bug-88-repair-under-jitter.md): under jitter, repair rested for packets that were only late, and took single packets for a queue
+- [bug-315-returning-node-dropped-its-votes.md](bug-315-returning-node-dropped-its-votes.md): a returning node dropped writes for which it had voted

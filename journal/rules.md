@@ -377,6 +377,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | One stand-in leaves old blocks for later | `stand_in_defers_old_blocks` | `old_blocks_wait_until_a_second_node_dies_and_then_nobody_has_to_act` |
 | A returning node keeps its entries | `returning_node_keeps_its_entries` | `a_node_that_returns_copies_little_more_than_it_missed` |
 | But only those that an owner has | `returning_node_mirrors_an_owner` | `what_was_deleted_and_purged_meanwhile_and_a_failed_write_do_not_come_back_with_it` |
+| It drops nothing once it votes | `mirror_ends_when_the_node_votes`, `only_an_absent_node_catches_up` | `a_node_that_gets_its_places_back_while_it_catches_up_keeps_the_writes_for_which_it_votes` |
 | Damage does not keep it away | `damaged_node_returns_too` | `a_node_that_returns_with_damaged_rows_takes_its_place_back_too` |
 | An absent replica's references are collected too | `absent_replicas_third_is_walked` | `an_absent_site_holds_up_only_the_deletions_whose_entries_it_has_and_none_once_others_stand_in` |
 | A new node gets the partitions whose blocks it has | `heir_gets_what_it_found` | `an_heir_in_a_large_cluster_keeps_all_that_it_found_even_if_the_dead_node_was_replaced_first` |
