@@ -18,6 +18,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Its stamp has witnesses before it leaves | `stamp_is_covered`, `fast_write_is_covered` | `nor_when_its_gateway_alone_has_seen_most_clocks_ahead` |
 | Also among its replicas' sites | `replicas_sites_are_witnesses` | `nor_when_most_sites_have_seen_that_and_the_later_gateway_is_cut_off_from_them` |
 | A later gateway has heard them | `stamp_clock_is_shared`, `gateway_without_a_lease_asks` | `nor_when_the_later_gateway_has_missed_that` |
+| An answer that is too slow to prove the time gives no lease | `slow_answer_gives_no_lease` | `nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line` |
 | A jump of the stamp clock ages nothing | `jump_ages_no_entry` | `a_jump_of_the_stamp_clock_makes_no_entry_look_old` |
 | No watermark stays ahead of it | `stamp_clock_passes_own_watermarks` | `the_stamp_clock_passes_watermarks_that_an_older_release_left_ahead` |
 | One wrong clock dates no stamp and refuses no request | `median_clock` | `one_wrong_clock_dates_neither_stamps_nor_requests` |

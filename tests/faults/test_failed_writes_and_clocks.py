@@ -4,7 +4,7 @@ import time
 from collections import Counter
 
 import pytest
-from harness import each, eventually, finish, need
+from harness import each, eventually, finish, known_issue, need, slow, with_control
 from machine import Machine, restarted_on_a_machine
 from steps import FOUR_SITES, answered, cut_off, done, kill
 
@@ -83,3 +83,23 @@ def test_nor_after_a_start_with_a_slow_clock(new_cluster, slow_by, is_blackout):
         need(not undone(porto, wanted), "the later writes to show")
     wrong = undone_after_the_return_of(lyon, porto, wanted)
     assert not wrong, f"of {len(wanted)} keys, so many should hold the first and hold the second: {wrong}"
+
+
+@slow
+@known_issue(307, "later writes were undone", by_chance=True)
+@with_control
+def test_nor_during_an_upgrade(new_cluster, control):
+    """The format of release 0.3 is still in force, or in the control that of 0.4."""
+    lyon, gent, porto = new_cluster(delays_ms=(60,) * 3, tuning=f"newest_format = {8 if control else 7}").nodes
+    machine, paths = restarted_on_a_machine(gent), [f"/photos/k{number}" for number in range(20)]
+    time.sleep(6)
+    connections = [lyon.begin("PUT", path, 6) for path in paths]
+    with cut_off(lyon):
+        statuses = each(lambda connection: finish(connection, b"failed").status, connections, threads=20)
+        need(set(statuses) == {503}, "the writes to fail")
+        kill(gent)
+        machine.shift_clock(-50)
+        gent.start()
+        wanted = write_again(gent, paths)
+    wrong = undone_after_the_return_of(lyon, porto, wanted)
+    assert not wrong, f"later writes were undone: {wrong}"

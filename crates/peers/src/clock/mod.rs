@@ -174,10 +174,12 @@ impl ClockReading {
         Self { clocks, at: Instant::now(), error: Duration::ZERO }
     }
 
-    /// Of all that the wall clock may show now, what is nearest to `own`. So where clocks are right, no line's delay enters.
-    fn wall_nearest_to(self, own: Date) -> Date {
+    /// What the wall clock shows now. That is `own` if the round trip allows it, so where clocks are right, no line's delay
+    /// enters. The further `own` is known to be ahead, the less it is believed, since the stamp clock keeps any lead.
+    fn likely_wall(self, own: Date) -> Date {
         let wall = self.now().wall;
-        own.clamp(wall - self.error, wall + self.error)
+        let latest = wall + self.error;
+        own.min(latest - own.since(latest)).max(wall - self.error)
     }
 
     fn now(self) -> Clocks {
@@ -345,7 +347,7 @@ impl ClusterClock {
         let state = self.0.read();
         let sites = state.voters.as_ref().map_or(Voters::Known(known), |(_, sites)| Voters::Layout(sites.clone()));
         let fresh = state.sites.iter().filter(|(_, reading)| reading.at.elapsed() < MAX_AGE);
-        let walls = fresh.map(|(site, reading)| (site, reading.wall_nearest_to(own))).chain([(home, own)]).collect();
+        let walls = fresh.map(|(site, reading)| (site, reading.likely_wall(own))).chain([(home, own)]).collect();
         let median = state.reading.now().wall;
         let of_calendar = (!state.lift.is_zero()).then_some(median + state.lift);
         self.2.tick((home, &sites), sites.passed_by_most(&walls).max(of_calendar), median - state.disputed);
@@ -407,6 +409,11 @@ impl Peers {
         self.clock.2.now().unwrap_or_else(|| self.date())
     }
 
+    /// Whether this node's stamp clock has passed every write that has failed.
+    pub fn has_stamp_lease(&self) -> bool {
+        self.clock.2.has_lease(self.runtime.time_suspended())
+    }
+
     /// Whether the stamp clock of `site` is known to have reached `time`, for good.
     pub fn is_witnessed_by(&self, site: &Site, time: Date) -> bool {
         self.clock.2.is_witnessed_by(Some(site).filter(|site| *site != self.site()), time)
@@ -443,6 +450,7 @@ impl Peers {
     pub fn adjust_clock(&self) {
         let (own, sites) = (self.runtime.wall_clock(), self.membership.sites());
         self.clock.adjust(own, self.runtime.oscillator(), sites.len());
+        self.clock.2.note_suspension(self.runtime.time_suspended());
         self.clock.adjust_stamps((self.site(), own), sites);
     }
 

@@ -1,5 +1,5 @@
 //! What a gateway does when it cannot go by its own [stamp clock](cobble_peers::StampClock): after a start, after that
-//! clock has jumped, or while it hears too few sites. The key's replicas then stand in for most sites.
+//! clock has jumped, or while it hears too few sites, or too slowly. The key's replicas then stand in for most sites.
 
 use std::sync::Arc;
 
@@ -18,7 +18,10 @@ impl Table {
     /// Whether a stamp may be taken from the clock and sent, without asking anybody.
     pub(super) fn may_stamp_alone(&self, partition: PartitionId) -> bool {
         match self.shares_stamp_clock() {
-            true => self.is_covered(partition, self.peers.now()) || !rule("fast_write_is_covered"),
+            true => {
+                (self.peers.has_stamp_lease() && self.is_covered(partition, self.peers.now()))
+                    || !rule("fast_write_is_covered")
+            }
             false => self.peers.clock.is_agreed(),
         }
     }
@@ -32,7 +35,7 @@ impl Table {
 
     /// Resolves once this node's stamp clock has passed every write that had failed before the call.
     pub async fn pass_failed_writes(self: &Arc<Self>, partition: PartitionId) -> Result<()> {
-        if self.shares_stamp_clock() && !self.peers.clock.stamps().has_lease() && rule("gateway_without_a_lease_asks") {
+        if self.shares_stamp_clock() && !self.peers.has_stamp_lease() && rule("gateway_without_a_lease_asks") {
             self.advance_replicas(partition, Date::UNIX_EPOCH).boxed().await?;
         }
         Ok(())

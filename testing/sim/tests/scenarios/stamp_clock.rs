@@ -129,6 +129,33 @@ fn nor_when_the_later_gateway_has_missed_that() {
 }
 
 #[test]
+fn nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line() {
+    needs_rule("slow_answer_gives_no_lease", || {
+        run(4, true, async |w| {
+            let (replicas, gateway) = (w.replicas("k"), outsider(w, "k"));
+            for node in replicas {
+                w.net().set_round_trip(w.cluster(gateway).site(), w.cluster(node).site(), Duration::from_secs(3));
+            }
+            w.wait(30).await;
+            set_clocks(w, &replicas, HOUR).await;
+            set_clocks(w, &replicas, 0).await;
+            w.wait(20).await;
+            // The write ends as soon as an error may be given.
+            let [a, b, c] = replicas;
+            let traps = (w.stop_repair(), [b, c].map(|to| w.net().lose(Calls::named("FastWrite").to(to))));
+            tokio::time::timeout(Duration::from_millis(700), w.put(a, "k")).await.unwrap_err();
+            assert!(w.held(a, "k").await.is_some());
+            w.crash(a);
+            drop(traps);
+            let value = w.put(gateway, "k").await.unwrap();
+            w.restart(a).await;
+            w.wait(30).await;
+            assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
+        })
+    });
+}
+
+#[test]
 fn nor_when_most_sites_have_seen_that_and_the_later_gateway_is_cut_off_from_them() {
     needs_rule("replicas_sites_are_witnesses", || {
         run(5, true, async |w| {

@@ -6,8 +6,8 @@
 //!
 //! 1. A stamp leaves its gateway only if it is **covered**: most sites, and those of a quorum of the key's replicas, are
 //!    known to have come as far, and to have **reserved** that time on their disks. Otherwise those replicas are told first.
-//! 2. A gateway goes by its own stamp clock only under a **lease**: most sites have answered within one term. Otherwise
-//!    it asks the key's replicas.
+//! 2. A gateway goes by its own stamp clock only under a **lease**: within one term, most sites' answers have proven
+//!    that it is not far behind them. Otherwise it asks the key's replicas.
 //! 3. An error is **held** until every node with a lease has passed the stamp.
 //! 4. A node that starts is a witness again once it has heard running nodes of most sites. If it cannot, it goes on from
 //!    the end of its reservation.
@@ -36,6 +36,8 @@ const LOSS: u32 = 256;
 const TOLERANCE: Duration = Duration::from_secs(1);
 /// How far a node with a lease may be behind its witnesses, for the same reason.
 const MARGIN: Duration = Duration::from_millis(500);
+/// A machine that has been suspended for longer has to hear from the others again.
+const SHORTEST_SUSPENSION: Duration = Duration::from_millis(100);
 /// A lease is worked out at every tick, and lasts this long. So a node that was frozen has none.
 const LEASE: Duration = Duration::from_secs(2);
 /// A term is this much longer than heartbeats take to go round the sites.
@@ -75,6 +77,8 @@ struct Witness {
     time: Running,
     reserved: Date,
     asked_at: Instant,
+    /// The same for its last answer which proved that this node is within the margin of it.
+    in_step_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -94,6 +98,10 @@ struct State {
     /// How far most sites had come at each tick with a lease, back to the last that is a term old.
     witnessed: VecDeque<Running>,
     term: Duration,
+    /// Whether it was in step with most sites at the last tick.
+    is_in_step: bool,
+    /// For how long the machine had been suspended when that last grew, and when this was noticed.
+    suspension: Option<(Duration, Instant)>,
 }
 
 impl State {
@@ -133,7 +141,12 @@ impl State {
 
     fn renew_lease(&mut self, home: &Site, sites: &Voters) {
         self.term = Duration::from_secs(sites.all().count().saturating_sub(1) as u64) + TERM_SLACK;
-        let fresh = self.witnesses.iter().filter(|(_, witness)| witness.asked_at.elapsed() + LEASE < self.term);
+        let is_fresh = |asked_at: Instant| asked_at.elapsed() + LEASE < self.term;
+        let holds = |asked_at| is_fresh(asked_at) && self.suspension.is_none_or(|(_, noticed)| noticed <= asked_at);
+        let in_step_at = |site: &Site| self.witnesses.get(site)?.in_step_at;
+        self.is_in_step =
+            sites.are_most(|site| (site == home && self.is_witness) || in_step_at(site).is_some_and(holds));
+        let fresh = self.witnesses.iter().filter(|(_, witness)| is_fresh(witness.asked_at));
         let mut shown: BTreeMap<_, _> = fresh.map(|(site, it)| (site, it.time.now().min(it.reserved))).collect();
         shown.extend(self.reading().map(|own| (home, own.time.min(own.reserved))));
         self.witnessed.extend(sites.passed_by_most(&shown).map(Running::from));
@@ -208,7 +221,11 @@ impl StampClock {
             state.raise(time);
         }
         if state.witnesses.get(&site).is_none_or(|known| known.asked_at <= asked_at) {
-            state.witnesses.insert(site, Witness { time: Running::from(time), reserved, asked_at });
+            // The witness may have run on for the whole round trip.
+            let lead = state.time.map_or(Duration::ZERO, |own| own.now().since(time));
+            let is_in_step = asked_at.elapsed() <= lead + MARGIN || !rule("slow_answer_gives_no_lease");
+            let in_step_at = is_in_step.then_some(asked_at).or_else(|| state.witnesses.get(&site)?.in_step_at);
+            state.witnesses.insert(site, Witness { time: Running::from(time), reserved, asked_at, in_step_at });
         }
     }
 
@@ -229,14 +246,25 @@ impl StampClock {
         jump.filter(|jump| *jump > state.term).unwrap_or_default()
     }
 
-    /// Whether this node's clock has passed every write that has failed.
-    pub fn has_lease(&self) -> bool {
-        self.0.read().lease().is_some()
+    /// Whether this node's clock has passed every write that has failed. It has not run while the machine was `suspended`.
+    pub(super) fn has_lease(&self, suspended: Duration) -> bool {
+        self.note_suspension(suspended);
+        let state = self.0.read();
+        state.is_in_step && state.lease().is_some()
+    }
+
+    pub(super) fn note_suspension(&self, suspended: Duration) {
+        let known = self.0.read().suspension.map_or(Duration::ZERO, |(known, _)| known);
+        if suspended > known + SHORTEST_SUSPENSION {
+            let state = &mut *self.0.write();
+            (state.suspension, state.is_in_step) = (Some((suspended, Instant::now())), false);
+        }
     }
 
     /// Whether it is unlikely to jump: it has a lease, or no node shares its own.
     pub(super) fn is_settled(&self) -> bool {
-        self.has_lease() || self.0.read().answered.is_empty()
+        let state = self.0.read();
+        state.lease().is_some() || state.answered.is_empty()
     }
 
     /// Whether a node of `site` is known to have come this far. `None` stands for this node.

@@ -58,10 +58,12 @@ async fn after_a_jump_an_error_is_held_until_a_node_that_has_missed_it_has_no_le
     let ahead = sites.clock(0).advance_to(START + HOUR).unwrap();
     assert!(!sites.clock(0).covers(ahead));
     sites.run(3, |index| index != 2).await;
-    assert!(sites.clock(0).covers(ahead) && sites.clock(2).has_lease() && sites.clock(2).now() < Some(ahead));
+    assert!(
+        sites.clock(0).covers(ahead) && sites.clock(2).has_lease(Duration::ZERO) && sites.clock(2).now() < Some(ahead)
+    );
     tokio::join!(sites.run(13, |index| index != 2), async {
         sites.hold(Err(())).await;
-        assert!(!sites.clock(2).has_lease());
+        assert!(!sites.clock(2).has_lease(Duration::ZERO));
     });
 }
 
@@ -99,4 +101,32 @@ async fn a_jump_is_recent_for_one_term() {
         tokio::time::advance(Duration::from_secs(1)).await;
     }
     assert_eq!(jumps, Vec::from_iter((0..20).map(|second| (10..16).contains(&second))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_that_was_suspended_has_no_lease_until_it_hears_from_the_others() {
+    let sites = ThreeSites::new().await;
+    assert!(sites.clock(0).has_lease(Duration::ZERO));
+    advance(TICK).await;
+    assert!(!sites.clock(0).has_lease(HOUR));
+    sites.run(2, |index| index != 0).await;
+    assert!(!sites.clock(0).has_lease(HOUR));
+    sites.run(1, |_| true).await;
+    assert!(sites.clock(0).has_lease(HOUR));
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_answers_keep_a_lease_only_if_they_prove_that_the_clock_is_not_behind() {
+    let delay = Duration::from_secs(1);
+    for (behind_own, has_lease) in [(delay, true), (Duration::ZERO, false)] {
+        let sites = ThreeSites::new().await;
+        let clock = sites.clock(0);
+        for _ in 0..20 {
+            let reading = clock.show().map(|own| StampReading { time: own.time - behind_own, ..own });
+            clock.hear("gent".into(), reading, Instant::now() - delay);
+            sites.run(1, |index| index != 0).await;
+        }
+        assert_eq!(clock.has_lease(Duration::ZERO), has_lease);
+        assert!(clock.covers(clock.now().unwrap()));
+    }
 }
