@@ -42,7 +42,7 @@ const HANDOVER: u8 = 0;
 /// The same for one that has a [`Ticket`], since [`Format::RELEASE_0_4`].
 const HANDOVER_WITH_TICKET: u8 = 1;
 /// A connection that has waited to be accepted for longer is not handed over, or its request would seem new.
-const FRESH_FOR: Duration = Duration::from_secs(1);
+pub const FRESH_FOR: Duration = Duration::from_secs(1);
 /// A round trip on a LAN, to a node that may be busy.
 const TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a node that failed to accept is left alone.

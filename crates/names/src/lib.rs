@@ -43,7 +43,7 @@ use self::{calls::NameCall, ports::Listeners, settings::is_within, sites::Sites}
 #[cfg(any(test, feature = "fuzz"))]
 pub use self::dns::fuzz;
 pub use self::{
-    balance::{Balancer, Carrier, Share, is_handover},
+    balance::{Balancer, Carrier, FRESH_FOR, Share, is_handover},
     dns::delegation::Delegate,
     ports::{Arrivals, PublicPorts, listen},
     register::Register,

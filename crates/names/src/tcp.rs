@@ -12,6 +12,8 @@ use tokio::net::TcpStream;
 // Offsets in Linux's `struct tcp_info`, which only ever grows at its end. It has had these since 4.1.
 const LAST_DATA_SENT: usize = 44;
 const LAST_DATA_RECV: usize = 52;
+const RTT: usize = 68;
+const TOTAL_RETRANS: usize = 100;
 const BYTES_ACKED: usize = 120;
 const LENGTH: usize = BYTES_ACKED + size_of::<u64>();
 
@@ -26,6 +28,8 @@ pub struct TcpInfo {
     pub since_received: Duration,
     /// How many bytes the other end's machine has acknowledged.
     pub acknowledged: u64,
+    /// Until data is sent: how long before this end the other can have had the connection, and begun to send.
+    pub handshake: Duration,
 }
 
 impl TcpInfo {
@@ -34,11 +38,17 @@ impl TcpInfo {
             std::array::from_fn(|index| raw[at + index])
         }
         let raw = getsockopt(stream, RawInfo)?;
-        let since = |at| Duration::from_millis(u32::from_ne_bytes(field(&raw, at)).into());
+        let number = |at| u32::from_ne_bytes(field(&raw, at));
+        let since = |at| Duration::from_millis(number(at).into());
         Ok(Self {
             since_sent: since(LAST_DATA_SENT),
             since_received: since(LAST_DATA_RECV),
             acknowledged: u64::from_ne_bytes(field(&raw, BYTES_ACKED)),
+            // The kernel repeats its part of a handshake after a second, and then after twice as long each time.
+            handshake: match number(TOTAL_RETRANS) {
+                0 => Duration::from_micros(number(RTT).into()),
+                repeats => Duration::from_secs(2 << repeats.min(6)),
+            },
         })
     }
 }

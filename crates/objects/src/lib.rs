@@ -25,7 +25,7 @@ mod versions;
 mod window;
 mod writes;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 pub use accounts::{
     Access, AccessKey, Account, AccountState, CHALLENGE_LASTS, Credential, Handle, Invited, KeyState, MAX_KEYS,
@@ -144,6 +144,12 @@ impl Objects {
     /// Whether this node has been stopped, paused or cut off since then, and so may have missed a change of rights.
     pub fn was_away_since(&self, time: tokio::time::Instant) -> bool {
         self.cluster.was_away_since(time)
+    }
+
+    /// How long ago this node's copy of a bucket's record was made.
+    pub fn bucket_unchanged_for(&self, name: &str) -> Duration {
+        let round = self.cluster.gossip().version(&<Bucket as record::Registered>::register(name));
+        self.known_times().earlier().since(Date::from_micros(round))
     }
 
     /// Refuses a feature whose records some node may be unable to read.

@@ -24,6 +24,16 @@ pub trait Requester: Send + Sync {
     /// `unchanged_for` is the age of what the change would replace.
     fn look(&self, unchanged_for: Duration) -> BoxFuture<'_, Result<()>>;
 
+    /// The same where no rival waits meanwhile.
+    fn look_before_plain_write(&self, unchanged_for: Duration) -> BoxFuture<'_, Result<()>> {
+        self.look(unchanged_for)
+    }
+
+    /// Whether a look has to wait for the client, and for nothing that the key's replicas could tell.
+    fn needs_only_a_probe(&self) -> bool {
+        false
+    }
+
     /// The request is slow, and has not stood still.
     fn note_progress(&self);
 }
@@ -33,8 +43,10 @@ pub trait Requester: Send + Sync {
 pub enum Withdrawn {
     #[error("the client closed its connection before the change was made; keep it open until the answer has come")]
     HungUp,
-    #[error("the request was held up for long, and would replace a later write; send it again if that is meant")]
+    #[error("the request was held up for long, and might replace a later write; send it again if that is meant")]
     Overdue,
+    #[error("the node could not confirm that the client still waits, so it went no further; send the request again")]
+    Unconfirmed,
     /// Nothing of the request has been sent.
     #[error("the right to this change ended while the request was under way")]
     Forbidden,
@@ -102,6 +114,21 @@ pub async fn last_look(unchanged_for: Duration) -> Result<()> {
         Some(requester) => requester.look(unchanged_for).await,
         None => Ok(()),
     }
+}
+
+pub async fn last_look_before_plain_write(unchanged_for: Duration) -> Result<()> {
+    match current().filter(|_| rule("last_look")) {
+        Some(requester) => requester.look_before_plain_write(unchanged_for).await,
+        None => Ok(()),
+    }
+}
+
+/// A plain write's last look, if that takes a trip to the client and none between sites. Says whether it was taken.
+pub async fn passes_a_probe() -> Result<bool> {
+    if !current().is_some_and(|requester| requester.needs_only_a_probe()) {
+        return Ok(false);
+    }
+    last_look_before_plain_write(Duration::MAX).await.map(|()| true)
 }
 
 pub fn note_progress() {

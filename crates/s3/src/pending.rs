@@ -6,10 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     future::pending,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::Duration,
 };
 
@@ -25,7 +22,7 @@ use crate::{
     admission::Payer,
     call::{Call, Context, SigningKey},
     error::Result,
-    presence::Presence,
+    presence::{Commit, Presence},
     rules::policy_conditions::Source,
 };
 
@@ -42,8 +39,6 @@ pub(crate) struct Pending {
     grounds: Mutex<Option<Grounds>>,
     /// When the latest judgement began, and what it found. The keys of a batch share one.
     verdict: tokio::sync::Mutex<Option<(Instant, cobble_cluster::Result<()>)>>,
-    /// Whether something may have been changed already.
-    has_passed: AtomicBool,
 }
 
 /// What has allowed a request.
@@ -83,8 +78,8 @@ impl Pending {
         presence: Arc<Presence>,
         request: impl Future<Output = T>,
     ) -> T {
-        let (grounds, verdict, has_passed) = Default::default();
-        let this = Arc::new(Self { context, presence, grounds, verdict, has_passed });
+        let (grounds, verdict) = Default::default();
+        let this = Arc::new(Self { context, presence, grounds, verdict });
         PENDING.scope(this.clone(), on_behalf_of(this, request)).await
     }
 
@@ -168,14 +163,28 @@ impl Pending {
     async fn check(&self, is_hasty: bool) -> cobble_cluster::Result<()> {
         match self.check_rights(is_hasty).await {
             // A 403 says that nothing has changed.
-            Err(cobble_cluster::Error::Withdrawn(_)) if self.has_passed.load(Relaxed) => {
+            Err(cobble_cluster::Error::Withdrawn(_)) if self.presence.has_passed() => {
                 return Err(Withdrawn::ForbiddenMeanwhile.into());
             }
             judged => judged?,
         }
         self.presence.check_connected()?;
-        self.has_passed.store(true, Relaxed);
+        self.presence.note_passed();
         Ok(())
+    }
+
+    async fn look_before(&self, unchanged_for: Duration, is_plain: bool) -> cobble_cluster::Result<()> {
+        self.presence.check_connected()?;
+        if self.presence.is_doubted() {
+            let objects = &self.context.objects;
+            let node_was_away = objects.was_away_since(self.presence.last_piece());
+            let mut commit = Commit { unchanged_for, is_plain, node_was_away };
+            for name in self.grounds.lock().iter().flat_map(|grounds| grounds.rights.keys()) {
+                commit.heed_bucket(objects.bucket_unchanged_for(name));
+            }
+            self.presence.dispel_doubt(commit).await?;
+        }
+        self.check(false).await
     }
 }
 
@@ -186,12 +195,16 @@ impl Requester for Pending {
             && matches!(tokio::task::unconstrained(self.check(true)).now_or_never(), Some(Ok(())))
     }
 
+    fn needs_only_a_probe(&self) -> bool {
+        self.presence.needs_only_a_probe()
+    }
+
     fn look(&self, unchanged_for: Duration) -> BoxFuture<'_, cobble_cluster::Result<()>> {
-        Box::pin(async move {
-            self.presence.check_connected()?;
-            self.presence.dispel_doubt(unchanged_for).await?;
-            self.check(false).await
-        })
+        self.look_before(unchanged_for, false).boxed()
+    }
+
+    fn look_before_plain_write(&self, unchanged_for: Duration) -> BoxFuture<'_, cobble_cluster::Result<()>> {
+        self.look_before(unchanged_for, true).boxed()
     }
 
     fn note_progress(&self) {

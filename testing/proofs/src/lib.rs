@@ -14,6 +14,7 @@ mod fast_writes;
 mod fast_writes_in_a_move;
 mod forgetting;
 mod fresh_start;
+mod given_up;
 mod leases;
 mod listings;
 mod moves;

@@ -17,10 +17,10 @@ use cobble_model::{
 };
 use cobble_peers::DiskWork;
 use cobble_table::{
-    coordinator::PendingWrite,
+    coordinator::{FastStamp, PendingWrite},
     replica::calls::{PartitionEpoch, Voted},
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{
     Blocks,
@@ -30,20 +30,24 @@ use crate::{
 /// The block's vote waits this long for the entry's, and several of that disk's syncs more.
 const LONGEST_WAIT: Duration = Duration::from_millis(400);
 const SYNCS: u32 = 8;
+/// A stamp also dates its object, so one that has waited this long for its block is dropped.
+const STAMP_KEEPS: Duration = Duration::from_millis(500);
 
 /// An entry that is to travel with its block.
 pub(super) struct Piggyback<'a> {
     /// Its replica in another site.
     pub to: NodeId,
     content: &'a (dyn Fn(BlockRef) -> Content + Sync),
+    /// If the client had to be probed, which cannot wait until the entry leaves: its stamp, and when it passed.
+    early: Option<(FastStamp, Instant)>,
     has_left: bool,
     /// Present for as long as that replica may have taken it.
     pub write: Option<PendingWrite>,
 }
 
 impl<'a> Piggyback<'a> {
-    pub(super) fn new(to: NodeId, content: &'a (dyn Fn(BlockRef) -> Content + Sync)) -> Self {
-        Self { to, content, has_left: false, write: None }
+    pub(super) fn new(to: NodeId, content: &'a (dyn Fn(BlockRef) -> Content + Sync), stamp: Option<FastStamp>) -> Self {
+        Self { to, content, early: stamp.zip(Some(Instant::now())), has_left: false, write: None }
     }
 
     pub(super) fn is_waiting(&self) -> bool {
@@ -58,7 +62,10 @@ impl<'a> Piggyback<'a> {
         first: (NodeId, Voted<()>),
     ) -> Option<Forward> {
         self.has_left = true;
-        let write = blocks.table.begin_fast_write(&claim.object, Some((self.content)(block)), claim.upload.writer());
+        let (table, key) = (&blocks.table, &claim.object);
+        let early = self.early.filter(|(_, passed)| passed.elapsed() < STAMP_KEEPS).map(|(stamp, _)| stamp);
+        let stamp = early.or_else(|| table.stamp_at_once(key, claim.upload.writer()));
+        let write = stamp.and_then(|stamp| table.fast_write_under(stamp, key, Some((self.content)(block))));
         self.write = write.filter(|write| claim.covers(write.stamp()));
         Some(Forward { first, to: self.to, fast_write: self.write.as_mut()?.call_for(&blocks.table, self.to) })
     }

@@ -221,13 +221,18 @@ impl Upload {
         }
         let partner = blocks.table.partner_of_own_site(key).filter(|_| mutation::rule("entry_travels_with_its_block"));
         self.near.companion = partner.and_then(|node| blocks.peers.site_of(node));
-        let mut piggyback = partner.map(|to| Piggyback::new(to, &content));
+        let mut piggyback = match partner {
+            Some(to) => Some(Piggyback::new(to, &content, blocks.table.stamp_and_probe(key, id.writer()).await?)),
+            None => None,
+        };
         let block = self
             .put_with(bytes, piggyback.as_mut(), blocks.until_cut_off(!blocks.peers.health.is_cut_off(false)))
             .await?;
-        let write = piggyback.and_then(|piggyback| piggyback.write);
-        let Some(write) = write.or_else(|| blocks.table.begin_fast_write(key, Some(content(block)), id.writer()))
-        else {
+        let write = match piggyback.and_then(|piggyback| piggyback.write) {
+            None => blocks.table.begin_fast_write(key, Some(content(block)), id.writer()).await?,
+            write => write,
+        };
+        let Some(write) = write else {
             return self.commit(content(block)).await;
         };
         claims.cover(write.stamp().time).await?;

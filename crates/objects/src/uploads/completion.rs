@@ -183,7 +183,7 @@ impl<'a> Completion<'a> {
         let has_run_out = seen.stamp.is_none() && self.failed_permit.is_some();
         if has_run_out || !self.has_permit_for(seen) {
             // A request that is refused changes neither the upload's entry nor the key's stamp.
-            last_look(seen.stamp.map_or(Duration::ZERO, |stamp| objects.cluster.age_of(stamp))).await?;
+            last_look(seen.stamp.map_or(Duration::MAX, |stamp| objects.cluster.age_of(stamp))).await?;
             let Some(renewed) = self.renewed(seen, is_pending) else {
                 self.has_restamped = true;
                 return self.restamp(seen, is_pending).await.map(|()| None);

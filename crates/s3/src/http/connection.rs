@@ -151,11 +151,18 @@ impl Shared {
         {
             return Ok(());
         }
-        let mut client = self.admit(from, is_public, Line::new(&stream, None));
+        let mut client = self.admit(from, is_public, Line::new(&stream));
         let mut first = client.first_byte(&stream, &mut stopping).await?;
         if first.is_some_and(is_handover) && !is_public && names.is_serving() {
             let (from, carrier) = names.balancer().take_over(&mut stream).await?;
-            client = self.admit(from, true, Line::new(&stream, carrier));
+            client = self.admit(from, true, client.line.handed_on(carrier));
+            first = client.first_byte(&stream, &mut stopping).await?;
+        }
+        if first == Some(b'\r')
+            && client
+                .unless_evicted(async { timeout(HEAD_TIMEOUT, client.line.skip_preamble(&mut stream)).await? })
+                .await?
+        {
             first = client.first_byte(&stream, &mut stopping).await?;
         }
         let stream = client.line.attach(stream, Pace::new(self.uplink.clone(), client.ip));

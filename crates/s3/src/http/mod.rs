@@ -52,7 +52,7 @@ use crate::{
     error::{Refusal, Result},
     headers::{FORWARDED_SCHEME, header_value, join_lists, text},
     pending::Pending,
-    presence::Manner,
+    presence,
     rules::{Rules, cors},
     strict::{
         self,
@@ -129,15 +129,16 @@ impl Shared {
     }
 
     async fn respond(&self, mut request: hyper::Request<Incoming>, client: &Client, secure: bool) -> Response {
-        let manner = Manner::of(&request);
+        let sender = (!request.method().is_safe()).then(|| presence::Sender::of(&request));
         if secure {
             request.headers_mut().entry(FORWARDED_SCHEME).or_insert(HeaderValue::from_static("https"));
         }
         if let Some(response) = self.intercept(&request, client) {
             return self.dated(response);
         }
-        let presence = || client.line.presence(signature::lag(request.headers(), self.context.objects.now()), manner);
-        let (started, exchange) = (Instant::now(), Exchange::new((!request.method().is_safe()).then(presence)));
+        let presence =
+            |sender| client.line.presence(signature::lag(request.headers(), self.context.objects.now()), sender);
+        let (started, exchange) = (Instant::now(), Exchange::new(sender.map(presence)));
         let expects_continue = request.headers().contains_key(EXPECT);
         let request = request.map(|body| RequestBody::wrap(body, &exchange));
         let came_by_name = names::is_name(text(request.headers(), HOST).unwrap_or_default());

@@ -1,52 +1,68 @@
 //! Whether the client of a change still waits for its answer.
 //!
-//! One that gives up closes its connection, which the kernel tells. A broken line can hide that, or deliver the request
-//! ahead of it. So before an old request replaces what may be a newer write, the client must have taken a new [`probe`].
-//! A proxy takes that itself, so a request that has stood still for long replaces no newer write at all.
+//! Invariant: a change takes its place in the order of writes only while its client is known to wait. One that gives up
+//! closes its connection, which the kernel tells. A broken line can hide that, or deliver the request ahead of it. So
+//! unless the request was provably sent just now, the client must take a [`probe`] that left after the stamp was fixed.
+//! That depends neither on the key nor on any clock but this node's monotonic one.
+//!
+//! A [`proxy`] takes the probe itself. Only against that are requests refused by their age, and by their key's.
 
+mod age;
 mod pace;
 mod probe;
+mod proxy;
 mod socket;
 
 use std::{
     cmp,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use cobble_cluster::requester::Withdrawn;
-use cobble_names::{Carrier, TcpInfo};
+use cobble_names::{Carrier, FRESH_FOR, TcpInfo};
+use hyper::Request;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tokio::{
     net::TcpStream,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
 use self::{
-    probe::{Probed, Probes},
+    age::Age,
+    probe::{Manner, Probed, Probes, is_batch},
     socket::SocketView,
 };
 
-pub(crate) use self::{pace::Pace, probe::Manner, socket::Socket};
+pub(crate) use self::{pace::Pace, socket::Socket};
 
 /// How long a client may leave a response unread.
 pub(crate) const DEAF_TIMEOUT: Duration = Duration::from_secs(120);
 
-/// A request that may be this old may have been given up unheard. Members are told to wait for 15 seconds.
-const DOUBTED_AFTER: Duration = Duration::from_secs(10);
+/// A request that may be older than this is probed. A write without an answer can be this late for another reason too: the
+/// sites' stamp clocks differ by as much.
+const DOUBTED_AFTER: Duration = Duration::from_millis(500);
+/// A request that seems older than this finds out what it would replace.
+const OLD_AFTER: Duration = Duration::from_secs(10);
+/// Behind a proxy, a client that has not been heard for longer may have left. A signed date cannot show much less.
+const SILENT_AFTER: Duration = Duration::from_secs(3);
 /// A request that has stood still for this long replaces no newer write. Most tools wait at least as long.
 const OVERDUE_AFTER: Duration = Duration::from_secs(30);
 /// More than the buffers between a client and this node hold.
 const MOST_BUFFERED: usize = 32 << 20;
 /// A signed date has whole seconds, and stamps come from several clocks.
 const CLOCKS_DIFFER: Duration = Duration::from_secs(2);
-/// Clocks that are further apart than this stamp by the calendar. A probe costs little, so it allows for all of that.
-const STAMPS_DIFFER: Duration = Duration::from_secs(60);
+/// By this much a signed date can be behind only because it has no fractions.
+const ROUNDING: Duration = Duration::from_secs(1);
 
 /// Enough for a probe to be sent four times over a far line. A swap holds its key's turn meanwhile.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
-/// The kernel signals no acknowledgement, so it is asked this often.
+/// Where nobody waits for it. The acknowledgement may be queued behind the client's other uploads.
+const LONG_PROBE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The kernel signals no acknowledgement, so it is asked at least this often.
 const ASK_EVERY: Duration = Duration::from_millis(10);
 /// By then a proxy has passed on the end of a connection whose request was held back.
 const END_FOLLOWS_WITHIN: Duration = Duration::from_millis(1500);
@@ -57,29 +73,27 @@ pub(crate) struct Line {
     /// The node that has the client's own connection, if that is another.
     carrier: Option<Carrier>,
     probes: Probes,
-    /// Unless requests are pipelined, none that is yet to come was sent before this.
-    last_answer: Mutex<Age>,
-    client_clock: Mutex<ClientClock>,
-}
-
-/// By how many seconds the client's clock is behind, as its signed dates have shown.
-#[derive(Default)]
-struct ClientClock {
-    /// The least by which a date has been behind.
-    at_most: Option<i64>,
-    /// No request was on its way for longer than its connection had been idle. Behind a proxy that does not hold.
-    at_least: Option<i64>,
+    /// Unless requests are pipelined, none that is yet to come was sent before this. With it, how many bytes came before.
+    last_answer: Mutex<(Age, Option<u64>)>,
+    /// The fewest seconds by which a signed date has been behind.
+    least_lag: Mutex<Option<i64>>,
+    is_from_a_proxy: AtomicBool,
 }
 
 impl Line {
     /// For a connection on which nothing has been sent, and which the kernel may have made long before it was accepted.
-    pub(crate) fn new(stream: &TcpStream, carrier: Option<Carrier>) -> Self {
-        Self::of_age(TcpInfo::of(stream).map_or(DOUBTED_AFTER, |info| info.since_sent), carrier)
+    pub(crate) fn new(stream: &TcpStream) -> Self {
+        Self::of_age(TcpInfo::of(stream).map_or(OLD_AFTER, |info| info.since_sent + info.handshake), None)
+    }
+
+    /// For a connection that another node has accepted, and handed on as `self`.
+    pub(crate) fn handed_on(&self, carrier: Option<Carrier>) -> Self {
+        Self::of_age(self.last_answer.lock().0.get() + FRESH_FOR, carrier)
     }
 
     fn of_age(age: Duration, carrier: Option<Carrier>) -> Self {
-        let (socket, probes, client_clock) = Default::default();
-        Self { socket, carrier, probes, last_answer: Mutex::new(Age::of(age)), client_clock }
+        let (socket, probes, least_lag, is_from_a_proxy) = Default::default();
+        Self { socket, carrier, probes, last_answer: Mutex::new((Age::of(age), None)), least_lag, is_from_a_proxy }
     }
 
     pub(crate) fn attach(&self, stream: TcpStream, pace: Pace) -> Socket {
@@ -99,27 +113,37 @@ impl Line {
 
     pub(crate) fn note_answer(&self) {
         self.probes.cancel();
-        *self.last_answer.lock() = Age::of(Duration::ZERO);
+        *self.last_answer.lock() = (Age::of(Duration::ZERO), self.socket.get().and_then(SocketView::written));
     }
 
     /// For a request that has just been read, with a signed date that is `lag` seconds behind the cluster's time.
-    pub(crate) fn presence(self: &Arc<Self>, lag: Option<i64>, manner: Manner) -> Presence {
-        let seconds = |count: i64| Duration::from_secs(count.try_into().unwrap_or(0));
-        let (idle, mut clock) = (self.last_answer.lock().get(), self.client_clock.lock());
-        let waited = self.socket.get().and_then(SocketView::info).map_or(Duration::ZERO, |info| info.since_received);
-        let delay = lag.map_or(Duration::ZERO, |lag| seconds(lag - clock.at_most.unwrap_or(0)));
-        clock.at_most = clock.at_most.into_iter().chain(lag).min();
-        clock.at_least = clock.at_least.max(lag.map(|lag| lag.saturating_sub_unsigned(idle.as_secs())));
-        let longest = lag.zip(clock.at_least).map_or(idle, |(lag, behind)| seconds(lag - behind));
+    pub(crate) fn presence(self: &Arc<Self>, lag: Option<i64>, sender: Sender) -> Presence {
+        let ((answered, answer_began_at), info) =
+            (*self.last_answer.lock(), self.socket.get().and_then(SocketView::info));
+        let (idle, waited) = (answered.get(), info.map_or(Duration::ZERO, |info| info.since_received));
+        let is_pipelined = info.zip(answer_began_at).is_some_and(|(info, began_at)| info.acknowledged <= began_at);
+
+        let least_lag = &mut *self.least_lag.lock();
+        let behind = least_lag.unwrap_or(0);
+        *least_lag = least_lag.iter().copied().chain(lag).min();
+        let delay_if = |behind: i64| lag.map(|lag| Duration::from_secs((lag - behind).try_into().unwrap_or(0)));
+        let delay = delay_if(behind).unwrap_or_default();
+        // Earlier requests may have been late too, so they do not prove that the clock is behind.
+        let longest_delay = delay_if(behind.min(0)).map(|delay| delay.min(idle));
+        let is_proxied = sender.is_proxy || self.is_from_a_proxy.load(Relaxed);
         Presence {
             line: self.clone(),
-            manner,
-            sent: Age::of(longest.max(delay).max(waited)),
+            sender,
+            sent: Age::of(if is_pipelined { OLD_AFTER } else { idle.max(waited).max(delay.saturating_sub(ROUNDING)) }),
+            dated: Age::of(delay_if(behind).unwrap_or(idle).max(waited)),
             // A date alone refuses nothing, since a clock that is behind gives the same.
             moved: Mutex::new(Age::of(delay.min(idle).max(waited))),
+            heard: is_proxied.then(|| Mutex::new(Age::of(longest_delay.unwrap_or(idle).max(waited)))),
+            came_late: longest_delay.unwrap_or_default().max(waited) > SILENT_AFTER,
             mark: Mutex::new((Age::of(Duration::ZERO), 0)),
             last_piece: Mutex::new(Instant::now()),
             last_probe: Default::default(),
+            has_passed: AtomicBool::new(false),
         }
     }
 
@@ -131,7 +155,7 @@ impl Line {
     async fn probe(&self, manner: Manner) -> Option<()> {
         let socket = self.socket.get()?;
         self.probes.send(manner).await.then_some(())?;
-        let written = socket.written()?;
+        let (written, began) = (socket.written()?, Instant::now());
         while socket.is_open() {
             let acknowledged = match &self.carrier {
                 Some(carrier) => carrier.acknowledged().await?,
@@ -140,62 +164,65 @@ impl Line {
             if acknowledged >= written {
                 return Some(());
             }
-            sleep(ASK_EVERY).await;
+            sleep(began.elapsed().min(ASK_EVERY)).await;
         }
         None
     }
 }
 
-/// The time since something happened. The monotonic clock leaves out the time for which a machine was suspended.
+/// What the head of a request tells of whoever has sent it.
 #[derive(Clone, Copy)]
-struct Age {
-    at_first: Duration,
-    monotonic: Instant,
-    uptime: Duration,
+pub(crate) struct Sender {
+    manner: Manner,
+    is_batch: bool,
+    is_proxy: bool,
 }
 
-/// It counts a suspension, as the wall clock does, but nobody can set it.
-fn uptime() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+impl Sender {
+    pub(crate) fn of<B>(request: &Request<B>) -> Self {
+        Self { manner: Manner::of(request), is_batch: is_batch(request), is_proxy: proxy::has_passed_on(request) }
+    }
 }
 
-impl Age {
-    fn of(at_first: Duration) -> Self {
-        Self { at_first, monotonic: Instant::now(), uptime: uptime() }
-    }
+/// A step by which a request is about to change something.
+pub(crate) struct Commit {
+    /// The age of what it would replace. It may be too great, so it can only add a refusal.
+    pub unchanged_for: Duration,
+    /// A plain write holds no turn, and meets no earlier step of its own request.
+    pub is_plain: bool,
+    /// Whether this node has been frozen or cut off since [the request's last piece](Presence::last_piece).
+    pub node_was_away: bool,
+}
 
-    fn get(self) -> Duration {
-        self.at_first + self.monotonic.elapsed().max(uptime().saturating_sub(self.uptime))
-    }
-
-    /// Begins again, unless it has passed `limit`: what comes after a long wait may have lain in a buffer all along.
-    fn renew_within(&mut self, limit: Duration) {
-        if self.get() <= limit {
-            *self = Self::of(Duration::ZERO);
-        }
-    }
-
-    /// Whether it has passed `limit`, and a key that has been unchanged for this long was written meanwhile, by a clock
-    /// that may be behind by `slack`.
-    fn is_overtaken(self, limit: Duration, unchanged_for: Duration, slack: Duration) -> bool {
-        let age = self.get();
-        age > limit && unchanged_for < age + slack
+impl Commit {
+    /// A move leaves a key's past behind, and so does making its bucket again. So a change of the bucket's record counts as
+    /// one of the key, if it surely came after the request.
+    pub(crate) fn heed_bucket(&mut self, unchanged_for: Duration) {
+        self.unchanged_for = self.unchanged_for.min(unchanged_for + CLOCKS_DIFFER + ROUNDING);
     }
 }
 
 /// What is known of the client of one request.
 pub(crate) struct Presence {
     line: Arc<Line>,
-    manner: Manner,
+    sender: Sender,
     /// The longest that it can be since the request was begun. Its body renews nothing, since that may have lain in buffers.
     sent: Age,
+    /// The same by its signed date, if it has one.
+    dated: Age,
     /// Since the request last made progress.
     moved: Mutex<Age>,
+    /// Only behind a proxy: since the client itself was last heard.
+    heard: Option<Mutex<Age>>,
+    /// Whether the request was held up on its way, or in the kernel.
+    came_late: bool,
     /// A moment, and how many bytes have been read since.
     mark: Mutex<(Age, usize)>,
     last_piece: Mutex<Instant>,
     /// When it began, and whether the client took it. The keys of a batch share one.
-    last_probe: tokio::sync::Mutex<Option<(Instant, bool)>>,
+    last_probe: tokio::sync::Mutex<Option<(Age, bool)>>,
+    /// Whether a step has passed, which the next may take for a newer write.
+    has_passed: AtomicBool,
 }
 
 impl Presence {
@@ -205,137 +232,90 @@ impl Presence {
         *read += bytes;
         // The client was still sending at the mark, so a wait before that no longer counts against a long upload.
         if *read > MOST_BUFFERED {
-            let mut moved = self.moved.lock();
-            *moved = cmp::min_by_key(*moved, *since, |age| age.get());
+            for mut age in self.heard.iter().chain([&self.moved]).map(Mutex::lock) {
+                *age = cmp::min_by_key(*age, *since, |age| age.get());
+            }
             (*since, *read) = (Age::of(Duration::ZERO), 0);
         }
         *self.last_piece.lock() = Instant::now();
+        self.heard.iter().for_each(|heard| heard.lock().renew_within(SILENT_AFTER));
         self.note_progress();
+    }
+
+    pub(crate) fn last_piece(&self) -> Instant {
+        *self.last_piece.lock()
     }
 
     pub(crate) fn note_progress(&self) {
         self.moved.lock().renew_within(OVERDUE_AFTER);
     }
 
+    pub(crate) fn note_passed(&self) {
+        self.has_passed.store(true, Relaxed);
+    }
+
+    /// Whether something may have been changed already.
+    pub(crate) fn has_passed(&self) -> bool {
+        self.has_passed.load(Relaxed)
+    }
+
     pub(crate) fn is_doubted(&self) -> bool {
         self.sent.get() > DOUBTED_AFTER
+    }
+
+    /// Whether it is doubted, and too young to be refused for what it would replace.
+    pub(crate) fn needs_only_a_probe(&self) -> bool {
+        self.is_doubted() && self.dated.get() <= OLD_AFTER && self.silence().is_none()
     }
 
     pub(crate) fn check_connected(&self) -> Result<(), Withdrawn> {
         self.line.check_connected()
     }
 
-    fn is_overdue(&self, unchanged_for: Duration) -> bool {
-        self.moved.lock().is_overtaken(OVERDUE_AFTER, unchanged_for, CLOCKS_DIFFER)
+    /// If a proxy's client has been silent for long.
+    fn silence(&self) -> Option<Age> {
+        Some(*self.heard.as_ref()?.lock()).filter(|heard| heard.get() > SILENT_AFTER)
     }
 
-    /// If the request may replace a write that came after it, this shows that its client is there even now.
-    pub(crate) async fn dispel_doubt(&self, unchanged_for: Duration) -> Result<(), Withdrawn> {
-        if self.is_overdue(unchanged_for) {
+    fn is_overdue(&self, commit: &Commit) -> bool {
+        let is_overtaken = |age: Age, limit| age.is_overtaken(limit, commit.unchanged_for, CLOCKS_DIFFER);
+        let moved = *self.moved.lock();
+        match self.silence() {
+            None => is_overtaken(moved, OVERDUE_AFTER),
+            Some(_) if self.came_late || commit.node_was_away => true,
+            Some(silence) if commit.is_plain || !self.has_passed() => is_overtaken(silence, SILENT_AFTER),
+            Some(_) => is_overtaken(moved, OLD_AFTER),
+        }
+    }
+
+    /// Shows that the client is there even now. Call it once the step's stamp or ballot is fixed.
+    pub(crate) async fn dispel_doubt(&self, commit: Commit) -> Result<(), Withdrawn> {
+        if self.is_overdue(&commit) {
             return Err(Withdrawn::Overdue);
-        } else if !self.sent.is_overtaken(DOUBTED_AFTER, unchanged_for, STAMPS_DIFFER) {
-            return Ok(());
         }
-        let (asked, last_piece) = (Instant::now(), *self.last_piece.lock());
-        let is_overtaken = self.sent.is_overtaken(DOUBTED_AFTER, unchanged_for, CLOCKS_DIFFER);
-        let is_there = {
-            let mut last_probe = self.last_probe.lock().await;
-            match *last_probe {
-                Some((began, is_there)) if began > asked || !is_there => is_there,
-                _ => {
-                    let began = Instant::now();
-                    let is_there = timeout(PROBE_TIMEOUT, self.line.probe(self.manner)).await == Ok(Some(()));
-                    last_probe.insert((began, is_there)).1
-                }
-            }
-        };
+        let is_overtaken = self.dated.is_overtaken(OLD_AFTER, commit.unchanged_for, CLOCKS_DIFFER);
+        let is_there =
+            self.is_there(if commit.is_plain && !is_overtaken { LONG_PROBE_TIMEOUT } else { PROBE_TIMEOUT }).await;
         if is_there && is_overtaken {
-            sleep_until(last_piece + END_FOLLOWS_WITHIN).await;
+            sleep_until(self.last_piece() + END_FOLLOWS_WITHIN).await;
         }
-        self.check_connected().and(if is_there { Ok(()) } else { Err(Withdrawn::Overdue) })
+        self.check_connected().and(if is_there { Ok(()) } else { Err(Withdrawn::Unconfirmed) })
+    }
+
+    async fn is_there(&self, limit: Duration) -> bool {
+        // A probe for each of a batch's keys would fill the answer with interim responses, of which clients take only a few.
+        let asked = Age::of(if self.sender.is_batch { DOUBTED_AFTER } else { Duration::ZERO });
+        let mut last_probe = self.last_probe.lock().await;
+        match *last_probe {
+            Some((began, is_there)) if asked.get() > began.get() || !is_there => is_there,
+            _ => {
+                let began = Age::of(Duration::ZERO);
+                let is_there = timeout(limit, self.line.probe(self.sender.manner)).await == Ok(Some(()));
+                last_probe.insert((began, is_there)).1
+            }
+        }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use tokio::time::advance;
-
-    use super::*;
-
-    const fn seconds(count: u64) -> Duration {
-        Duration::from_secs(count)
-    }
-
-    fn is_overdue(presence: &Presence, unchanged_for: u64) -> bool {
-        presence.is_overdue(seconds(unchanged_for))
-    }
-
-    fn line() -> Arc<Line> {
-        Line::of_age(Duration::ZERO, None).into()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_request_that_stood_still_replaces_only_what_is_older() {
-        let presence = line().presence(Some(0), Manner::Bytes);
-        advance(seconds(35)).await;
-        presence.note_piece(MOST_BUFFERED + 1);
-        assert!(is_overdue(&presence, 20));
-        assert!(!is_overdue(&presence, 60));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_request_that_is_only_slow_replaces_anything() {
-        let presence = line().presence(Some(0), Manner::Bytes);
-        for _ in 0..10 {
-            advance(seconds(20)).await;
-            presence.note_progress();
-        }
-        assert!(presence.is_doubted() && !is_overdue(&presence, 0));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_long_upload_gets_over_a_wait_once_more_has_come_than_buffers_hold() {
-        let presence = line().presence(Some(0), Manner::Bytes);
-        advance(seconds(35)).await;
-        for _ in 0..2 {
-            assert!(is_overdue(&presence, 0));
-            presence.note_piece(MOST_BUFFERED + 1);
-        }
-        assert!(!is_overdue(&presence, 0));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_late_arrival_is_told_from_a_wrong_clock() {
-        for clock in [-900, 0, 900] {
-            let line = line();
-            assert!(!is_overdue(&line.presence(Some(clock), Manner::Bytes), 0));
-            advance(seconds(40)).await;
-            assert!(!line.presence(Some(clock + 1), Manner::Bytes).is_doubted());
-            assert!(is_overdue(&line.presence(Some(clock + 35), Manner::Bytes), 0));
-            let undated = line.presence(None, Manner::Bytes);
-            assert!(undated.is_doubted() && !is_overdue(&undated, 0));
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_body_that_trickles_out_of_buffers_dispels_no_doubt() {
-        let presence = line().presence(Some(0), Manner::Bytes);
-        for _ in 0..4 {
-            advance(seconds(5)).await;
-            presence.note_piece(1000);
-        }
-        assert!(presence.is_doubted());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn neither_a_clock_that_is_ahead_nor_an_earlier_delay_hides_a_delay() {
-        for lag in [0, 20] {
-            let line = line();
-            for _ in 0..2 {
-                advance(seconds(20)).await;
-                assert!(line.presence(Some(lag), Manner::Bytes).is_doubted());
-                line.note_answer();
-            }
-        }
-    }
-}
+mod tests;

@@ -22,38 +22,42 @@ use tokio::{
     sync::oneshot,
 };
 
-use crate::headers::FORWARDED_SCHEME;
+use super::proxy;
 
 const INTERIM: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
-/// How much of that any response begins with.
-const COMMON: usize = "HTTP/1.".len();
+/// How much of that any response in HTTP/1.1 begins with, and any in 1.0.
+const COMMON: usize = "HTTP/1.1 ".len();
+const COMMON_WITH_1_0: usize = "HTTP/1.".len();
 
 /// What a client can be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Manner {
+pub(super) enum Manner {
     /// A byte at a time, without end. That is for a client that has asked for an interim response, and for a batch of
-    /// deletions, which may need a probe for each of its keys.
+    /// deletions, which needs probes for as long as it takes.
     Bytes,
     /// Only the bytes with which every response begins. A request that needs more has been failing for long, and is refused.
-    CommonBytes,
+    CommonBytes(usize),
     /// Whole interim responses. A browser takes half a status line for a success, if the connection then ends.
     Whole,
 }
 
 impl Manner {
-    pub(crate) fn of<B>(request: &Request<B>) -> Self {
+    pub(super) fn of<B>(request: &Request<B>) -> Self {
         let has = |name: &str| request.headers().contains_key(name);
-        let is_batch = || request.uri().query().is_some_and(|query| query.split(['&', '=']).any(|it| it == "delete"));
         if request.version() != Version::HTTP_11 {
-            Self::CommonBytes
-        } else if has(ORIGIN.as_str()) && !has("x-forwarded-for") && !has(FORWARDED_SCHEME) {
+            Self::CommonBytes(COMMON_WITH_1_0)
+        } else if has(ORIGIN.as_str()) && !proxy::has_passed_on(request) {
             Self::Whole
-        } else if has(EXPECT.as_str()) || is_batch() {
+        } else if has(EXPECT.as_str()) || is_batch(request) {
             Self::Bytes
         } else {
-            Self::CommonBytes
+            Self::CommonBytes(COMMON)
         }
     }
+}
+
+pub(super) fn is_batch<B>(request: &Request<B>) -> bool {
+    request.uri().query().is_some_and(|query| query.split(['&', '=']).any(|it| it == "delete"))
 }
 
 /// The probes of one connection.
@@ -163,7 +167,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Probed<'_, S> {
         }
         ready!(state.poll_unsent(&mut self.stream, cx))?;
         if let Some((manner, sent)) = state.wanted.take()
-            && (manner != Manner::CommonBytes || state.ahead < COMMON)
+            && !matches!(manner, Manner::CommonBytes(common) if state.ahead >= common)
         {
             let end = if manner == Manner::Whole { INTERIM.len() } else { state.ahead + 1 };
             state.advance_to(end);
@@ -218,7 +222,7 @@ mod tests {
     fn only_a_batch_gets_an_interim_response_unasked() {
         let manner = |uri| Manner::of(&Request::post(uri).body(()).unwrap());
         assert_eq!(["/a?delete", "/a?delete=&x-id=b"].map(manner), [Manner::Bytes; 2]);
-        assert_eq!(["/a/delete", "/a/b?uploadId=c"].map(manner), [Manner::CommonBytes; 2]);
+        assert_eq!(["/a/delete", "/a/b?uploadId=c"].map(manner), [Manner::CommonBytes(COMMON); 2]);
     }
 
     #[tokio::test]
@@ -227,7 +231,8 @@ mod tests {
         for count in 0..60 {
             let in_bytes = (count + INTERIM.len() - COMMON - 1) / INTERIM.len();
             let cases = [("1.1", "Expect: 100-continue\r\n", count, in_bytes), ("1.1", "Origin: a\r\n", count, count)];
-            let unasked = ["1.0", "1.1"].map(|version| (version, "", count.min(COMMON), 0));
+            let unasked =
+                [("1.0", COMMON_WITH_1_0), ("1.1", COMMON)].map(|(version, most)| (version, "", count.min(most), 0));
             for (version, header, sent, interims) in cases.into_iter().chain(unasked) {
                 let read = read_after(count, version, header).await;
                 let answers: Vec<_> = read.split_inclusive('>').collect();

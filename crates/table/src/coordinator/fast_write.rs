@@ -32,6 +32,13 @@ use crate::{
     },
 };
 
+/// A stamp that has passed its [last look](requester).
+#[derive(Clone, Copy)]
+pub struct FastStamp {
+    stamp: Stamp,
+    at: Instant,
+}
+
 /// A fast write that has its stamp. Another node may deliver it to one replica first.
 pub struct PendingWrite {
     key: Key,
@@ -69,11 +76,47 @@ impl Table {
         self.is_quiet(last_written, self.peers.now().micros()) && self.may_stamp_alone(key.partition)
     }
 
-    /// Stamps the content from the clock, unless the write had better take two trips. `writer` makes the stamp unique.
-    pub fn begin_fast_write(&self, key: &Key, content: Option<Content>, writer: u64) -> Option<PendingWrite> {
-        let votes = self.no_votes(key.partition).ok().filter(|_| self.should_write_fast(key))?;
-        let entry = Entry { stamp: Stamp::tentative(self.peers.now().micros(), writer), content };
-        requester::passes_at_once().then(|| PendingWrite { key: key.clone(), entry, votes, asked_at: Instant::now() })
+    /// A stamp from the clock, unless the write had better take two trips. `writer` makes it unique.
+    fn fast_stamp(&self, key: &Key, writer: u64) -> Option<FastStamp> {
+        let stamp = || FastStamp { stamp: Stamp::tentative(self.peers.now().micros(), writer), at: Instant::now() };
+        self.should_write_fast(key).then(stamp)
+    }
+
+    /// A fast write's stamp, if its last look passes without a wait.
+    pub fn stamp_at_once(&self, key: &Key, writer: u64) -> Option<FastStamp> {
+        self.fast_stamp(key, writer).filter(|_| requester::passes_at_once())
+    }
+
+    /// A fast write's stamp, if its last look has to ask the client, and nobody else.
+    pub async fn stamp_and_probe(&self, key: &Key, writer: u64) -> Result<Option<FastStamp>> {
+        let Some(stamp) = self.fast_stamp(key, writer) else { return Ok(None) };
+        // The lease may have run out meanwhile.
+        Ok((requester::passes_a_probe().await? && self.may_stamp_alone(key.partition)).then_some(stamp))
+    }
+
+    /// Stamps the content in either of those ways.
+    pub async fn begin_fast_write(
+        &self,
+        key: &Key,
+        content: Option<Content>,
+        writer: u64,
+    ) -> Result<Option<PendingWrite>> {
+        let stamp = match self.stamp_at_once(key, writer) {
+            None => self.stamp_and_probe(key, writer).await?,
+            stamp => stamp,
+        };
+        Ok(stamp.and_then(|stamp| self.fast_write_under(stamp, key, content)))
+    }
+
+    /// `None` if a closed watermark may have passed the stamp by now.
+    pub fn fast_write_under(
+        &self,
+        FastStamp { stamp, at }: FastStamp,
+        key: &Key,
+        content: Option<Content>,
+    ) -> Option<PendingWrite> {
+        let votes = self.no_votes(key.partition).ok().filter(|_| at.elapsed() <= self.settings.collection_delay / 2)?;
+        Some(PendingWrite { key: key.clone(), entry: Entry { stamp, content }, votes, asked_at: Instant::now() })
     }
 
     /// The replica in another site whose vote would make a quorum with that of one in this site, if both are well.

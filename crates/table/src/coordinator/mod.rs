@@ -40,7 +40,7 @@ use crate::Table;
 
 pub(crate) use self::swap::HEAD_START;
 pub use self::{
-    fast_write::PendingWrite,
+    fast_write::{FastStamp, PendingWrite},
     list::{ListQuery, Listed, Listing},
     quorum::Fanout,
     read::Found,

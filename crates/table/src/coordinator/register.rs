@@ -133,13 +133,19 @@ async fn ride<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send>(
     own: &Mutex<Own<F>>,
     mut messages: mpsc::UnboundedReceiver<Message>,
 ) -> Option<Result<Agreed>> {
+    // Each try may cost a probe, of which a client takes only a few. One that is too far away waits for a ballot of its own.
+    let mut tries_left = 2;
     loop {
         let (message, mut own) = (messages.recv().await?, own.lock().await);
         match message {
             Message::Apply(mut proposal, next) => {
-                if !next.is_closed() && proposal.ballot > own.ballot && own.knows_better(&proposal).is_none() {
+                if tries_left > 0
+                    && !next.is_closed()
+                    && proposal.ballot > own.ballot
+                    && own.knows_better(&proposal).is_none()
+                {
                     match own.apply(&mut proposal).await {
-                        Ok(()) => drop(next.send(proposal)),
+                        Ok(()) => tries_left -= u8::from(next.send(proposal).is_err()),
                         Err(withdrawn) => return Some(Err(withdrawn)),
                     }
                 }

@@ -100,8 +100,10 @@ impl Table {
     }
 
     async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>, least: Watermark) -> Result<Written> {
-        let writer = || Stamp::writer(self.peers.random());
-        let fast = self.should_write_fast(key).then(|| self.begin_fast_write(key, content.clone(), writer())).flatten();
+        let fast = match self.should_write_fast(key) {
+            true => self.begin_fast_write(key, content.clone(), Stamp::writer(self.peers.random())).await?,
+            false => None,
+        };
         let heard = if let Some(write) = fast.filter(|write| write.stamp() > least) {
             match self.fast_write(write).await? {
                 ControlFlow::Break(written) => return Ok(written),
@@ -143,10 +145,10 @@ impl Table {
     /// A write's second trip, after a first that learned `heard`.
     pub async fn store_after(self: &Arc<Self>, heard: &Heard, key: &Key, entry: Entry) -> Result<Written> {
         self.cover(key.partition, entry.stamp).await?;
-        if !requester::passes_at_once() {
+        if !requester::passes_at_once() && !requester::passes_a_probe().await? {
             // The first trip may be from before whatever has held the request up.
             let Heard { held, announced, .. } = Box::pin(self.ask(key)).await?;
-            requester::last_look(self.unchanged_for(held, announced.max(heard.announced))).await?;
+            requester::last_look_before_plain_write(self.unchanged_for(held, announced.max(heard.announced))).await?;
         }
         let written = self.store(key, entry.clone()).await?;
         // Remembering a busy key spares the next write a fast write that would be refused, and the next read the
@@ -161,7 +163,8 @@ impl Table {
     /// How long ago a key was last written. Where nothing is `held`, a tombstone may have been purged below `watermark`,
     /// but not before that was enforced.
     pub(super) fn unchanged_for(&self, held: Option<Stamp>, watermark: Watermark) -> Duration {
-        let age = |stamp: Stamp| self.peers.age_of(stamp);
+        // Clocks that have just been set forward would make every write look old.
+        let age = |stamp: Stamp| self.peers.age_of(stamp).min(self.peers.times().earlier().since(stamp.date()));
         held.map_or_else(|| age(watermark.last_stamp()).max(self.settings.collection_delay / 2), age)
     }
 

@@ -213,3 +213,37 @@ fn a_key_that_was_never_written_does_not_seem_new_when_the_watermarks_rise() {
         }
     });
 }
+
+/// A client that takes this long to acknowledge a probe.
+struct Probed(Duration);
+
+impl Requester for Probed {
+    fn passes_at_once(&self) -> bool {
+        false
+    }
+
+    fn needs_only_a_probe(&self) -> bool {
+        true
+    }
+
+    fn look(&self, _: Duration) -> BoxFuture<'_, cobble_cluster::Result<()>> {
+        tokio::time::sleep(self.0).map(Ok).boxed()
+    }
+
+    fn note_progress(&self) {}
+}
+
+#[test]
+fn a_probe_adds_no_trip_between_sites() {
+    Setup { partitions: 1, fast_writes: true, ..Setup::default() }.run(async |w| {
+        let node = w.nodes()[0];
+        let bucket = w.create_bucket(node, "photos").await.unwrap();
+        for change in [put::<2>, delete, put::<20_000>] {
+            w.wait(20).await;
+            let first_trips = w.net().lose(Calls::named("Ask").from(node));
+            let client = Arc::new(Probed(Duration::from_millis(300)));
+            w.as_member(node, |objects| on_behalf_of(client, change(objects, bucket.clone()))).await.unwrap();
+            assert_eq!(first_trips.caught(), 0);
+        }
+    });
+}

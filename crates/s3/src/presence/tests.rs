@@ -1,0 +1,119 @@
+use tokio::time::advance;
+
+use super::*;
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+fn is_overdue(presence: &Presence, unchanged_for: u64) -> bool {
+    presence.is_overdue(&Commit { unchanged_for: seconds(unchanged_for), is_plain: true, node_was_away: false })
+}
+
+const DIRECT: Sender = Sender { manner: Manner::Bytes, is_batch: false, is_proxy: false };
+const PROXY: Sender = Sender { is_proxy: true, ..DIRECT };
+
+fn line() -> Arc<Line> {
+    Line::of_age(Duration::ZERO, None).into()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_stood_still_replaces_only_what_is_older() {
+    let presence = line().presence(Some(0), DIRECT);
+    advance(seconds(35)).await;
+    presence.note_piece(MOST_BUFFERED + 1);
+    assert!(is_overdue(&presence, 20));
+    assert!(!is_overdue(&presence, 60));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_that_is_only_slow_replaces_anything() {
+    let presence = line().presence(Some(0), DIRECT);
+    for _ in 0..10 {
+        advance(seconds(20)).await;
+        presence.note_progress();
+    }
+    assert!(presence.is_doubted() && !is_overdue(&presence, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_upload_gets_over_a_wait_once_more_has_come_than_buffers_hold() {
+    let presence = line().presence(Some(0), DIRECT);
+    advance(seconds(35)).await;
+    for _ in 0..2 {
+        assert!(is_overdue(&presence, 0));
+        presence.note_piece(MOST_BUFFERED + 1);
+    }
+    assert!(!is_overdue(&presence, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_arrival_is_told_from_a_wrong_clock() {
+    for clock in [-900, 0, 900] {
+        let line = line();
+        assert!(!is_overdue(&line.presence(Some(clock), DIRECT), 0));
+        advance(seconds(40)).await;
+        assert!(line.presence(Some(clock + 1), DIRECT).needs_only_a_probe());
+        assert!(is_overdue(&line.presence(Some(clock + 35), DIRECT), 0));
+        let undated = line.presence(None, DIRECT);
+        assert!(undated.is_doubted() && !is_overdue(&undated, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_body_that_trickles_out_of_buffers_dispels_no_doubt() {
+    let presence = line().presence(Some(0), DIRECT);
+    for _ in 0..4 {
+        advance(seconds(5)).await;
+        presence.note_piece(1000);
+    }
+    assert!(presence.is_doubted());
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_a_clock_that_is_ahead_nor_an_earlier_delay_hides_a_delay() {
+    for lag in [0, 20] {
+        let line = line();
+        for _ in 0..2 {
+            advance(seconds(20)).await;
+            assert!(line.presence(Some(lag), DIRECT).is_doubted());
+            line.note_answer();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_date_takes_away_the_doubt_of_an_idle_connection() {
+    for lag in [None, Some(-900), Some(0), Some(7)] {
+        let line = line();
+        line.presence(lag, DIRECT);
+        line.note_answer();
+        assert!(!line.presence(lag, DIRECT).is_doubted());
+        advance(seconds(1)).await;
+        assert!(line.presence(lag, DIRECT).needs_only_a_probe());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_proxy_a_late_request_replaces_nothing_even_if_the_first_was_late_too() {
+    let line = line();
+    assert!(!is_overdue(&line.presence(Some(7), PROXY), 0));
+    advance(seconds(5)).await;
+    assert!(is_overdue(&line.presence(Some(5), PROXY), 3600));
+    assert!(!is_overdue(&line.presence(Some(1), PROXY), 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_proxy_a_slow_upload_replaces_only_what_was_written_before_its_client_fell_silent() {
+    let presence = line().presence(Some(0), PROXY);
+    for _ in 0..30 {
+        advance(seconds(2)).await;
+        presence.note_piece(1000);
+    }
+    assert!(!is_overdue(&presence, 0));
+    for _ in 0..10 {
+        advance(seconds(2)).await;
+        presence.note_progress();
+    }
+    assert!(is_overdue(&presence, 15) && !is_overdue(&presence, 25));
+}
