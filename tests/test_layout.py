@@ -106,7 +106,12 @@ def test_two_sites_that_are_gone_for_good_need_an_explicit_command(new_cluster):
     refusal = survivor.cli("layout", "apply", "--yes", check=False)
     assert refusal.returncode != 0 and "gent, porto" in refusal.stderr
 
-    assert "64 partitions" in survivor.cli("layout", "accept-loss", "--yes").stdout
+    accept = ["layout", "accept-loss", "--yes"]
+    for flag in (["--shut-out", ",".join(node.id for node in gone)], ["--without-majority"]):
+        refusal = survivor.cli(*accept, check=False)
+        assert refusal.returncode != 0 and flag[0] in refusal.stderr
+        accept += flag
+    assert "64 partitions" in survivor.cli(*accept).stdout
     settle(new[0], 2)
     survivor.kill()
     check(new[1])

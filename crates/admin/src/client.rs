@@ -36,12 +36,20 @@ pub struct Client {
     operator: String,
 }
 
+fn agent(time_limit: Option<Duration>) -> Agent {
+    let config = Agent::config_builder().proxy(None).http_status_as_error(false);
+    config.timeout_connect(Some(CONNECT_TIME)).timeout_global(time_limit).build().into()
+}
+
 impl Client {
     /// `operator` is whom the audit log will name.
     pub fn new(address: SocketAddr, token: String, operator: &str) -> Self {
-        let config = Agent::config_builder().proxy(None).http_status_as_error(false);
-        let config = config.timeout_connect(Some(CONNECT_TIME)).timeout_global(Some(TIMEOUT));
-        Self { agent: config.build().into(), address, token, operator: escaped(operator) }
+        Self { agent: agent(Some(TIMEOUT)), address, token, operator: escaped(operator) }
+    }
+
+    /// For a request that copies members' data.
+    pub fn without_time_limit(&self) -> Self {
+        Self { agent: agent(None), address: self.address, token: self.token.clone(), operator: self.operator.clone() }
     }
 
     /// A link that signs in. The token follows the `#`, so browsers send it to nobody by themselves.

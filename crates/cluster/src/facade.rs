@@ -305,10 +305,6 @@ impl Cluster {
         self.table.next_local_partition(from).await
     }
 
-    pub async fn revived(&self) -> BTreeSet<Key> {
-        self.table.revived().await
-    }
-
     // From `cobble_blocks`.
 
     pub fn block_backlog(&self) -> BlockBacklog {

@@ -52,7 +52,7 @@ use tokio::sync::Mutex;
 
 pub use self::{
     gossip::{DELETED, Gossip},
-    layout::Staged,
+    layout::{LossSurvey, Staged},
     membership::{Draft, Token, TrustList},
     settings::{Origin, Settings, Tuning},
     survey::{Depth, Survey, WeakPaths},

@@ -42,7 +42,10 @@ use self::{
         positions::Witness,
     },
 };
-pub use self::{recovery::Layouts, repair::EntryBacklog};
+pub use self::{
+    recovery::{Layouts, gathering::Gather},
+    repair::EntryBacklog,
+};
 
 #[derive(Clone, Debug)]
 pub struct Settings {

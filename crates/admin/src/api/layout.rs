@@ -127,18 +127,48 @@ pub struct Node {
     pub site: String,
 }
 
-#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct AcceptLoss {
     /// Without this, the loss is only described.
     pub confirm: bool,
+    /// The ids of the nodes to shut out for good, or enough of their starts. It is refused unless they are all named.
+    #[serde(default)]
+    pub shut_out: Vec<String>,
+    /// Vouches that the sites which do not answer are destroyed, and not cut off. It is needed unless most sites answer.
+    #[serde(default)]
+    pub without_majority: bool,
+    /// The `id` of the description that was agreed to. It is refused if the loss is another by now.
+    #[serde(default)]
+    pub shown: Option<String>,
 }
 
-/// The partitions with two replicas gone, and whose objects they may have held.
+/// What is lost, and what accepting that does.
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Loss {
+    /// Differs between descriptions that need another consent.
+    pub id: String,
+    /// Those with two replicas gone, or damaged at the same keys.
     pub partitions: Vec<u16>,
+    /// How many partitions the cluster has.
+    pub all_partitions: u16,
     /// Buckets that keep entries there. Large objects of any bucket may have blocks there.
     pub buckets: Vec<String>,
+    /// The nodes that are removed, do not answer, and are not shut out yet.
+    pub shut_out: Vec<LostNode>,
+    /// Whether the sites that answer are no majority.
+    pub lacks_majority: bool,
+    /// The voters on the layout that are gone or have lost their disks, if the rest are too few to change it.
+    pub lost_votes: Vec<LostNode>,
+    /// The nodes that do not answer, and stay in the cluster.
+    pub silent: Vec<LostNode>,
+    /// The staged change of the layout, if accepting applies one.
+    pub change: Option<Change>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct LostNode {
+    pub id: String,
+    pub site: String,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

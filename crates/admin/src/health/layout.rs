@@ -3,12 +3,24 @@
 use std::collections::BTreeMap;
 
 use cobble_cluster::{NodeRecord, WeakPaths};
-use cobble_model::Layout;
+use cobble_model::{Layout, NodeId};
 
 use crate::{
     api::{Finding, Severity},
-    words::short,
+    words::{listed, short},
 };
+
+pub(super) fn lost_votes(voters: &[NodeId]) -> Option<Finding> {
+    let ids = listed(voters.iter().map(|id| short(&id.to_string()).to_owned()));
+    (!voters.is_empty()).then(|| Finding {
+        name: "lost_votes".into(),
+        severity: Severity::Warning,
+        problem: format!("The layout cannot change, so no node can be replaced: {ids} lost a vote with a disk."),
+        advice: "Bring back the sites that are away. Remove any that is gone for good. If none is away then, run \
+                 `cobble layout accept-loss`."
+            .into(),
+    })
+}
 
 pub(super) fn findings(layout: &Layout, members: &[NodeRecord], paths: &WeakPaths) -> Vec<Finding> {
     let warning =

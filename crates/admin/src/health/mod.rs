@@ -90,6 +90,7 @@ impl Admin {
             [findings::diagnose(&status, &vitals, &links), self.front_findings(&status, &vitals), ailing].concat();
         let layout = self.cluster.layout().unwrap_or_default();
         findings.extend(layout::findings(&layout, &self.cluster.nodes(), &self.cluster.weak_paths()));
+        findings.extend(layout::lost_votes(&self.cluster.lost_votes()));
         findings.sort_by_key(|finding| finding.severity);
         findings.iter_mut().for_each(|finding| self.name_contact(finding, &status));
         Overview {

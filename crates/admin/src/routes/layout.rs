@@ -1,6 +1,6 @@
 //! Seeing and changing the layout.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -17,15 +17,12 @@ use utoipa_axum::routes;
 use super::{Answer, Noted, Refusal, Routes, noted};
 use crate::{
     Admin,
-    api::{
-        AcceptLoss, Applied, Change, FailTogether, FinishUpgrade, LayoutNode, LayoutReport, Loss, SitePair, Switched,
-        Transfer,
-    },
-    words::{counted, date, listed},
+    api::{Applied, Change, FailTogether, FinishUpgrade, LayoutNode, LayoutReport, SitePair, Switched, Transfer},
+    words::{date, listed},
 };
 
 /// About the geometric mean of lines of 20 to 200 Mbit/s, less what members' requests take.
-const DEFAULT_LINE_MBIT: u32 = 50;
+pub(super) const DEFAULT_LINE_MBIT: u32 = 50;
 /// A trust list comes into force within seconds of the restart of the last site that it needs. Nobody votes before.
 const TRUST_LIST_AWAITED: Duration = Duration::from_secs(10);
 
@@ -33,7 +30,6 @@ pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(show))
         .routes(routes!(apply))
-        .routes(routes!(accept_loss))
         .routes(routes!(finish_upgrade))
         .routes(routes!(time_to_confirm, confirm_time))
         .routes(routes!(pair_sites))
@@ -72,7 +68,7 @@ async fn show(State(admin): State<Arc<Admin>>, Query(assumed): Query<Assumptions
     })
 }
 
-fn describe(plan: &Plan, partition_bytes: u64, line_mbit: u32) -> Change {
+pub(super) fn describe(plan: &Plan, partition_bytes: u64, line_mbit: u32) -> Change {
     let transfer = |transfer: &cobble_model::layout::Transfer| Transfer {
         from: transfer.from.to_string(),
         to: transfer.to.to_string(),
@@ -141,17 +137,6 @@ async fn apply(State(admin): State<Arc<Admin>>) -> Noted<Applied> {
         Err(error) => Err(error.into()),
         Ok(version) => noted(format!("version {version}"), Applied { version }),
     }
-}
-
-/// Lets partitions that have lost two replicas for good go on with what the third holds
-#[utoipa::path(post, path = "/layout/accept-loss", request_body = AcceptLoss, responses((status = OK, body = Loss)))]
-async fn accept_loss(State(admin): State<Arc<Admin>>, Json(asked): Json<AcceptLoss>) -> Noted<Loss> {
-    let lost = BTreeSet::from_iter(admin.cluster.accept_loss(asked.confirm).await?);
-    let affected =
-        admin.objects.buckets().into_iter().filter(|bucket| bucket.all_shards().any(|shard| lost.contains(&shard)));
-    let buckets = affected.map(|bucket| bucket.name.clone()).collect();
-    let partitions = lost.iter().map(|partition| partition.0).collect();
-    noted(format!("in {}", counted(lost.len(), "partition")), Loss { partitions, buckets })
 }
 
 /// Switches the cluster to this node's newest format now. No node can go back afterwards

@@ -9,6 +9,7 @@ mod health;
 mod invitations;
 mod keys;
 mod layout;
+mod loss;
 mod name;
 mod nodes;
 mod recording;
@@ -84,6 +85,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
     let v1 = health::routes()
         .merge(nodes::routes())
         .merge(layout::routes())
+        .merge(loss::routes())
         .merge(name::routes())
         .merge(contacts::routes())
         .merge(disks::routes())

@@ -13,16 +13,17 @@ impl Blocks {
     /// Whether the block is gone on purpose: nothing refers to it, and every holder says that it lacks it. That proves
     /// nothing where references are lost, since its disk may only be unmounted.
     pub async fn was_freed(self: &Arc<Self>, block: BlockRef) -> Result<bool> {
-        if self.any_reference(block.partition, block.hash).await?.is_some() {
+        if !self.can_mark() || self.any_reference(block.partition, block.hash).await?.is_some() {
             return Ok(false);
         }
-        let mut can_tell = false;
+        let (mut can_tell, mut may_owe_mark) = (false, false);
         for node in self.table.no_votes::<()>(block.partition)?.placement().replicas {
             let answer = self.while_answering(node, self.peers.call(node, &HasBlocks(vec![block]))).await;
             can_tell |= matches!(answer.as_deref(), Ok([Some(_)]));
+            may_owe_mark |= matches!(answer.as_deref(), Ok([None]));
         }
-        // They may all owe a mark.
-        if !can_tell {
+        // One that has come since the loss knows nothing of it before another has stored the mark.
+        if !can_tell || may_owe_mark {
             return Err(Error::NoQuorum { unreachable: Vec::new() });
         }
         let is_in_doubt = is_open(self.mark(block.partition).await?) && rule("lost_reference_is_no_release");

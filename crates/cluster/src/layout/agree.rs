@@ -72,6 +72,11 @@ impl Cluster {
     /// Catches up with the layout. Afterwards [`Self::layout`] is no older than any that a node held when this was
     /// called. If this node had lost its right to vote with its disk, it has that back too.
     pub(crate) async fn latest_layout(self: &Arc<Self>) -> Result<()> {
+        self.catch_up_with_layout(true).await
+    }
+
+    /// Fewer voters can show which layout is the latest than can give a vote back.
+    pub(super) async fn catch_up_with_layout(self: &Arc<Self>, needs_vote: bool) -> Result<()> {
         loop {
             let election = self.election(self.layout().unwrap_or_default(), &[]);
             let votes = match election.look().await {
@@ -80,8 +85,12 @@ impl Cluster {
                 Err(Stop::Done(()) | Stop::Outbid(_)) => continue,
             };
             let rebirth = self.rebirth(&election.base).await?;
-            if rebirth.is_some() || Vote::pending(votes).is_some() {
-                election.decide(rebirth).await?;
+            let is_pending = Vote::pending(votes).is_some();
+            if (rebirth.is_some() || is_pending)
+                && let Err(error) = election.decide(rebirth).await
+                && (needs_vote || is_pending)
+            {
+                return Err(error);
             }
             if self.table.epoch() == election.base.epoch {
                 return Ok(());

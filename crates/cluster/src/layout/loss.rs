@@ -2,9 +2,12 @@
 //!
 //! No node can tell "gone for good" from "cut off", so this is the one place where safety rests on an operator's word.
 //! A node counts as gone only if it has been staged for removal and does not answer, or says itself that its disk has
-//! forgotten. The others then join from the replica that is left, and what only the lost two had acknowledged is lost.
+//! forgotten. The others then join from an [heir](super::heirs), and what only the lost two had acknowledged is lost.
 //! The same goes for the names at which two replicas are damaged. Whatever any disk can still read is kept,
 //! and so is every bucket and account that some node has in its gossip.
+//!
+//! Invariant: accepting acts on one [`LossSurvey`], which the operator was shown. It shuts out no other node, strikes no
+//! other vote, and gives up nothing in any other partition.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,18 +22,13 @@ use cobble_model::{
     mutation::rule,
     ranges::{Ranges, in_two, only},
 };
-use cobble_peers::rpc::{Call, Refusal, Router};
+use cobble_peers::rpc::{Call, Router};
 use cobble_table::replica::{Txn, rows};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
-use super::POLL_LIMIT;
 use crate::{Cluster, Error, Result};
 
-/// How often a node is told of the loss. One that has just started on an empty disk may need several tries to find its
-/// cluster.
-const MAX_TELLINGS: usize = 6;
 /// What a reply spends on naming damage.
 const MAX_DAMAGE_BYTES: usize = 512 << 10;
 
@@ -82,22 +80,12 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
         let names = damaged.iter().map(|partition| (*partition, names(partition))).collect();
         Ok(DamageReport { life: cluster.life().await?, joining, names })
     });
-    router.on(|cluster, operator, AcceptLoss { epoch, mut lost, all_know }| async move {
-        cluster.table.reach_epoch(operator, epoch).await;
-        let mut changes = cluster.table.replica.changes();
-        let is_ready = async { changes.wait_for(|state| state.is_sound() && state.epoch() >= epoch).await.is_ok() };
-        if timeout(POLL_LIMIT, is_ready).await != Ok(true) {
-            return Err(Refusal::NotCounting);
+    router.on(|cluster, operator, AcceptLoss { epoch, lost, all_know }| async move {
+        cluster.until_sound_at(operator, epoch).await?;
+        if all_know {
+            return cluster.table.go_on_after_loss(lost.into_iter().map(|(it, lost)| (it, lost.left)).collect()).await;
         }
         let own: BTreeSet<PartitionId> = cluster.table.replica.state().own_partitions().map(|(it, _)| it).collect();
-        if all_know {
-            lost.retain(|partition, _| own.contains(partition));
-            for (partition, Lost { left, .. }) in lost {
-                cluster.table.force_join(partition, left.min(2));
-                cluster.table.force_resyncing(partition);
-            }
-            return Ok(());
-        }
         let note = move |txn: &mut Txn| {
             for (partition, Lost { names, .. }) in lost {
                 let references = names.within(rows::all_with(vec![Kind::REFERENCE.0].into()));
@@ -109,6 +97,9 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
                     state.lost_references.extend(references.filter(|_| holds && rule("accepted_loss_keeps_blocks")));
                     state.accepted_loss.extend(names.iter().filter(|_| own.contains(&partition)));
                 });
+                txn.change_acceptance(partition, |acceptance| {
+                    acceptance.unreviewed.extend(names.iter().filter(|_| own.contains(&partition)));
+                });
             }
         };
         cluster.table.replica.update(Vec::new(), note).await
@@ -116,20 +107,33 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 /// What the nodes said, and who is taken to be gone.
-struct DamageSurvey {
+pub struct LossSurvey {
     layout: Arc<Layout>,
     answers: BTreeMap<NodeId, DamageReport>,
     gone: Vec<NodeId>,
+    /// Those that do not answer, and have not been removed.
+    silent: Vec<NodeId>,
 }
 
-impl DamageSurvey {
-    async fn take(cluster: &Arc<Cluster>) -> Result<Self> {
-        let layout = cluster.layout().ok_or(Error::NoLayout)?;
-        let holders = layout.placements.iter().flat_map(|placement| placement.holders());
-        let nodes: BTreeSet<NodeId> = holders.chain(layout.nodes.iter().map(|node| node.id)).collect();
-        let answers = BTreeMap::from_iter(cluster.poll(nodes.iter().copied(), &AskDamage).await);
-        let is_gone = |node: &NodeId| !answers.contains_key(node) && !cluster.is_wanted(&layout, *node);
-        Ok(Self { gone: nodes.into_iter().filter(is_gone).collect(), layout, answers })
+impl LossSurvey {
+    /// The partitions that have lost two replicas for good, at some names or at all.
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.lost().into_keys().collect()
+    }
+
+    /// The nodes that accepting shuts out.
+    pub fn gone(&self) -> &[NodeId] {
+        &self.gone
+    }
+
+    /// The nodes that stay in the cluster, and whose records of buckets and keys accepting has to do without.
+    pub fn silent(&self) -> &[NodeId] {
+        &self.silent
+    }
+
+    /// Whether the nodes that do not answer could be the larger side of a cut, or half of one.
+    pub fn lacks_majority(&self) -> bool {
+        !self.gone.is_empty() && !self.layout.voters(&[]).is_quorum(|node| self.answers.contains_key(&node))
     }
 
     /// The names of a partition that this node no longer knows about, unless it has forgotten them all.
@@ -143,16 +147,24 @@ impl DamageSurvey {
         }
     }
 
-    fn loss_in(&self, partition: PartitionId, placement: &Placement) -> Option<Lost> {
-        let damaged = placement.owners().map(|node| self.damaged_names(node, partition));
-        let left = damaged.iter().flatten().count();
-        let names = in_two(damaged.map(|names| names.unwrap_or_else(|| ALL_NAMES.into())));
-        (!names.is_empty()).then_some(Lost { left, names })
+    fn lost(&self) -> BTreeMap<PartitionId, Ranges> {
+        let lost = |(partition, placement): (PartitionId, &Placement)| {
+            let damaged = |node| self.damaged_names(node, partition).unwrap_or_else(|| ALL_NAMES.into());
+            (partition, in_two(placement.owners().map(damaged)))
+        };
+        self.layout.partitions().map(lost).filter(|(_, names)| !names.is_empty()).collect()
     }
 
-    fn lost(&self) -> BTreeMap<PartitionId, Lost> {
-        let lost = |(partition, placement)| Some((partition, self.loss_in(partition, placement)?));
-        self.layout.partitions().filter_map(lost).collect()
+    /// The nodes that have to take part: the holders of the lost partitions under this layout that are not gone. One that
+    /// no longer votes may be away if two owners still count, since nothing is then gathered.
+    fn holders_in(&self, layout: &Layout) -> BTreeSet<NodeId> {
+        let mut holders = BTreeSet::new();
+        for (partition, at) in self.lost().into_keys().filter_map(|it| Some((it, layout.placement(it)?))) {
+            let counting = at.owners().into_iter().filter_map(|node| self.damaged_names(node, partition)).count();
+            let draining = at.draining.iter().copied().filter(|node| counting < 2 || self.answers.contains_key(node));
+            holders.extend(at.voters().chain(draining).filter(|node| !self.gone.contains(node)));
+        }
+        holders
     }
 
     /// The voters that answered with a life that the layout does not name, because their disks were replaced.
@@ -162,27 +174,28 @@ impl DamageSurvey {
     }
 
     /// The voters that the election must do without: none, if the rest could make a quorum.
-    fn struck(&self) -> Vec<NodeId> {
+    pub fn struck(&self) -> Vec<NodeId> {
         let lost: Vec<NodeId> = self.reborn().iter().map(|voter| voter.node).chain(self.gone.clone()).collect();
         if self.layout.voters(&[]).is_quorum(|node| !lost.contains(&node)) { Vec::new() } else { lost }
     }
 }
 
 impl Cluster {
-    /// Returns the partitions that have lost two replicas for good. With `confirm` it also accepts the loss: it expels
-    /// the nodes that are gone, applies the staged changes by the votes of the sites that are left, and has those
-    /// partitions go on with what their third replica holds.
-    pub async fn accept_loss(self: &Arc<Self>, confirm: bool) -> Result<Vec<PartitionId>> {
-        let survey = DamageSurvey::take(self).await?;
-        let lost = survey.lost();
-        let partitions: Vec<PartitionId> = lost.keys().copied().collect();
-        if !confirm {
-            return Ok(partitions);
-        }
-        if !survey.gone.is_empty() {
-            // Nobody is shut out for the sake of a change that would be refused.
-            self.plan_layout().await?;
-        }
+    /// Asks the nodes what is lost. It changes nothing.
+    pub async fn survey_loss(self: &Arc<Self>) -> Result<LossSurvey> {
+        let layout = self.layout().ok_or(Error::NoLayout)?;
+        let holders = layout.placements.iter().flat_map(|placement| placement.holders());
+        let nodes: BTreeSet<NodeId> = holders.chain(layout.nodes.iter().map(|node| node.id)).collect();
+        let answers = BTreeMap::from_iter(self.poll(nodes.iter().copied(), &AskDamage).await);
+        let missing = nodes.into_iter().filter(|node| !answers.contains_key(node));
+        let (silent, gone) = missing.partition(|&node| self.is_wanted(&layout, node));
+        Ok(LossSurvey { layout, answers, gone, silent })
+    }
+
+    /// Expels the nodes that are gone, applies the staged changes by the votes of the sites that are left, and has the
+    /// lost partitions go on with all that is left of them.
+    pub async fn accept_loss(self: &Arc<Self>, survey: &LossSurvey) -> Result<()> {
+        self.check_acceptable(survey).await?;
         // Should they come back after all, they must not vote, or answer a gateway that knows no better.
         try_join_all(survey.gone.iter().map(|&node| self.expel(node))).await?;
         let reborn = survey.reborn();
@@ -194,19 +207,73 @@ impl Cluster {
             if election.has_no_voters() { election.announce(step).await? } else { election.decide(Some(step)).await? }
         }
         if !survey.gone.is_empty() {
-            self.apply_without(&DamageSurvey::take(self).await?.struck()).await?;
+            let mut now = self.survey_loss().await?;
+            now.gone.retain(|node| survey.gone.contains(node));
+            self.apply_without(&now.struck()).await?;
         }
 
-        let layout = self.layout().ok_or(Error::NoLayout)?;
-        let placements = partitions.iter().filter_map(|&partition| layout.placement(partition));
-        let draining = placements.clone().flat_map(|at| at.holders()).filter(|node| survey.answers.contains_key(node));
-        let voters = placements.flat_map(|at| at.voters()).filter(|node| !survey.gone.contains(node));
-        let holders: BTreeSet<NodeId> = voters.chain(draining).collect();
-        let mut accept = AcceptLoss { epoch: layout.epoch, lost, all_know: false };
-        self.tell_all(holders.clone(), &accept).await?;
-        self.restore_registers(partitions.iter().copied().collect(), &holders).await?;
-        accept.all_know = true;
-        self.tell_all(holders, &accept).await.map(|()| partitions)
+        let (layout, lost) = (self.layout().ok_or(Error::NoLayout)?, &survey.lost());
+        let holders = &survey.holders_in(&layout);
+        let successions = &self.hand_down(&layout, lost.keys().copied().collect(), holders).await?;
+        let tell = async |node: NodeId, all_know| {
+            let lost = successions.iter().map(|(partition, succession)| {
+                (*partition, Lost { left: succession.sources_for(node), names: lost[partition].clone() })
+            });
+            let accept = AcceptLoss { epoch: layout.epoch, lost: lost.collect(), all_know };
+            self.call_patiently(node, &accept).await
+        };
+        try_join_all(holders.iter().map(|&node| tell(node, false))).await?;
+        self.restore_registers(lost.keys().copied().collect(), holders).await?;
+        try_join_all(holders.iter().map(|&node| tell(node, true))).await.map(drop)
+    }
+
+    /// Nobody is shut out for the sake of a change that would be refused, and no holder's entries are passed over.
+    async fn check_acceptable(self: &Arc<Self>, survey: &LossSurvey) -> Result<()> {
+        let (old, silent): (Vec<_>, Vec<_>) = self
+            .unable_to_hand_down(survey.holders_in(&survey.layout))
+            .await
+            .into_iter()
+            .partition(|node| survey.answers.contains_key(node));
+        if !silent.is_empty() {
+            return Err(Error::Refused(format!(
+                "there is no answer from {}, where the last copy of some objects may be. Start what can run, remove the \
+                 rest with `cobble layout remove`, and run this again",
+                self.named(&silent)
+            )));
+        }
+        if !old.is_empty() {
+            return Err(Error::Refused(format!(
+                "an older release would lose what is left; install this one on {}, and run this again",
+                self.named(&old)
+            )));
+        }
+        if !survey.gone.is_empty() {
+            let (voters, answered) =
+                (survey.layout.voters(&survey.struck()), |node| survey.answers.contains_key(&node));
+            if voters.nodes().next().is_some() && !voters.is_quorum(answered) {
+                return Err(Error::NoQuorum { unreachable: voters.absent_sites(answered) });
+            }
+            self.plan_layout().await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for names at which an accepted loss may have brought back a version whose blocks were let go.
+    pub async fn due_for_review(&self) -> BTreeMap<PartitionId, Ranges> {
+        let _ = self.table.replica.changes().wait_for(|state| state.due_for_review().next().is_some()).await;
+        self.table.replica.state().due_for_review().map(|(partition, names)| (partition, names.clone())).collect()
+    }
+
+    /// Records that these names are reviewed, unless a further loss is being accepted.
+    pub async fn end_review(&self, partition: PartitionId, names: Ranges) -> Result<()> {
+        let end = move |txn: &mut Txn| {
+            if txn.state().partition(partition).accepted_loss.is_empty() {
+                txn.change_acceptance(partition, |it| {
+                    it.unreviewed = std::mem::take(&mut it.unreviewed).without(&names)
+                });
+            }
+        };
+        Ok(self.table.replica.update(Vec::new(), end).await?)
     }
 
     /// Waits for partitions whose entries may have to claim their blocks again, since references were lost.
@@ -220,16 +287,5 @@ impl Cluster {
 
     pub async fn end_walk(&self, walk: &Walk) -> Result<()> {
         self.blocks.end_walk(walk).await
-    }
-
-    async fn tell_all(self: &Arc<Self>, mut untold: BTreeSet<NodeId>, accept: &AcceptLoss) -> Result<()> {
-        for _ in 0..MAX_TELLINGS {
-            let told = self.poll(untold.clone(), accept).await;
-            untold.retain(|node| !told.contains(&(*node, ())));
-        }
-        match untold.first() {
-            Some(node) => Err(Error::Refused(format!("node {node} could not be told; run this again once it answers"))),
-            None => Ok(()),
-        }
     }
 }

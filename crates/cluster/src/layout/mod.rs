@@ -4,13 +4,14 @@
 //!
 //! An operator makes a [`change`], or the voters [`replace`] dead nodes. A partition then moves in three stages, which
 //! a [`rebalancer`] notes in further epochs: its learners join, the old replicas stop voting, and those, now draining,
-//! [`leave`] once the blocks have followed. When two replicas are gone for good, an operator accepts the [`loss`].
+//! [`leave`] once the blocks have followed. When two replicas are gone for good, an operator accepts the [`loss`], and [`heirs`] go on.
 //! After a theft, the operators [`reclaim`] the layout. Long before a silent node is replaced, it gets [`relief`].
 //! A node whose disks have shrunk proposes its own [`resize`].
 
 mod agree;
 mod change;
 mod geography;
+mod heirs;
 mod leave;
 mod loss;
 mod rebalancer;
@@ -23,7 +24,7 @@ mod voter;
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::{Layout, NodeId};
+use cobble_model::{Layout, NodeId, mutation::rule};
 use cobble_peers::rpc::{Call, Failure, Router};
 use futures::future::join_all;
 use tokio::{
@@ -33,7 +34,7 @@ use tokio::{
 
 use crate::{Cluster, Result};
 
-pub use self::change::Staged;
+pub use self::{change::Staged, loss::LossSurvey};
 
 /// How long a poll of many nodes waits for the last of them.
 const POLL_LIMIT: Duration = Duration::from_secs(5);
@@ -51,6 +52,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
     change::routes(router);
     voter::routes(router);
 
+    heirs::routes(router);
     leave::routes(router);
     loss::routes(router);
     reclaim::routes(router);
@@ -98,7 +100,7 @@ impl Cluster {
 
 impl cobble_table::Layouts for Cluster {
     async fn fetch_latest(self: &Arc<Self>) -> Result<()> {
-        self.latest_layout().await
+        self.catch_up_with_layout(!rule("refill_needs_no_vote")).await
     }
 
     fn is_wanted(&self, base: &Layout, node: NodeId) -> bool {

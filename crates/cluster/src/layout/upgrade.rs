@@ -155,7 +155,7 @@ impl Cluster {
         Some(self.published_record(node)?.release?.newest_format)
     }
 
-    fn named(&self, nodes: &[NodeId]) -> String {
+    pub(super) fn named(&self, nodes: &[NodeId]) -> String {
         const SHOWN: usize = 5;
         let name = |&node| self.peers.site_of(node).map_or(format!("{node:?}"), |site| format!("{node:?} in {site}"));
         let others = (nodes.len() > SHOWN).then(|| format!("{} more", nodes.len() - SHOWN));

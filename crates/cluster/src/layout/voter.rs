@@ -154,6 +154,14 @@ impl Cluster {
         self.publish(&name, self.gossip.version(&name).saturating_add(1), PUBLISHED_LIFE.encode(&life)).await
     }
 
+    /// The voters that have lost their votes with their disks, if too few others are up to give those back.
+    pub fn lost_votes(&self) -> Vec<NodeId> {
+        let layout = self.layout().unwrap_or_default();
+        let is_lost = |voter: &&LayoutVoter| self.published_life(voter.node).is_some_and(|life| life != voter.life);
+        let lost: Vec<NodeId> = layout.voters.iter().filter(is_lost).map(|voter| voter.node).collect();
+        if layout.voters(&[]).is_quorum(|node| self.is_up(node) && !lost.contains(&node)) { Vec::new() } else { lost }
+    }
+
     /// The step that gives this node its vote back, if the layout names it as a voter in another life.
     pub(super) async fn rebirth(&self, layout: &Layout) -> Result<Option<Step>> {
         let Some(named) = layout.voter(self.id()) else { return Ok(None) };

@@ -3,12 +3,12 @@
 use anyhow::{Result, bail, ensure};
 use cobble_admin::{
     Client,
-    api::{AcceptLoss, Applied, Change, FailTogether, LayoutNode, LayoutReport, Loss, Node, SitePair, Transfer},
+    api::{Applied, Change, FailTogether, LayoutNode, LayoutReport, Node, SitePair, Transfer},
     words::{about, counted, listed, short, size},
 };
 use console::style;
 
-use super::{Consent, Output, say, spinner, table};
+use super::{Consent, Output, loss::Acceptance, say, spinner, table};
 
 /// How many of the busiest links a preview names. `--json` has them all.
 const LINKS_SHOWN: usize = 12;
@@ -44,8 +44,8 @@ enum Action {
     },
     /// Make one new version, with every joined node, changed capacity and staged removal
     Apply(Consent),
-    /// Let partitions that have lost two replicas for good go on with what the third holds
-    AcceptLoss(Consent),
+    /// Let partitions that have lost two replicas for good go on with what is left
+    AcceptLoss(Acceptance),
 }
 
 #[derive(clap::Args)]
@@ -77,7 +77,7 @@ impl Layout {
                 say(NEXT_STEP)
             }
             Action::Apply(consent) => apply(client, &consent),
-            Action::AcceptLoss(consent) => accept_loss(client, &consent),
+            Action::AcceptLoss(acceptance) => acceptance.run(client),
         }
     }
 }
@@ -114,30 +114,6 @@ fn apply(client: &Client, consent: &Consent) -> Result<()> {
     let next =
         if version == 1 { "Make a key with `cobble key create NAME`." } else { "Follow any move with `cobble wait`." };
     say(format!("Layout version {version} is in force. {next}"))
-}
-
-fn accept_loss(client: &Client, consent: &Consent) -> Result<()> {
-    let loss: Loss = client.post("layout/accept-loss", &AcceptLoss { confirm: false })?;
-    if loss.partitions.is_empty() {
-        return say("No partition has lost two replicas, so there is no loss to accept.");
-    }
-    say(format!(
-        "Two replicas are gone, or damaged at the same keys, in {}. Going on with what can still be read may undo \
-         their latest writes and deletions.",
-        counted(loss.partitions.len(), "partition")
-    ))?;
-    say(format!(
-        "Buckets with entries there: {}.",
-        if loss.buckets.is_empty() { "none".into() } else { loss.buckets.join(", ") }
-    ))?;
-    say(
-        "Buckets and access keys are kept as the nodes that answer last knew them, so start every node that can run. \
-         A bucket of which none has a record will be gone with all its objects, and is missing from that list.",
-    )?;
-    say("Recent large objects of any bucket may lack blocks; reading those fails, and never returns wrong bytes.")?;
-    consent.ask("If either replica could still come back, wait for it. Accept the loss?")?;
-    let loss: Loss = client.post("layout/accept-loss", &AcceptLoss { confirm: true })?;
-    say(format!("Accepted the loss in {}.", counted(loss.partitions.len(), "partition")))
 }
 
 fn describe(report: &LayoutReport) -> String {
@@ -183,7 +159,7 @@ fn columns(node: &LayoutNode) -> [String; 4] {
     [short(&node.id).into(), node.site.clone(), size(node.capacity), node.partitions.to_string()]
 }
 
-fn preview(change: &Change, partitions: u16) -> String {
+pub(super) fn preview(change: &Change, partitions: u16) -> String {
     let kinds = [
         (style("add").green(), &change.added),
         (style("remove").red(), &change.removed),

@@ -10,6 +10,7 @@ pub mod inspect;
 mod invitations;
 pub mod keys;
 pub mod layout;
+mod loss;
 pub mod name;
 pub mod nodes;
 pub mod reclaim;

@@ -131,7 +131,7 @@ impl Objects {
 }
 
 /// An entry's table of blocks and the pages of its table of parts, if it has any blocks.
-fn tables_of(key: &Key, entry: &Entry) -> Result<Option<(Table<BlockRef>, Vec<Page>)>> {
+pub(super) fn tables_of(key: &Key, entry: &Entry) -> Result<Option<(Table<BlockRef>, Vec<Page>)>> {
     Ok(match (key.kind(), &entry.content) {
         (Kind::OBJECT | ARCHIVED, Some(content)) => body::decode(&content.body)?.1.map(|manifest| {
             let of_parts = manifest.assembly.iter().flat_map(|(_, segments)| segments.pages());

@@ -3,13 +3,22 @@
 //! Such a version may have been replaced before, and its references released. With new ones, the blocks that are left stay,
 //! and operators are told of the objects that lack some. But if one has been freed, the version had been replaced or deleted
 //! and can never be read, so it is deleted again.
+//!
+//! Invariant: a name stays on record as unreviewed until that is done for its entry, so a restart forgets none.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_model::{Key, Kind, lock::Authority, mutation::rule};
+use cobble_model::{
+    Key, Kind, PartitionId, Stamp,
+    lock::Authority,
+    mutation::{Limit, rule},
+    ranges::{Ranges, only},
+};
 use futures::{StreamExt, stream};
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 
+use super::reclaiming::tables_of;
 use crate::{
     Bucket, Condition, Error, Object, Objects, Removal, Result, VersionId,
     schema::{
@@ -19,27 +28,57 @@ use crate::{
     },
 };
 
-const AT_ONCE: usize = 32;
+/// Entries that are read at a time: 4 MB, if all have their bytes inline.
+const PAGE: Limit = Limit::new(256, 2);
+const PARTITIONS_AT_ONCE: usize = 8;
+const KEYS_AT_ONCE: usize = 16;
 /// The pause between two tries. The other replicas, and those of the blocks, may still be recovering.
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+/// What a partition's record spends on the names that have to be tried again. Beyond that, their neighbours are too.
+const MAX_FAILED_BYTES: usize = 16 << 10;
+
+/// The versions whose lists of blocks are claimed, and cannot be read yet. A block whose reference is written again and again
+/// would seem to be still on its way, and not lost.
+type HalfClaimed = Mutex<BTreeMap<Key, Stamp>>;
 
 pub(crate) async fn run(objects: Arc<Objects>) {
-    let (objects, mut left) = (&*objects, BTreeSet::new());
-    let fails =
-        |key: Key| async move { matches!(objects.claim_again(&key).await, Err(Error::Cluster(_))).then_some(key) };
-    loop {
-        tokio::select! {
-            biased;
-            revived = objects.cluster.revived() => left.extend(revived),
-            () = sleep(RETRY_PAUSE), if !left.is_empty() => {}
+    let (objects, half_claimed) = (&*objects, &HalfClaimed::default());
+    let review = |(partition, names): (PartitionId, Ranges)| async move {
+        if let Err(error) = objects.review_revived(partition, names, half_claimed).await {
+            tracing::debug!(partition = partition.0, "cannot review what an accepted loss has left yet: {error}");
         }
-        left.retain(|_| rule("revived_version_is_claimed"));
-        left = stream::iter(left).map(fails).buffer_unordered(AT_ONCE).flat_map(stream::iter).collect().await;
+    };
+    while rule("revived_version_is_claimed") {
+        let (due, began) = (objects.cluster.due_for_review().await, Instant::now());
+        stream::iter(due).for_each_concurrent(PARTITIONS_AT_ONCE, review).await;
+        sleep(began.elapsed().clamp(RETRY_PAUSE, LONGEST_PAUSE)).await;
     }
 }
 
 impl Objects {
-    async fn claim_again(&self, key: &Key) -> Result<()> {
+    /// Goes through this replica's entries at these names. No replica can tell which of them had been replaced.
+    async fn review_revived(&self, partition: PartitionId, names: Ranges, half_claimed: &HalfClaimed) -> Result<()> {
+        let fails = |key: Key| async move {
+            matches!(self.claim_again(&key, half_claimed).await, Err(Error::Cluster(_))).then(|| only(&key.name))
+        };
+        let mut failed = Ranges::default();
+        for mut range in names.iter() {
+            while !range.is_empty() {
+                let limit = if range == only(&range.start) { 1 } else { PAGE.get() };
+                let mut page = self.cluster.local_entries(partition, range.start.clone(), limit).await?;
+                range.start = page.last().map_or(range.end.clone(), |(last, _)| only(&last.name).end);
+                page.retain(|(key, entry)| key.name < range.end && matches!(tables_of(key, entry), Ok(Some(_))));
+                let keys: Vec<Key> = page.into_iter().map(|(key, _)| key).collect();
+                let outcomes: Vec<_> = stream::iter(keys).map(fails).buffer_unordered(KEYS_AT_ONCE).collect().await;
+                failed.extend(outcomes.into_iter().flatten());
+                failed = failed.shortened(MAX_FAILED_BYTES);
+            }
+        }
+        Ok(self.cluster.end_review(partition, names.without(&failed)).await?)
+    }
+
+    async fn claim_again(&self, key: &Key, half_claimed: &HalfClaimed) -> Result<()> {
         let Some(entry) = self.cluster.read_final(key).await?.entry else { return Ok(()) };
         if matches!(key.kind(), Kind::OBJECT | ARCHIVED)
             && rule("freed_version_is_not_revived")
@@ -49,8 +88,11 @@ impl Objects {
         {
             return Ok(());
         }
-        self.claim_lists(key, &entry, |_| true).await?;
-        self.claim_data(key, &entry, |_| true).await
+        if half_claimed.lock().get(key) != Some(&entry.stamp) {
+            self.claim_lists(key, &entry, |_| true).await?;
+            half_claimed.lock().insert(key.clone(), entry.stamp);
+        }
+        self.claim_data(key, &entry, |_| true).await.map(|()| _ = half_claimed.lock().remove(key))
     }
 
     /// Of the blocks that its entry names itself.

@@ -25,7 +25,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     Table,
-    replica::{State, Txn},
+    replica::{Acceptance, State, Txn},
 };
 
 const ASKING_LIMIT: Duration = Duration::from_secs(3);
@@ -78,6 +78,7 @@ pub(super) fn notice(txn: &mut Txn, lineage: u64) {
             state.may_be_whole |= !state.joining;
             state.joining = true;
         });
+        txn.change_acceptance(partition, Acceptance::doubt);
     }
 }
 

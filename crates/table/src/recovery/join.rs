@@ -59,16 +59,15 @@ const FAST_WRITES_SETTLE: Duration = Duration::from_secs(4);
 #[derive(Default)]
 pub(crate) struct Joins {
     running: Mutex<BTreeSet<(PartitionId, Epoch)>>,
-    /// Where an operator has accepted a loss, the number of sources that will do instead of two.
-    forced: Mutex<BTreeMap<PartitionId, usize>>,
     finished: Mutex<BTreeMap<PartitionId, Instant>>,
     /// The partitions that this node has brought up to date for its [return](super::returning).
     pub(super) caught_up: Mutex<BTreeSet<PartitionId>>,
 }
 
-impl Joins {
-    fn sources_needed(&self, partition: PartitionId) -> usize {
-        self.forced.lock().get(&partition).copied().unwrap_or(2)
+impl State {
+    /// Where an operator has accepted a loss, the number of sources that will do instead of two.
+    fn forced_sources(&self, partition: PartitionId) -> Option<usize> {
+        self.acceptance(partition)?.sources
     }
 }
 
@@ -140,14 +139,6 @@ impl Table {
         let finished = self.joins.finished.lock().get(&partition).copied();
         finished.is_some_and(|at| at.elapsed() < FAST_WRITES_SETTLE) && rule("move_outlasts_fast_writes")
     }
-
-    /// Has a partition that is waiting to join do so from the replicas that are `left`, although acknowledged writes
-    /// may be lost.
-    pub fn force_join(&self, partition: PartitionId, left: usize) {
-        if !self.replica.state().has_joined(partition) {
-            self.joins.forced.lock().insert(partition, left);
-        }
-    }
 }
 
 pub(crate) async fn run(table: Arc<Table>) {
@@ -177,7 +168,7 @@ fn start_joins(table: &Arc<Table>, state: &State) -> bool {
         let mut candidates = placement.owners().to_vec();
         candidates.retain(|&node| node != state.id && !table.peers.is_away(node));
         candidates.sort_unstable();
-        let may_start = candidates.len() >= table.joins.sources_needed(partition);
+        let may_start = candidates.len() >= state.forced_sources(partition).unwrap_or(2);
         if may_start && table.joins.running.lock().insert((partition, placement.since)) {
             by_candidates.entry(candidates).or_default().push(PartitionEpoch { partition, since: placement.since });
         }
@@ -206,11 +197,11 @@ async fn join_group(
     partition_epochs: &[PartitionEpoch],
 ) -> Result<(), PullError> {
     let mut joins = enquire(table, candidates, partition_epochs).await;
-    joins.retain(|join| join.sources.len() >= table.joins.sources_needed(join.partition_epoch.partition));
-    // A folder that is only a copy has a way to vote without taking on its sources' damage.
     let state = table.replica.state();
+    joins.retain(|join| join.sources.len() >= state.forced_sources(join.partition_epoch.partition).unwrap_or(2));
+    // A folder that is only a copy has a way to vote without taking on its sources' damage.
     joins.retain(|Join { partition_epoch: PartitionEpoch { partition, .. }, sources, .. }| {
-        let has_choice = state.partition(*partition).may_be_whole && !table.joins.forced.lock().contains_key(partition);
+        let has_choice = state.partition(*partition).may_be_whole && state.forced_sources(*partition).is_none();
         !(has_choice && sources.iter().any(|(_, status)| status.is_damaged) && rule("copy_inherits_no_damage"))
     });
     mirror_once_more(table, &mut joins).await;
@@ -367,6 +358,10 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
                 join.forgot = state.joining;
                 if state.joining {
                     state.begin_joining(id);
+                    // An heir counts as it is. Any other takes over its sources' watermarks when it has their entries.
+                    if !join.sources.is_empty() {
+                        state.watermarks.resolved = Default::default();
+                    }
                 }
             });
             true
@@ -425,7 +420,7 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
     table.joins.finished.lock().extend(pulled.keys().map(|&partition| (partition, Instant::now())));
     let finish = move |txn: &mut Txn| {
         let id = txn.state().id;
-        pulled.retain(|&partition, join| {
+        for (partition, join) in pulled {
             let unchanged =
                 txn.state().placement(partition).is_some_and(|placement| placement.since == join.partition_epoch.since)
                     && txn.state().partition(partition).incarnation(id) == before.partition(partition).incarnation(id)
@@ -436,13 +431,11 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
                     (state.joining, state.joined) = (false, join.partition_epoch.since);
                 });
                 txn.open_damaged_ranges(partition, &join.damaged_ranges);
+                txn.change_acceptance(partition, |acceptance| acceptance.sources = None);
             }
-            unchanged
-        });
-        pulled
+        }
     };
-    let joined = table.replica.update(Vec::new(), finish).await?;
-    table.joins.forced.lock().retain(|partition, _| !joined.contains_key(partition));
+    table.replica.update(Vec::new(), finish).await?;
     table.resyncing.news.notify_one();
     Ok(())
 }

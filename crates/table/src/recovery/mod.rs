@@ -5,9 +5,11 @@
 //!   keeps most of what it had.
 //! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers'
 //!   [`excerpt`]s.
+//! - Where two replicas have lost something and an operator accepts that, it begins with [`gathering`] what is left.
 
 mod copied;
 mod excerpt;
+pub(crate) mod gathering;
 pub(crate) mod join;
 pub(crate) mod resync;
 mod returning;
@@ -33,6 +35,7 @@ pub trait Layouts: Send + Sync + 'static {
 pub(crate) fn routes(router: &mut Router<Table>) {
     copied::routes(router);
     excerpt::routes(router);
+    gathering::routes(router);
     scrub::routes(router);
     witness::routes(router);
 }

@@ -19,6 +19,7 @@ use cobble_model::{
     ranges::{Ranges, in_two, only},
     verdict::Verdict,
 };
+use cobble_peers::rpc::Refusal;
 use futures::{StreamExt, future::join_all, stream};
 use tokio::time::timeout;
 
@@ -33,7 +34,7 @@ use crate::{
         ENTRIES_PER_CHANGE,
         pull::{PullError, Terms},
     },
-    replica::{PartitionState, SyncPriority, Txn, calls::PartitionEpoch, index, rows},
+    replica::{Acceptance, PartitionState, SyncPriority, Txn, calls::PartitionEpoch, index, rows},
 };
 
 /// The pause before another try, which doubles while tries restore nothing.
@@ -41,8 +42,6 @@ const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// Partitions that are rebuilt or resynced at once. A rebuild holds a partition's heads in memory.
 const AT_ONCE: usize = 4;
-/// Revived keys that wait for their blocks to be claimed again, in some 30 MB.
-const MAX_REVIVED: usize = 250_000;
 
 impl Table {
     /// How long ago this node last found damaged rows, if it has since it started.
@@ -55,18 +54,18 @@ impl Table {
         self.resyncing.unproven.lock().clone()
     }
 
-    /// Waits for keys to which an accepted loss has given an untrusted entry. Such a version may have been replaced
-    /// long before, and its references released.
-    pub async fn revived(&self) -> BTreeSet<Key> {
-        self.resyncing.has_revived.notified().await;
-        std::mem::take(&mut self.resyncing.revived.lock())
-    }
-
-    /// Restores the names whose loss is accepted with the newest version that any replica can read, although later
-    /// writes may be lost.
-    pub fn force_resyncing(&self, partition: PartitionId) {
-        self.resyncing.forced.lock().insert(partition);
-        self.resyncing.news.notify_one();
+    /// Has these partitions go on, although acknowledged writes may be lost. One that has to join does so from the given
+    /// number of sources. The names whose loss is accepted get the newest version that any replica can read.
+    pub async fn go_on_after_loss(&self, sources: BTreeMap<PartitionId, usize>) -> Result<(), Refusal> {
+        let save = move |txn: &mut Txn| {
+            let own = txn.state().own_partitions().filter_map(|(it, _)| Some((it, *sources.get(&it)?)));
+            for (partition, sources) in Vec::from_iter(own) {
+                let sources = (!txn.state().has_joined(partition)).then_some(sources.min(2));
+                let forces_resync = !txn.state().partition(partition).accepted_loss.is_empty();
+                txn.change_acceptance(partition, |it| (it.sources, it.forces_resync) = (sources, forces_resync));
+            }
+        };
+        self.replica.update(Vec::new(), save).await.map(|()| self.resyncing.news.notify_one())
     }
 }
 
@@ -77,7 +76,6 @@ pub(crate) async fn run(table: Arc<Table>, layouts: Arc<impl Layouts>) {
         let mut due = resyncing.to_rebuild.lock().clone();
         let is_due = |&it: &PartitionId| table.is_damaged(it) || !state.partition(it).accepted_loss.is_empty();
         due.extend(state.own_partitions().map(|(partition, _)| partition).filter(is_due));
-        resyncing.forced.lock().retain(|partition| due.contains(partition));
         resyncing.unproven.lock().retain(|partition, _| due.contains(partition));
         drop(state);
 
@@ -160,6 +158,9 @@ fn end_acceptance(txn: &mut Txn, partition: PartitionId) {
         let narrow =
             |state: &mut PartitionState| state.accepted_loss = state.accepted_loss.intersection(&state.damage.names());
         txn.change_partition(partition, narrow);
+        if txn.state().partition(partition).accepted_loss.is_empty() {
+            txn.change_acceptance(partition, Acceptance::stop_forcing);
+        }
     }
 }
 
@@ -174,6 +175,7 @@ struct Resync<'a> {
     /// The other replicas that hold the partition's history.
     owners: Vec<NodeId>,
     accepted_loss: Ranges,
+    is_forced: bool,
 }
 
 impl<'a> Resync<'a> {
@@ -189,6 +191,7 @@ impl<'a> Resync<'a> {
             lost_bodies: own.damage.names().without(&own.damage.damaged_ranges),
             owners: owners.filter(|&node| node != state.id).collect(),
             accepted_loss: own.accepted_loss.clone(),
+            is_forced: state.acceptance(partition).is_some_and(|it| it.forces_resync),
         })
     }
 
@@ -201,7 +204,7 @@ impl<'a> Resync<'a> {
         let first = self.ask(&up, Ranges::default()).await;
         let peers: Vec<NodeId> = first.iter().map(|(terms, _)| terms.source).collect();
         let silent: Vec<NodeId> = self.owners.iter().copied().filter(|node| !peers.contains(node)).collect();
-        let may_force = table.resyncing.forced.lock().contains(&self.partition_epoch.partition)
+        let may_force = self.is_forced
             && (silent.iter().all(|&node| table.peers.is_expelled(node)) || !rule("forced_resyncing_hears_everybody"));
         let forced = if may_force { self.accepted_loss.clone() } else { Ranges::default() };
         let decidable = |names: &Ranges, excerpts: &[_]| provable(names, excerpts).union(&names.intersection(&forced));
@@ -293,7 +296,6 @@ impl<'a> Resync<'a> {
         }
         let theirs = excerpts.iter().flat_map(|(_, excerpt)| excerpt.entries.keys());
         let all: BTreeSet<Bytes> = theirs.filter(|name| names.contains(name)).chain(held.keys()).cloned().collect();
-        let mut revived = Vec::new();
         let mut resynced: Vec<(Key, Option<Entry>, bool)> = Vec::with_capacity(all.len());
         for key in all.into_iter().map(|name| self.partition_epoch.key(name)) {
             let is_accepted = self.accepted_loss.contains(&key.name) && rule("accepted_loss_keeps_untrusted_entries");
@@ -313,10 +315,6 @@ impl<'a> Resync<'a> {
                         Some(head) => !index::has_item(&*own, &key, head).await?,
                         None => false,
                     };
-                    let is_trusted = copies.iter().any(|copy| copy.resolved.is_some() && copy.entry == entry);
-                    if !is_trusted && key.kind().is_in_a_bucket() && entry.is_some_and(|it| it.content.is_some()) {
-                        revived.push(key.clone());
-                    }
                     resynced.push((key, entry.cloned(), lacks_item));
                 }
             }
@@ -332,12 +330,6 @@ impl<'a> Resync<'a> {
                 }
             };
             self.change(keys, excerpts, restore).await?;
-        }
-        if !revived.is_empty() {
-            let mut waiting = self.table.resyncing.revived.lock();
-            revived.truncate(MAX_REVIVED.saturating_sub(waiting.len()));
-            waiting.extend(revived);
-            self.table.resyncing.has_revived.notify_one();
         }
         if names.is_empty() {
             return Ok(());

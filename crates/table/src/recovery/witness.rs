@@ -14,7 +14,7 @@ use super::{Layouts, copied};
 use crate::{
     Table,
     repair::calls::ComparePositions,
-    replica::{Txn, positions},
+    replica::{Acceptance, Txn, positions},
 };
 
 /// How much longer the other witnesses are waited for, once one in another site has answered. It is what a restart
@@ -130,7 +130,10 @@ async fn start_over(table: &Arc<Table>, layouts: &Arc<impl Layouts>) -> cobble_p
     let watermark = move |txn: &mut Txn| {
         let id = txn.state().id;
         let own: Vec<PartitionId> = txn.state().own_partitions().map(|(partition, _)| partition).collect();
-        own.into_iter().for_each(|partition| txn.change_partition(partition, |state| state.begin_joining(id)));
+        for partition in own {
+            txn.change_partition(partition, |state| state.begin_joining(id));
+            txn.change_acceptance(partition, Acceptance::doubt);
+        }
         txn.change_disk(|disk| disk.forgot = disk.history.life() != life);
     };
     Ok(table.replica.update(Vec::new(), watermark).await?)

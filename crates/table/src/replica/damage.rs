@@ -53,15 +53,10 @@ impl Table {
 
 #[derive(Default)]
 pub(crate) struct Resyncing {
-    /// The keys to which an accepted loss has given an entry that no undamaged replica had.
-    pub(crate) revived: Mutex<BTreeSet<Key>>,
-    pub(crate) has_revived: Notify,
     /// The partitions whose tables do not add up.
     pub(crate) to_rebuild: Mutex<BTreeSet<PartitionId>>,
     /// The names at which another replica was damaged too, when the last try resynced nothing.
     pub(crate) unproven: Mutex<BTreeMap<PartitionId, Ranges>>,
-    /// Where every replica knows of an accepted loss.
-    pub(crate) forced: Mutex<BTreeSet<PartitionId>>,
     /// When damage was last found.
     pub(crate) last_found: Mutex<Option<Instant>>,
     pub news: Notify,

@@ -3,6 +3,7 @@
 //! Invariant: a vote shows only what is synced, and is cast only under the placement that the gateway named. Reads go
 //! straight to the store. Every change goes through the one [`writer`], which lets concurrent changes share a sync.
 
+mod accepted;
 pub(crate) mod calendar;
 pub mod calls;
 pub(crate) mod damage;
@@ -50,6 +51,7 @@ use crate::Table;
 
 pub(crate) use self::merkle::View;
 pub use self::{
+    accepted::Acceptance,
     layout::FetchLayout,
     losses::{add_copies, take_in_losses},
     room::{Rank, reclaim_while_full},

@@ -17,6 +17,7 @@ use cobble_peers::rpc::Refusal;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    accepted::{self, Acceptance},
     calls::PartitionEpoch,
     rows::{self, Head, Keyspace},
 };
@@ -54,13 +55,14 @@ impl PartitionState {
         }
     }
 
-    /// Stops voting and takes a new incarnation, which ends every pull under way. What the resolved watermark
-    /// guaranteed is void too.
+    /// Stops voting and takes a new incarnation, which ends every pull under way. The resolved watermark stays until the
+    /// join pulls: should this disk be the best that is left, nothing else shows what had been purged.
     pub(crate) fn begin_joining(&mut self, own_id: NodeId) {
         self.hear_incarnation(own_id, self.incarnation(own_id).saturating_add(1));
-        self.may_be_whole = false;
-        (self.joining, self.watermarks.resolved, self.watermarks.cleared) =
-            (true, Watermark::default(), Watermark::default());
+        (self.joining, self.may_be_whole, self.watermarks.cleared) = (true, false, Watermark::default());
+        if !rule("old_disk_keeps_its_resolved_watermark") {
+            self.watermarks.resolved = Watermark::default();
+        }
     }
 
     /// What this replica can say of the fast writes that it held for a key, given the key's row.
@@ -109,6 +111,7 @@ pub struct State {
     own: Arc<[PartitionId]>,
     pub(super) partitions: BTreeMap<PartitionId, Arc<PartitionState>>,
     untouched: Arc<PartitionState>,
+    pub(super) acceptances: Arc<BTreeMap<PartitionId, Acceptance>>,
     pub disk: DiskState,
     /// Whether witnesses in other sites have answered since the start, without showing this disk to be old.
     pub confirmed: bool,
@@ -129,7 +132,8 @@ impl State {
             disk
         });
         let (own, untouched) = Default::default();
-        let mut state = Self { id, layout: None, own, partitions, untouched, disk, confirmed: false };
+        let acceptances = Arc::new(accepted::load(store).await?);
+        let mut state = Self { id, layout: None, own, partitions, untouched, acceptances, disk, confirmed: false };
         if let Some(layout) = layout {
             state.set_layout(layout);
         }

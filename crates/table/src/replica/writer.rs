@@ -24,7 +24,7 @@ use tokio::{
 };
 
 use super::{
-    Replica, calendar, index, invariants,
+    Acceptance, Replica, calendar, index, invariants,
     jobs::Receiver,
     losses,
     merkle::{MerkleTrees, TreeChange},
@@ -190,6 +190,9 @@ impl Txn {
             for partition in self.state.outdated_incarnations(&layout) {
                 self.change_partition(partition, |state| state.incarnations.clear());
             }
+            for partition in self.state.outdated_acceptances(&layout) {
+                self.change_acceptance(partition, Acceptance::stop_forcing);
+            }
             let redirected = self.state.redirected_moves(&layout);
             for partition in self.state.needless_joins(&layout) {
                 self.change_partition(partition, |state| state.joining = false);
@@ -243,6 +246,18 @@ impl Txn {
                 Some(PARTITION.encode(&(partition, state.clone()))),
             );
             Arc::make_mut(&mut self.state).partitions.insert(partition, state);
+        }
+    }
+
+    pub fn change_acceptance(&mut self, partition: PartitionId, change: impl FnOnce(&mut Acceptance)) {
+        let before = self.state.acceptance(partition).cloned().unwrap_or_default();
+        let mut after = before.clone();
+        change(&mut after);
+        if after != before {
+            let (key, value) = after.row(partition);
+            self.set_row(key, value);
+            let all = Arc::make_mut(&mut Arc::make_mut(&mut self.state).acceptances);
+            _ = if after == Acceptance::default() { all.remove(&partition) } else { all.insert(partition, after) };
         }
     }
 

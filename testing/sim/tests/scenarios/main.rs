@@ -1,6 +1,7 @@
 //! One scenario for each way in which a store like this can go wrong. Every scenario's record is judged when it ends.
 
 mod absence;
+mod accepted_losses;
 mod accounts;
 mod aftermath;
 mod agreement;

@@ -2,9 +2,9 @@
 
 use cobble_cluster::Staged;
 use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, World};
 
-use crate::staging::{SEVERAL_COLLECTIONS, accept_loss, collecting, stop_anti_entropy};
+use crate::staging::{SEVERAL_COLLECTIONS, accept_loss, collecting, needs_rule_without, stop_anti_entropy};
 
 async fn ready_node(w: &World, site: usize) -> NodeId {
     let node = w.add_node(site).await;
@@ -15,7 +15,7 @@ async fn ready_node(w: &World, site: usize) -> NodeId {
 
 #[test]
 fn a_redirected_learner_has_the_last_copy_when_two_disks_die_before_it_has_pulled_again() {
-    needs_rule("redirected_learner_keeps_its_entries", || {
+    needs_rule_without("heir_gathers", "redirected_learner_keeps_its_entries", || {
         for versions_missed in [0, 2] {
             Setup { partitions: 1, ..Setup::default() }.run(async |w| {
                 let [a, b, behind] = [0, 1, 2].map(|site| w.site(site)[0]);

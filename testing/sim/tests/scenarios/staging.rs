@@ -203,7 +203,10 @@ pub fn needs_rule_if_unaware(rule: &str, scenario: impl Fn()) {
 }
 
 pub fn accept_loss(w: &World, through: NodeId, confirm: bool) -> impl Started<Vec<PartitionId>> + use<> {
-    w.on(through, move |cluster| async move { cluster.accept_loss(confirm).await })
+    w.on(through, move |cluster| async move {
+        let survey = cluster.survey_loss().await?;
+        if confirm { cluster.accept_loss(&survey).await } else { Ok(()) }.map(|()| survey.partitions())
+    })
 }
 
 /// For a rule that has a `second` guard behind it. The scenario passes as the code stands, and needs the rule without that.

@@ -133,7 +133,7 @@ fn partitions_that_a_thief_has_moved_away_give_no_answer_until_the_loss_is_accep
 
         w.add_node_through(honest[0], 2).await;
         w.wait(10).await;
-        w.on(honest[0], |cluster| async move { cluster.accept_loss(true).await }).await.unwrap();
+        crate::staging::accept_loss(w, honest[0], true).await.unwrap();
         until_it_serves(w, honest[1]).await;
         w.settle().await;
     });

@@ -5,7 +5,7 @@ use cobble_model::{BLOCK_SIZE, BlockRef, NodeId, PartitionId, reference::Referen
 use cobble_sim::fake::Image;
 
 use super::*;
-use crate::staging::accept_loss;
+use crate::staging::{accept_loss, needs_rule_without};
 
 /// One replica holds the object's entry and none of its references. The other two lose their rows, and their data disks
 /// are unmounted while the loss is accepted. The scenario is given one of those disks. Its answers are not judged.
@@ -75,7 +75,7 @@ impl Scene<'_> {
 
 #[test]
 fn an_object_whose_disk_is_away_is_named() {
-    needs_rule("lost_references_are_rebuilt", || {
+    needs_rule_without("revived_version_is_claimed", "lost_references_are_rebuilt", || {
         after_a_loss(20_000, async |s, disk| {
             assert_eq!(s.w.cluster(s.near).lost_objects().len(), 1);
             s.mount(s.near, &disk).await;
@@ -86,7 +86,7 @@ fn an_object_whose_disk_is_away_is_named() {
 #[test]
 fn a_late_disk_keeps_its_blocks_in_a_replica_in_another_node_and_after_a_move() {
     for (is_replica, moves) in [(true, false), (false, false), (true, true), (false, true)] {
-        needs_rule("lost_references_are_rebuilt", || {
+        needs_rule_without("revived_version_is_claimed", "lost_references_are_rebuilt", || {
             after_a_loss(20_000, async |s, disk| {
                 let node = if is_replica { s.other_replica() } else { s.outsider() };
                 if moves {

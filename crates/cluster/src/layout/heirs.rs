@@ -1,0 +1,159 @@
+//! Choosing the **heir** of each partition that has lost two replicas: the one from which the others will join.
+//!
+//! Invariant: no replica of such a partition counts before the heir has gathered all that any holder has left, and none but
+//! the heir counts without a source. So every quorum has everything from its first answer on, and so has every learner.
+//!
+//! The heir is an owner that still counts, and otherwise the one with the highest resolved watermark. Either has passed
+//! every tombstone that any of them has purged, so it takes nothing back that is known to be deleted.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cobble_model::{Epoch, Layout, NodeId, PartitionId, Placement, Watermark, mutation::rule};
+use cobble_peers::rpc::{Call, Refusal, Router};
+use cobble_table::Gather;
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{POLL_LIMIT, POLL_PAUSE};
+use crate::{Cluster, Error, Result};
+
+/// How long a call is tried for. A node that has just started on an empty disk has yet to find its cluster.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// Steps of gathering that are under way at once. Most find nothing to take, and cost only their trips.
+const AT_ONCE: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+struct AskRemains {
+    epoch: Epoch,
+    partitions: BTreeSet<PartitionId>,
+}
+
+/// What a node has left of a partition. The greatest makes the best heir.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Remains {
+    has_joined: bool,
+    resolved: Watermark,
+    holds_any: bool,
+    is_undamaged: bool,
+}
+
+impl Call for AskRemains {
+    const ID: u8 = 196;
+    type Reply = BTreeMap<PartitionId, Remains>;
+}
+
+pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, operator, AskRemains { epoch, partitions }| async move {
+        let table = &cluster.table;
+        if !partitions.is_empty() {
+            cluster.until_sound_at(operator, epoch).await?;
+            table.replica.has_trees().then_some(()).ok_or(Refusal::NotCounting)?;
+        }
+        let state = table.replica.state();
+        let remains = |partition| Remains {
+            has_joined: state.has_joined(partition),
+            resolved: state.partition(partition).watermarks.resolved,
+            holds_any: table.replica.holds_any(partition),
+            is_undamaged: !table.is_damaged(partition),
+        };
+        Ok(partitions.into_iter().map(|partition| (partition, remains(partition))).collect())
+    });
+}
+
+/// How one partition goes on.
+pub(super) struct Succession {
+    /// The owners that still count.
+    counting: usize,
+    /// None if two owners count, since those have everything. If every owner is gone, all the learners.
+    heirs: Vec<NodeId>,
+    /// The nodes that hold any of its entries.
+    sources: Vec<NodeId>,
+}
+
+impl Succession {
+    fn new(placement: &Placement, remains: impl Fn(NodeId) -> Option<Remains>) -> Self {
+        let owners = || placement.owners().into_iter().filter_map(|node| Some((remains(node)?, node)));
+        let counting = owners().filter(|(remains, _)| remains.has_joined).count();
+        let heirs = match owners().max() {
+            _ if counting >= 2 => Vec::new(),
+            Some((_, best)) => vec![best],
+            None => placement.learners().filter(|&node| remains(node).is_some()).collect(),
+        };
+        let sources = placement.holders().filter(|&node| remains(node).is_some_and(|it| it.holds_any)).collect();
+        Self { counting, heirs, sources }
+    }
+
+    /// The number of sources from which this node has to join.
+    pub(super) fn sources_for(&self, node: NodeId) -> usize {
+        let awaits_heir = !self.heirs.contains(&node) && rule("only_the_heir_joins_from_nobody");
+        self.counting.max(awaits_heir.into())
+    }
+}
+
+impl Cluster {
+    /// Those of `nodes` that do not answer, or whose release cannot take part.
+    pub(super) async fn unable_to_hand_down(self: &Arc<Self>, mut nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let nothing = AskRemains { epoch: Epoch::default(), partitions: BTreeSet::new() };
+        for (node, _) in self.poll(nodes.clone(), &nothing).await {
+            nodes.remove(&node);
+        }
+        nodes
+    }
+
+    /// Chooses the heirs of these partitions among the `holders`, and has them gather.
+    pub(super) async fn hand_down(
+        self: &Arc<Self>,
+        layout: &Layout,
+        partitions: BTreeSet<PartitionId>,
+        holders: &BTreeSet<NodeId>,
+    ) -> Result<BTreeMap<PartitionId, Succession>> {
+        let ask = &AskRemains { epoch: layout.epoch, partitions };
+        let answers = try_join_all(holders.iter().map(|&node| self.call_patiently(node, ask))).await?;
+        let answers: BTreeMap<NodeId, _> = holders.iter().copied().zip(answers).collect();
+        let (mut successions, mut pairs) = (BTreeMap::new(), Vec::new());
+        for (partition, placement) in layout.partitions().filter(|(it, _)| ask.partitions.contains(it)) {
+            let succession = Succession::new(placement, |node| answers.get(&node)?.get(&partition).copied());
+            for &heir in succession.heirs.iter().filter(|_| rule("heir_gathers")) {
+                pairs.extend(succession.sources.iter().filter(|&&it| it != heir).map(|&it| (partition, heir, it)));
+            }
+            successions.insert(partition, succession);
+        }
+        let gathering = stream::iter(pairs).map(|(partition, heir, source)| self.gather(partition, heir, source));
+        gathering.buffer_unordered(AT_ONCE).try_collect::<()>().await.map(|()| successions)
+    }
+
+    async fn gather(self: &Arc<Self>, partition: PartitionId, heir: NodeId, source: NodeId) -> Result<()> {
+        let mut next = Some(Bytes::new());
+        while let Some(from) = next {
+            next = self.call_patiently(heir, &Gather { partition, source, from }).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn call_patiently<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<C::Reply> {
+        let mut first_failure = None;
+        loop {
+            match self.peers.call(node, call).await {
+                Ok(reply) => return Ok(reply),
+                Err(why) if first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE => {
+                    return Err(Error::Refused(format!("node {node} could not do its part ({why}); run this again")));
+                }
+                Err(_) => sleep(POLL_PAUSE).await,
+            }
+        }
+    }
+
+    /// Waits a little for this node to trust its disk, and to hold the layout that `peer` has shown.
+    pub(super) async fn until_sound_at(&self, peer: NodeId, epoch: Epoch) -> Result<(), Refusal> {
+        self.table.reach_epoch(peer, epoch).await;
+        let mut changes = self.table.replica.changes();
+        let is_ready = async { changes.wait_for(|state| state.is_sound() && state.epoch() >= epoch).await.is_ok() };
+        if timeout(POLL_LIMIT, is_ready).await == Ok(true) { Ok(()) } else { Err(Refusal::NotCounting) }
+    }
+}

@@ -1,0 +1,126 @@
+//! **Gathering** what is left of a partition that has lost two replicas, on the one replica from which the others will join.
+//!
+//! Invariant: afterwards that **heir** has every version that the source can read, or a newer one, unless its own resolved
+//! watermark proves it dead. The source need not vote: it may be a copy, an old disk, a learner, or absent.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_host::Class;
+use cobble_model::{
+    Key, NodeId, PartitionId, Stamp, Watermark,
+    mutation::{Limit, rule},
+    tree::ItemId,
+    watermarks::absence_kills,
+};
+use cobble_peers::rpc::{Call, Failure, Refusal, Router};
+use serde::{Deserialize, Serialize};
+
+use super::excerpt::{MAX_ITEMS, ReadItems};
+use crate::{
+    Table,
+    replica::{Txn, index, rows},
+};
+
+/// The versions that one step takes at most: 4 MB, if all have their bytes inline.
+const VERSIONS_PER_STEP: Limit = Limit::new(256, 3);
+/// The heads among which the source looks for them.
+const HEADS_PER_STEP: Limit = Limit::new(4096, 5);
+
+/// Has the heir take one step through the source's names. The reply is where the next begins, unless this was the last.
+#[derive(Serialize, Deserialize)]
+pub struct Gather {
+    pub partition: PartitionId,
+    pub source: NodeId,
+    pub from: Bytes,
+}
+
+impl Call for Gather {
+    const ID: u8 = 194;
+    const CLASS: Class = Class::Bulk;
+    type Reply = Option<Bytes>;
+}
+
+/// Lists the versions that a resolved watermark has not passed.
+#[derive(Serialize, Deserialize)]
+struct ListUnresolved {
+    partition: PartitionId,
+    resolved: Watermark,
+    from: Bytes,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Unresolved {
+    versions: Vec<(Bytes, Stamp, (u64, ItemId))>,
+    next: Option<Bytes>,
+}
+
+impl Call for ListUnresolved {
+    const ID: u8 = 195;
+    const CLASS: Class = Class::Repair;
+    type Reply = Unresolved;
+}
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(gather);
+    router.on(list);
+}
+
+impl Table {
+    /// Until a damaged partition is rebuilt, its heads may not name all that it can read.
+    fn require_rebuilt(&self, partition: PartitionId) -> Result<(), Refusal> {
+        let is_rebuilt = self.replica.has_trees() && !self.resyncing.will_rebuild(partition);
+        if is_rebuilt { Ok(()) } else { Err(Refusal::Damaged) }
+    }
+}
+
+async fn list(table: Arc<Table>, _: NodeId, call: ListUnresolved) -> Result<Unresolved, Refusal> {
+    let ListUnresolved { partition, resolved, from } = call;
+    table.require_rebuilt(partition)?;
+    let (_, own) = table.replica.unguarded_snapshot().await;
+    let heads = rows::scan_heads(&*own, partition, &from, &[], HEADS_PER_STEP.get()).await;
+    let heads = table.doubt_if_damaged(partition, heads)?;
+    let (mut versions, next) = (Vec::new(), heads.get(HEADS_PER_STEP.get() - 1).map(|(last, _)| rows::successor(last)));
+    for (key, head) in heads.into_iter().map(|(name, head)| (Key { partition, name }, head)) {
+        if versions.len() == VERSIONS_PER_STEP.get() {
+            return Ok(Unresolved { versions, next: Some(key.name) });
+        }
+        // An edit has the time of its write, however late it was made.
+        if head.stamp > resolved || head.stamp != head.stamp.unedited() || !key.kind().is_collected() {
+            let item = index::item(&key, head.stamp, head.head.as_ref());
+            versions.push((key.name, head.stamp, (item.time, item.id)));
+        }
+    }
+    Ok(Unresolved { versions, next })
+}
+
+async fn gather(table: Arc<Table>, _: NodeId, call: Gather) -> Result<Option<Bytes>, Refusal> {
+    let Gather { partition, source, from } = call;
+    table.require_rebuilt(partition)?;
+    let of_source = |failure: Failure| Refusal::Denied(format!("it needs node {source} ({failure})"));
+    let resolved = table.replica.state().partition(partition).watermarks.resolved;
+    let resolved = if rule("heir_takes_nothing_dead") { resolved } else { Watermark::default() };
+    let Unresolved { versions, next } =
+        table.peers.call(source, &ListUnresolved { partition, resolved, from }).await.map_err(of_source)?;
+
+    let (state, own) = table.replica.unguarded_snapshot().await;
+    let keys: Vec<Key> = versions.iter().map(|(name, ..)| Key { partition, name: name.clone() }).collect();
+    let mut wanted = Vec::new();
+    for ((key, held), (_, stamp, item)) in keys.iter().zip(rows::heads(&*own, &keys).await?).zip(versions) {
+        let resolved = if key.kind().is_collected() { resolved } else { Watermark::default() };
+        let held = held.map(|it| it.stamp);
+        let is_dead = absence_kills(resolved, stamp) && held.map(Stamp::unedited) != Some(stamp.unedited());
+        // In a damaged range the others keep what they have, and resync chooses.
+        if Some(stamp) > held && !is_dead && !state.hides(key) {
+            wanted.push(item);
+        }
+    }
+    for items in wanted.chunks(MAX_ITEMS.get()) {
+        let found = table.peers.call(source, &ReadItems { partition, items: items.into() }).await.map_err(of_source)?;
+        let found: Vec<_> = found.into_iter().map(|(name, entry)| (Key { partition, name }, entry)).collect();
+        let keys = found.iter().map(|(key, _)| key.clone()).collect();
+        let take = move |txn: &mut Txn| found.iter().for_each(|(key, entry)| txn.merge(key, entry));
+        table.replica.update(keys, take).await?;
+    }
+    Ok(next)
+}
