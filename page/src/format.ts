@@ -13,8 +13,17 @@ export const count = (number: number, noun: string) =>
 const DATE = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 export const date = (iso: string) => DATE.format(new Date(iso));
 
+const EXACT_DATE = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
+export const exactDate = (iso: string) => EXACT_DATE.format(new Date(iso));
+
 /** The last part of a key or a folder's prefix. */
 export const baseName = (key: string) => key.replace(/\/$/, "").split("/").at(-1) || "(no name)";
+
+/** A search may find a key in a folder further down, which is then part of its name. */
+export const nameWithin = (folder: string, key: string) =>
+  key.slice(folder.lastIndexOf("/") + 1).replace(/\/$/, "") || "(no name)";
+
+export const foldersAbove = (key: string) => [...key.matchAll(/\//g)].map((slash) => key.slice(0, slash.index + 1));
 
 /** The store words many refusals for a terminal, with no capital and no full stop. */
 export function messageOf(error: unknown) {

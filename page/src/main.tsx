@@ -1,10 +1,11 @@
 import { render } from "preact";
 import { useEffect, useReducer, useState } from "preact/hooks";
 import { Client } from "./api/http";
-import { messageOf } from "./format";
+import { count, messageOf } from "./format";
 import { link, useRoute } from "./route";
 import { finishErrand, forgetSession, type Session, signOut, storedSession } from "./session";
 import "./style.css";
+import { Ask } from "./ui";
 import { Queue } from "./uploads/queue";
 import { Buckets } from "./views/buckets";
 import { Folder } from "./views/folder";
@@ -19,15 +20,20 @@ import { Uploads } from "./views/uploads";
 function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string): void }) {
   const { view, bucket, folder = "" } = useRoute();
   const [, redraw] = useReducer<number, void>((it) => it + 1, 0);
+  const [isCancelLate, setCancelLate] = useState(false);
+  const [isLeaving, setLeaving] = useState(false);
   const [{ member, queue }] = useState(() => {
-    const client = new Client(session.key, () => {
-      forgetSession(session);
-      onEnd("Your sign-in has ended. Sign in again to go on.");
+    const client = new Client(session.key, {
+      onDeadKey() {
+        forgetSession(session);
+        onEnd("Your sign-in has ended. Sign in again to go on.");
+      },
+      onLateCancel: () => setCancelLate(true),
     });
     return { member: { ...session, client }, queue: new Queue(client, () => redraw()) };
   });
   useEffect(() => {
-    const warn = (event: Event) => queue.isBusy && event.preventDefault();
+    const warn = (event: Event) => queue.unfinished.length > 0 && event.preventDefault();
     addEventListener("beforeunload", warn);
     return () => {
       removeEventListener("beforeunload", warn);
@@ -64,9 +70,15 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
           ))}
         </nav>
         <bdi class="account quiet">{session.account}</bdi>
-        <button onClick={leave}>Sign out</button>
+        <button onClick={() => (queue.unfinished.length ? setLeaving(true) : leave())}>Sign out</button>
       </header>
       <main>
+        {isCancelLate && (
+          <p role="alert">
+            Nothing more is sent. What the page had sent before you cancelled may have been done, or may still happen.{" "}
+            <button onClick={() => setCancelLate(false)}>OK</button>
+          </p>
+        )}
         {bucket && <Folder key={`${bucket}/${folder}`} member={member} queue={queue} bucket={bucket} folder={folder} />}
         {!bucket && !shown && <Buckets member={member} />}
         {shown === "storage" && <Storage member={member} />}
@@ -75,6 +87,17 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
         {view === "joined" && <EarlierLinks member={member} onClose={() => location.replace("#")} />}
       </main>
       <Uploads queue={queue} />
+      {isLeaving && (
+        <Ask
+          title="Sign out?"
+          verb="Sign out anyway"
+          danger
+          action={async () => leave()}
+          onClose={() => setLeaving(false)}
+        >
+          <p>{count(queue.unfinished.length, "file")} will not be uploaded.</p>
+        </Ask>
+      )}
     </>
   );
 }

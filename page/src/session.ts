@@ -103,15 +103,20 @@ async function freshKey(member: Member) {
 export const connectProvider = async (member: Member) => visitProvider({ connectsWith: await freshKey(member) });
 
 /** For making what outlasts the sign-in. That takes the typed secret again, or a passkey within the last minutes. */
-export async function lastingly<T>(member: Member, secret: string, work: (client: Client) => Promise<T>) {
+export async function lastingly<T>(
+  member: Member,
+  secret: string,
+  signal: AbortSignal,
+  work: (client: Client) => Promise<T>,
+) {
   if (isTraded(member)) {
-    return work(new Client({ id: member.signedInWith, secret: secret.trim() })).catch(explainBadKey);
+    return work(member.client.until(signal, { id: member.signedInWith, secret: secret.trim() })).catch(explainBadKey);
   }
   try {
-    return await work(member.client);
+    return await work(member.client.until(signal));
   } catch (error) {
     if (!(error instanceof Refusal && error.code === "SignInAgain" && member.provenBy === "passkey")) throw error;
-    return work(new Client(await freshKey(member)));
+    return work(member.client.until(signal, await freshKey(member)));
   }
 }
 

@@ -3,27 +3,33 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useId, useLayoutEffect, useRef, useState } from "preact/hooks";
 import { messageOf } from "./format";
 
-interface Loaded<T> {
+export interface Loaded<T> {
   value?: T;
   error?: string;
+  /** True from `reload` until its answer. */
+  isStale: boolean;
   reload(): void;
 }
 
 /** Loads anew when `subject` changes. When only `revision` does, the old value stays in view meanwhile. */
 export function useLoad<T>(load: (signal: AbortSignal) => Promise<T>, subject: unknown, revision = 0): Loaded<T> {
   const id = JSON.stringify(subject);
-  const [state, setState] = useState<{ id?: string; value?: T; error?: string }>({});
+  const [state, setState] = useState<{ id?: string; reloads: number; value?: T; error?: string }>({ reloads: 0 });
   const [reloads, setReloads] = useState(0);
   useEffect(() => {
     const stop = new AbortController();
     load(stop.signal).then(
-      (value) => stop.signal.aborted || setState({ id, value }),
-      (error) => stop.signal.aborted || setState({ id, error: messageOf(error) }),
+      (value) => stop.signal.aborted || setState({ id, reloads, value }),
+      (error) => stop.signal.aborted || setState({ id, reloads, error: messageOf(error) }),
     );
     return () => stop.abort();
     // oxlint-disable-next-line react/exhaustive-deps -- `subject` stands for all that `load` uses.
   }, [id, revision, reloads]);
-  return { ...(state.id === id && state), reload: () => setReloads((it) => it + 1) };
+  return {
+    ...(state.id === id && state),
+    isStale: state.reloads !== reloads,
+    reload: () => setReloads((it) => it + 1),
+  };
 }
 
 export function Pending({ of }: { of: Loaded<unknown> }) {
@@ -54,22 +60,28 @@ interface FormProps {
   danger?: boolean;
   /** For a second choice. */
   plain?: boolean;
-  /** `field` gives "" for a box that is not ticked. `signal` tells that the form has been closed. */
+  /** `field` gives "" for a box that is not ticked. `signal` tells that the form has been closed: write only through `client.until(signal)`. */
   action(field: (name: string) => string, signal: AbortSignal): Promise<unknown>;
   onCancel?(): void;
   children?: ComponentChildren;
 }
 
-export function Form({ verb, danger, plain, action, onCancel, children }: FormProps) {
-  const [{ isBusy, error }, setState] = useState({ isBusy: false, error: "" });
+/** It tells when the component has left the page. */
+export function useClosed() {
   const [closed] = useState(() => new AbortController());
   useLayoutEffect(() => () => closed.abort(), [closed]);
+  return closed.signal;
+}
+
+export function Form({ verb, danger, plain, action, onCancel, children }: FormProps) {
+  const [{ isBusy, error }, setState] = useState({ isBusy: false, error: "" });
+  const closed = useClosed();
   async function submit(event: Event) {
     event.preventDefault();
     if (isBusy) return;
     const fields = new FormData(event.currentTarget as HTMLFormElement);
     setState({ isBusy: true, error: "" });
-    const failure = await action((name) => String(fields.get(name) ?? ""), closed.signal).then(() => "", messageOf);
+    const failure = await action((name) => String(fields.get(name) ?? ""), closed).then(() => "", messageOf);
     setState({ isBusy: false, error: failure });
   }
   return (
@@ -147,12 +159,27 @@ export function Copyable({ label, text }: { label: string; text: string }) {
     <section>
       <div class="bar">
         <h3>{label}</h3>
-        <button aria-label={`Copy: ${label}`} onClick={copy}>
+        <button type="button" aria-label={`Copy: ${label}`} onClick={copy}>
           {isCopied ? "Copied" : "Copy"}
         </button>
       </div>
       <pre ref={block}>{text}</pre>
     </section>
+  );
+}
+
+const MOST_NAMES = 20;
+
+export function Names({ names }: { names: string[] }) {
+  return (
+    <ul class="names">
+      {names.slice(0, MOST_NAMES).map((name) => (
+        <li key={name}>
+          <bdi>{name}</bdi>
+        </li>
+      ))}
+      {names.length > MOST_NAMES && <li>and {names.length - MOST_NAMES} more</li>}
+    </ul>
   );
 }
 

@@ -118,7 +118,7 @@ function askToRotate(key) {
 function askToRevoke(key) {
   ask({
     title: ["Revoke the key ", make("bdi", key.name), "?"],
-    body: make("p", "It stops working for good. The buckets stay, but are not served to the public while the account has no key that works."),
+    body: make("p", "It stops working for good. The buckets stay, but are not served to the public while the account has no key that works, no passkey and no other way to sign in. To take a website down, suspend its bucket."),
     verb: "Revoke",
     isGrave: true,
     act: async () => void (await post(path`keys/${key.access_key_id}/revoke`)),

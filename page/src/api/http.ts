@@ -4,13 +4,14 @@ import { hmac } from "@noble/hashes/hmac.js";
 import { sha256 } from "@noble/hashes/sha2.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { SignatureV4 } from "@smithy/signature-v4";
+import { messageOf } from "../format";
 
 export interface Key {
   id: string;
   secret: string;
 }
 
-type Fields = Record<string, string>;
+export type Fields = Record<string, string>;
 
 export interface Request {
   method: string;
@@ -47,6 +48,12 @@ export class Refusal extends Error {
 export const isRefusal = (error: unknown, ...statuses: number[]): error is Refusal =>
   error instanceof Refusal && statuses.includes(error.status);
 
+/** For `catch`: these refusals give `undefined`. */
+export const unless =
+  (...statuses: number[]) =>
+  (error: unknown) =>
+    isRefusal(error, ...statuses) ? undefined : Promise.reject(error);
+
 export const isDeadKey = (error: unknown) =>
   error instanceof Refusal && ["InvalidAccessKeyId", "InvalidClientTokenId"].includes(error.code);
 
@@ -60,6 +67,20 @@ export const text = (parent: Element | undefined, name: string) => children(pare
 const RETRY_AFTER_MS = [300, 1000, 2000, 4000, 8000];
 /** A site that has lost its line cannot say so. docs/s3.md asks for 15 s or more. */
 const SILENCE_MS = 40_000;
+
+/** It leaves two of a browser's six connections free. */
+const CALLS_AT_ONCE = 4;
+
+/** A few at a time. After a failure it begins no more, and waits for those that have begun. */
+export async function eachOf<T, R>(items: T[], work: (item: T) => Promise<R>) {
+  const results: R[] = [];
+  for (let at = 0; at < items.length; at += CALLS_AT_ONCE) {
+    const begun = items.slice(at, at + CALLS_AT_ONCE).map((item) => work(item));
+    await Promise.allSettled(begun);
+    results.push(...(await Promise.all(begun)));
+  }
+  return results;
+}
 
 function bytesOf(data: string | ArrayBuffer | ArrayBufferView) {
   if (typeof data === "string") return utf8ToBytes(data);
@@ -149,12 +170,37 @@ const mayPass = (error: unknown) =>
   isRefusal(error, 0, 500, 502, 503, 504) ||
   (error instanceof Refusal && ["RequestTimeout", "ConditionalRequestConflict"].includes(error.code));
 
+const isRead = ({ method }: Request) => method === "GET" || method === "HEAD";
+
+/** Adds what a failure of the store means for the member. */
+function explained(error: unknown, request: Request) {
+  if (!isRefusal(error, 0, 500, 502, 503, 504) || request.service) return error;
+  const lead = error.status ? "The store cannot do this just now. " : "";
+  const doubt = isRead(request) ? "" : " The change may have been made, or may still happen.";
+  return new Refusal(error.status, error.code, lead + messageOf(error) + doubt);
+}
+
+interface Listeners {
+  onDeadKey?(): void;
+  /** An act was cancelled when the store may already have had a part of it. */
+  onLateCancel?(): void;
+}
+
 export class Client {
+  private hasWritten = false;
+
   constructor(
     /** Without one, requests are not signed. */
     readonly key?: Key,
-    private readonly onDeadKey?: () => void,
+    private readonly listeners: Listeners = {},
+    private readonly cancelled?: AbortSignal,
   ) {}
+
+  /** A client for one act, which sends and repeats nothing once that is cancelled. */
+  until(cancelled: AbortSignal, key = this.key) {
+    const { onLateCancel } = this.listeners;
+    return new Client(key, key === this.key ? this.listeners : { onLateCancel }, cancelled);
+  }
 
   private signer(service = "s3") {
     const credentials = { accessKeyId: this.key?.id ?? "", secretAccessKey: this.key?.secret ?? "" };
@@ -162,14 +208,25 @@ export class Client {
   }
 
   async send(request: Request): Promise<Answer> {
+    this.hasWritten ||= !isRead(request);
+    const tell = () => this.hasWritten && this.listeners.onLateCancel?.();
+    this.cancelled?.addEventListener("abort", tell);
+    try {
+      return await this.repeat({ ...request, signal: this.cancelled ?? request.signal });
+    } finally {
+      this.cancelled?.removeEventListener("abort", tell);
+    }
+  }
+
+  private async repeat(request: Request): Promise<Answer> {
     for (let attempt = 0; ; attempt++) {
       try {
         const signed = this.key ? await this.signer(request.service).sign(toSign(request)) : toSign(request);
         return await exchange(urlOf(signed), signed.headers, request);
       } catch (error) {
-        if (isDeadKey(error)) this.onDeadKey?.();
+        if (isDeadKey(error)) this.listeners.onDeadKey?.();
         const pause = RETRY_AFTER_MS[attempt];
-        if (request.once || pause === undefined || !mayPass(error)) throw error;
+        if (request.once || pause === undefined || !mayPass(error)) throw explained(error, request);
         await new Promise((resolve) => setTimeout(resolve, pause));
       }
     }

@@ -1,5 +1,5 @@
 // Protecting a bucket: object lock, with a rolling default retention in compliance mode.
-import { children, type Client, isRefusal, text } from "./http";
+import { children, type Client, isRefusal, text, unless } from "./http";
 import { checked, element, keepVersions, set, setting, versioning } from "./s3";
 
 const RULE = "ProtectedBackups";
@@ -11,15 +11,26 @@ export interface Protection {
   until?: string;
   /** Whether another tool has set a default retention, which turning this on would replace. */
   hasOtherDefault: boolean;
+  /** After how many days the page's rule erases older versions, or 0. It outlasts the protection. */
+  erasesAfter: number;
 }
 
 /** `null` for a key that may not read the setting. */
 export async function protection(client: Client, bucket: string): Promise<Protection | null> {
   try {
-    const answer = await setting(client, bucket, "object-lock");
+    const [answer, lifecycle] = await Promise.all([
+      setting(client, bucket, "object-lock"),
+      setting(client, bucket, "lifecycle").catch(unless(403)),
+    ]);
+    const rule = children(lifecycle?.xml, "Rule").find(
+      (it) => text(it, "ID") === RULE && text(it, "Status") === "Enabled",
+    );
+    const erasesAfter = Number(text(rule, "NoncurrentDays"));
     const state = answer?.header("x-cobble-rolling-retention");
     const days = Number(text(answer?.xml, "Days")) + 365 * Number(text(answer?.xml, "Years"));
-    return state === "on" ? { days, hasOtherDefault: false } : { until: state || undefined, hasOtherDefault: days > 0 };
+    return state === "on"
+      ? { days, hasOtherDefault: false, erasesAfter }
+      : { until: state || undefined, hasOtherDefault: days > 0, erasesAfter };
   } catch (error) {
     if (isRefusal(error, 403)) return null;
     throw error;

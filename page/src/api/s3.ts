@@ -1,7 +1,7 @@
 // The calls of S3 that the page makes.
 import { md5 } from "@noble/hashes/legacy.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { children, type Client, escapeUrl, isRefusal, text } from "./http";
+import { children, type Client, escapeUrl, isRefusal, text, unless } from "./http";
 
 /** An object, or one version of it. */
 export interface Name {
@@ -50,25 +50,20 @@ export const checked = (body: string) => ({ body, headers: { "content-md5": base
 const decoded = (parent: Element | undefined, name: string) =>
   decodeURIComponent(text(parent, name).replaceAll("+", " "));
 const isTruncated = (xml: Element | undefined) => text(xml, "IsTruncated") === "true";
-const versionOf = ({ version }: Name): Cursor => (version ? { versionId: version } : {});
+export const versionOf = ({ version }: Name): Cursor => (version ? { versionId: version } : {});
 
 export async function listBuckets(client: Client) {
   const { xml } = await client.send({ method: "GET", path: "" });
   return children(xml, "Bucket").map((bucket) => text(bucket, "Name"));
 }
 
-export const createBucket = (client: Client, bucket: string) => client.send({ method: "PUT", path: bucket });
+export const createBucket = (client: Client, bucket: string, keepsVersions: boolean) =>
+  client.send({ method: "PUT", path: bucket, headers: keepsVersions ? { "x-cobble-versioning": "Enabled" } : {} });
 export const deleteBucket = (client: Client, bucket: string) => client.send({ method: "DELETE", path: bucket });
 
-/** One of a bucket's settings, if it has that. */
-export async function setting(client: Client, bucket: string, name: string) {
-  try {
-    return await client.send({ method: "GET", path: bucket, query: { [name]: "" } });
-  } catch (error) {
-    if (isRefusal(error, 404)) return undefined;
-    throw error;
-  }
-}
+/** One of the settings of a bucket or a file, if it has that. */
+export const setting = (client: Client, path: string, name: string) =>
+  client.send({ method: "GET", path, query: { [name]: "" } }).catch(unless(404));
 
 /** Without a body, it removes the setting. */
 export function set(client: Client, bucket: string, name: string, body?: string) {
@@ -126,6 +121,16 @@ export async function onePage(client: Client, listing: Listing, from?: Cursor): 
   return (await pages(client, listing, from).next()).value ?? { folders: [], entries: [] };
 }
 
+export async function listAll(client: Client, listing: Listing) {
+  const found: Entry[] = [];
+  for await (const { entries } of pages(client, listing)) found.push(...entries);
+  return found;
+}
+
+export async function currentEntry(client: Client, bucket: string, key: string) {
+  return (await onePage(client, { bucket, prefix: key, size: 1 })).entries.find((it) => it.key === key);
+}
+
 /** The current one first, and then from new to old. Older delete markers may be out of place. */
 export async function versionsOf(client: Client, bucket: string, key: string) {
   const found: Entry[] = [];
@@ -137,38 +142,23 @@ export async function versionsOf(client: Client, bucket: string, key: string) {
   return found.sort((a, b) => Number(b.isLatest) - Number(a.isLatest));
 }
 
-/** At most 1,000. */
-export async function deleteObjects(client: Client, bucket: string, names: Name[], signal?: AbortSignal) {
-  const objects = names.map(
-    ({ key, version }) => `<Object>${element("Key", key)}${version ? element("VersionId", version) : ""}</Object>`,
-  );
-  const body = `<Delete>${element("Quiet", "true")}${objects.join("")}</Delete>`;
-  const { xml } = await client.send({ method: "POST", path: bucket, query: { delete: "" }, ...checked(body), signal });
-  const [failed] = children(xml, "Error");
-  if (failed) throw new Error(`${text(failed, "Key")}: ${text(failed, "Message") || text(failed, "Code")}`);
+export function head(client: Client, bucket: string, name: Name) {
+  return client.send({ method: "HEAD", path: `${bucket}/${name.key}`, query: versionOf(name) }).catch((error) => {
+    throw isRefusal(error, 404, 405) ? new Error("This file has been deleted.") : error;
+  });
 }
-
-/** `path` is BUCKET/KEY. */
-export function copy(client: Client, bucket: string, { key, version }: Name, path: string) {
-  const source = `${bucket}/${escapeUrl(key)}${version ? `?versionId=${escapeUrl(version)}` : ""}`;
-  return client.send({ method: "PUT", path, headers: { "x-amz-copy-source": source } });
-}
-
-/** Copies a version on top of the others, which all stay. */
-export const restore = (client: Client, bucket: string, { key, version = "null" }: Name) =>
-  copy(client, bucket, { key, version }, `${bucket}/${key}`);
 
 /** For a key that may not list. */
 export async function entryOf(client: Client, bucket: string, key: string): Promise<Entry> {
-  const { header } = await client.send({ method: "HEAD", path: `${bucket}/${key}` }).catch((error) => {
-    throw isRefusal(error, 404) ? new Error("This file has been deleted.") : error;
-  });
+  const { header } = await head(client, bucket, { key });
   const [size, etag, date] = [Number(header("content-length")), header("etag"), header("last-modified")];
   return { key, size, etag, date, isLatest: true, isDeletion: false };
 }
 
 export function createFolder(client: Client, bucket: string, prefix: string) {
-  return client.send({ method: "PUT", path: `${bucket}/${prefix}`, body: "" });
+  // Another tool may have stored something under this very name.
+  const headers = { "if-none-match": "*" };
+  return client.send({ method: "PUT", path: `${bucket}/${prefix}`, headers, body: "" }).catch(unless(412));
 }
 
 /** It lasts long enough for a picture that is scrolled to much later. */

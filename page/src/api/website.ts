@@ -1,85 +1,94 @@
-// Publishing. A website is a whole bucket, so a folder is copied to one of its own, and the rest of its bucket stays private.
-import { sha256 } from "@noble/hashes/sha2.js";
-import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
-import { children, type Client, text } from "./http";
+// Publishing a bucket as a website, and finding out what visitors get.
+import { children, Client, eachOf, text, unless } from "./http";
 import { call } from "./iam";
-import { copy, createBucket, deleteObjects, element, listBuckets, onePage, pages, set, setting } from "./s3";
+import { currentEntry, element, onePage, set, setting } from "./s3";
 
 const STATEMENT = "PublishedWebsite";
-/** On a bucket that the page fills from a folder. Only such a one is ever emptied of other files. */
-const SOURCE_TAG = "published-from";
-const COPIES_AT_ONCE = 6;
+const [INDEX, MISSING] = ["index.html", "404.html"];
+/** Each file can be public by an ACL of its own, and to learn that takes a request. */
+const MOST_FILES_TRIED = 20;
 
 /** It keeps the policy's other statements. */
-async function setPublic(client: Client, bucket: string, isPublic: boolean) {
+async function setPublic(client: Client, bucket: string, isOpen: boolean) {
   const policy = JSON.parse((await setting(client, bucket, "policy"))?.body ?? '{"Version": "2012-10-17"}');
   const Statement = [policy.Statement ?? []].flat().filter((it) => it.Sid !== STATEMENT);
   const Resource = `arn:aws:s3:::${bucket}/*`;
-  if (isPublic) Statement.push({ Sid: STATEMENT, Effect: "Allow", Principal: "*", Action: "s3:GetObject", Resource });
+  if (isOpen) Statement.push({ Sid: STATEMENT, Effect: "Allow", Principal: "*", Action: "s3:GetObject", Resource });
   await set(client, bucket, "policy", Statement.length ? JSON.stringify({ ...policy, Statement }) : undefined);
-  return Statement;
 }
 
-export const isWebsite = async (client: Client, bucket: string) => Boolean(await setting(client, bucket, "website"));
+/** Whether the bucket's policy or its ACL opens it to everybody. */
+export const isPublic = async (client: Client, bucket: string) =>
+  text((await setting(client, bucket, "policyStatus").catch(unless(403)))?.xml, "IsPublic") === "true";
 
-export async function publishBucket(client: Client, bucket: string) {
-  await setPublic(client, bucket, true);
-  if (await isWebsite(client, bucket)) return;
-  const index = `<IndexDocument>${element("Suffix", "index.html")}</IndexDocument>`;
-  const missing = `<ErrorDocument>${element("Key", "404.html")}</ErrorDocument>`;
-  await set(client, bucket, "website", `<WebsiteConfiguration>${index}${missing}</WebsiteConfiguration>`);
-}
-
-/** Returns whether the bucket's policy still allows anything. */
-export async function unpublish(client: Client, bucket: string) {
-  const left = await setPublic(client, bucket, false);
-  await set(client, bucket, "website");
-  return left.some((it) => it.Effect === "Allow");
-}
-
-async function takeBucket(client: Client, site: string, source: string) {
-  if (!(await listBuckets(client)).includes(site)) await createBucket(client, site);
-  const mark = bytesToHex(sha256(utf8ToBytes(source)));
-  const tags = children((await setting(client, site, "tagging"))?.xml, "Tag");
-  if (tags.some((tag) => text(tag, "Key") === SOURCE_TAG && text(tag, "Value") === mark)) return;
-  const { entries } = await onePage(client, { bucket: site, prefix: "", versions: true, size: 1 });
-  if (tags.length || entries.length) throw new Error(`Your bucket ${site} holds something else. Choose another name.`);
-  const tag = `<Tag>${element("Key", SOURCE_TAG)}${element("Value", mark)}</Tag>`;
-  await set(client, site, "tagging", `<Tagging><TagSet>${tag}</TagSet></Tagging>`);
-}
-
-/** The ETag of each file, by its name within the folder. */
-async function etags(client: Client, bucket: string, prefix: string, signal: AbortSignal) {
-  const found = new Map<string, string>();
-  for await (const { entries } of pages(client, { bucket, prefix, signal })) {
-    for (const { key, etag } of entries) if (!key.endsWith("/")) found.set(key.slice(prefix.length), etag);
-  }
-  return found;
-}
-
-interface Mirror {
-  bucket: string;
-  folder: string;
+export interface SiteState {
   site: string;
-  signal: AbortSignal;
-  onProgress(left: number): void;
+  /** "refused": it is set up as a website, but visitors may not read it. */
+  status: "published" | "refused" | "off";
+  /** The website's configuration, if publishing would not make the same again. */
+  ownRules?: string;
+  /** Whether the policy has the page's statement, and whether it allows anything else. */
+  isOpenedByPage: boolean;
+  hasOwnPolicy: boolean;
+  /** Of a website that is off: files that a stranger has just read, and whether all were tried. */
+  exposed: string[];
+  isAllTried: boolean;
 }
 
-/** Makes the bucket `site` equal to the folder, and publishes it. Doing it again copies only what has changed. */
-export async function publishFolder(client: Client, { bucket, folder, site, signal, onProgress }: Mirror) {
-  await takeBucket(client, site, `${bucket}/${folder}`);
-  const [wanted, held] = await Promise.all([etags(client, bucket, folder, signal), etags(client, site, "", signal)]);
-  const changed = [...wanted.keys()].filter((name) => wanted.get(name) !== held.get(name));
-  while (changed.length) {
-    signal.throwIfAborted();
-    onProgress(changed.length);
-    const names = changed.splice(-COPIES_AT_ONCE);
-    await Promise.all(names.map((name) => copy(client, bucket, { key: folder + name }, `${site}/${name}`)));
+function ownRules(website: Awaited<ReturnType<typeof setting>>) {
+  const { xml, body } = website ?? {};
+  const isUsual = text(xml, "Suffix") === INDEX && text(xml, "Key") === MISSING && !text(xml, "RoutingRule");
+  return isUsual ? undefined : body;
+}
+
+/** It asks for files as a stranger would, since policies, ACLs and blocks all have a say. */
+export async function siteState(client: Client, site: string): Promise<SiteState> {
+  const [website, policy, { entries, next }] = await Promise.all([
+    setting(client, site, "website"),
+    setting(client, site, "policy"),
+    onePage(client, { bucket: site, prefix: "", size: MOST_FILES_TRIED }),
+  ]);
+  const allowed = [JSON.parse(policy?.body ?? "{}").Statement ?? []].flat().filter((it) => it.Effect === "Allow");
+  const index = await currentEntry(client, site, text(website?.xml, "Suffix") || INDEX);
+  const keys = [...new Set([...(index ? [index] : []), ...entries].map((it) => it.key))];
+  const isReadable = async (key: string) =>
+    Boolean(await new Client().send({ method: "HEAD", path: `${site}/${key}` }).catch(unless(400, 403, 404)));
+  async function isVisited() {
+    if (text(website?.xml, "RedirectAllRequestsTo")) return true;
+    if (keys[0]) return isReadable(keys[0]);
+    const block = await setting(client, site, "publicAccessBlock");
+    return text(block?.xml, "RestrictPublicBuckets") !== "true" && isPublic(client, site);
   }
-  const gone = [...held.keys()].filter((name) => !wanted.has(name)).map((key) => ({ key }));
-  while (gone.length) await deleteObjects(client, site, gone.splice(-1000), signal);
-  signal.throwIfAborted();
-  await publishBucket(client, site);
+  const areReadable = website ? [] : await eachOf(keys, isReadable);
+  return {
+    site,
+    status: website ? ((await isVisited()) ? "published" : "refused") : "off",
+    ownRules: ownRules(website),
+    isOpenedByPage: allowed.some((it) => it.Sid === STATEMENT),
+    hasOwnPolicy: allowed.some((it) => it.Sid !== STATEMENT),
+    exposed: keys.filter((_, at) => areReadable[at]),
+    isAllTried: !next,
+  };
+}
+
+/** The policy comes last, so that nothing is public if this is cut short. */
+export async function publishBucket(client: Client, bucket: string) {
+  if (!(await setting(client, bucket, "website"))) {
+    const index = `<IndexDocument>${element("Suffix", INDEX)}</IndexDocument>`;
+    const missing = `<ErrorDocument>${element("Key", MISSING)}</ErrorDocument>`;
+    await set(client, bucket, "website", `<WebsiteConfiguration>${index}${missing}</WebsiteConfiguration>`);
+  }
+  await setPublic(client, bucket, true);
+}
+
+/** The configuration must go too, or files that are public by themselves would still be served. */
+export async function unpublish(client: Client, shown: SiteState) {
+  const rules = ownRules(await setting(client, shown.site, "website"));
+  if (rules && rules !== shown.ownRules) {
+    throw new Error("The website's rules have just changed, so it was not stopped. Cancel, and look again.");
+  }
+  await setPublic(client, shown.site, false);
+  await set(client, shown.site, "website");
 }
 
 export async function listDomains(client: Client, Bucket: string) {

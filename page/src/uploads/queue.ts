@@ -1,5 +1,6 @@
 // The uploads of one session. They go on while the member looks at other folders.
 import type { Client } from "../api/http";
+import { versioning } from "../api/s3";
 import { messageOf } from "../format";
 import type { Picked } from "./picked";
 import { type Outcome, Transfer } from "./transfer";
@@ -7,22 +8,28 @@ import { type Outcome, Transfer } from "./transfer";
 /** With two parts each, this leaves two of a browser's six connections for browsing. */
 const FILES_AT_ONCE = 2;
 const REDRAW_MS = 100;
+/** How soon a folder shows a file that has arrived while others are still being sent. */
+const RELIST_MS = 3000;
 
 export interface Upload {
   transfer: Transfer;
-  state: "waiting" | "sending" | "failed" | Outcome;
+  state: "waiting" | "sending" | "failed" | "skipped" | Outcome;
   sent: number;
-  replace: boolean;
   error?: string;
   stop?: AbortController;
 }
 
+const UNFINISHED: Upload["state"][] = ["waiting", "sending", "failed", "taken"];
+
 export class Queue {
   uploads: Upload[] = [];
-  /** Rises each time that the queue has run dry. */
+  /** Rises each time that folders should be listed again. */
   rounds = 0;
   private running = 0;
+  /** Each bucket's versioning, which is read once for a drop or a retry. */
+  private readonly settings = new Map<string, ReturnType<typeof versioning>>();
   private isRedrawDue = false;
+  private relisting?: ReturnType<typeof setTimeout>;
 
   constructor(
     private readonly client: Client,
@@ -33,12 +40,28 @@ export class Queue {
     return this.running > 0;
   }
 
+  get unfinished() {
+    return this.inState(...UNFINISHED);
+  }
+
+  /** A file takes the place of an earlier drop of its name that is not stored yet. */
   add(bucket: string, folder: string, files: Picked[]) {
-    if (!this.isBusy) this.uploads = this.inState("failed", "taken");
+    this.settings.clear();
+    if (!this.isBusy) this.uploads = this.unfinished;
+    const here = this.unfinished.filter((it) => it.transfer.bucket === bucket);
+    const byKey = new Map(here.map((it) => [it.transfer.key, it]));
+    const outdated = new Set<Upload>();
     for (const { path, file } of files) {
       const transfer = new Transfer(this.client, bucket, folder + path, file);
-      this.uploads.push({ transfer, state: "waiting", sent: 0, replace: false });
+      const earlier = byKey.get(transfer.key);
+      if (earlier) {
+        earlier.stop?.abort();
+        transfer.succeed(earlier.transfer);
+        outdated.add(earlier);
+      }
+      this.uploads.push({ transfer, state: "waiting", sent: 0 });
     }
+    this.uploads = this.uploads.filter((it) => !outdated.has(it));
     this.advance();
   }
 
@@ -46,19 +69,28 @@ export class Queue {
     return this.uploads.filter((it) => states.includes(it.state));
   }
 
-  retry(uploads: Upload[], { replace = false } = {}) {
-    for (const upload of uploads) Object.assign(upload, { state: "waiting", replace: upload.replace || replace });
+  /** For an upload whose name is taken, this is the member's agreement to replace that file. */
+  retry(uploads: Upload[]) {
+    this.settings.clear();
+    for (const upload of uploads.filter((it) => it.state === "taken" || it.state === "failed")) {
+      if (upload.state === "taken") upload.transfer.agree();
+      upload.state = "waiting";
+    }
     this.advance();
   }
 
-  remove(uploads: Upload[]) {
-    const gone = new Set(uploads);
-    this.uploads = this.uploads.filter((it) => !gone.has(it));
-    for (const upload of uploads) {
+  /** They still count, as files that were not uploaded. */
+  skip(uploads: Upload[]) {
+    for (const upload of uploads.filter((it) => UNFINISHED.includes(it.state))) {
+      upload.state = "skipped";
       upload.stop?.abort();
-      // Parts that cannot be discarded now are shown under Storage.
-      if (upload.state !== "stored") upload.transfer.discard().catch(() => {});
+      void upload.transfer.discard();
     }
+    this.changed();
+  }
+
+  hideFinished() {
+    this.uploads = this.unfinished;
     this.changed();
   }
 
@@ -94,13 +126,26 @@ export class Queue {
       this.changed();
     };
     try {
-      upload.state = await upload.transfer.run({ replace: upload.replace, signal: stop.signal, onProgress });
+      const { bucket } = upload.transfer;
+      if (!this.settings.has(bucket)) this.settings.set(bucket, versioning(this.client, bucket));
+      const isSuspended = (await this.settings.get(bucket)) === "Suspended";
+      upload.state = await upload.transfer.run({ isSuspended, signal: stop.signal, onProgress });
+      if (upload.state !== "taken") void upload.transfer.discard();
     } catch (error) {
-      Object.assign(upload, { state: "failed", error: messageOf(error) });
+      if (!stop.signal.aborted) Object.assign(upload, { state: "failed", error: messageOf(error) });
       stop.abort();
+      this.settings.clear();
     }
     this.running--;
     this.advance();
-    if (!this.isBusy) this.rounds++;
+    if (this.isBusy) this.relisting ??= setTimeout(() => this.relist(), RELIST_MS);
+    else this.relist();
+  }
+
+  private relist() {
+    clearTimeout(this.relisting);
+    this.relisting = undefined;
+    this.rounds++;
+    this.changed();
   }
 }

@@ -2,20 +2,33 @@
 // if its MD5 is that of the local bytes. So an upload resumes after a reload, and even from another device.
 import { md5 } from "@noble/hashes/legacy.js";
 import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
-import { type Client, isRefusal, text } from "../api/http";
-import { abortUpload, base64, element, listParts, unfinishedUploads } from "../api/s3";
+import { holding, nullVersion } from "../api/changes";
+import { type Client, isRefusal, text, unless } from "../api/http";
+import {
+  abortUpload,
+  base64,
+  currentEntry,
+  element,
+  type Entry,
+  listParts,
+  unfinishedUploads,
+  versionsOf,
+} from "../api/s3";
 
 const MIB = 1 << 20;
 /** As the AWS CLI's, so that its uploads of the same bytes have the same ETag. */
 const PART_BYTES = 8 * MIB;
 const MOST_PARTS = 10_000;
 const PARTS_AT_ONCE = 2;
+/** In place of the ETag of a file that this key may not read. */
+const UNREADABLE = "*";
 
 /** "taken": the name holds other bytes, and nothing was changed. */
 export type Outcome = "stored" | "same" | "taken";
 
 interface Attempt {
-  replace: boolean;
+  /** Whether the bucket has stopped keeping versions. */
+  isSuspended: boolean;
   signal: AbortSignal;
   onProgress(bytes: number): void;
 }
@@ -28,6 +41,12 @@ export class Transfer {
   private readonly numbers: number[];
   private readonly digests = new Map<number, Uint8Array>();
   private uploadId?: string;
+  /** The ETag of the file that was last found in the way, and of the one that the member has agreed to replace. */
+  private found?: string;
+  private agreed?: string;
+  /** The older version that storing this file would erase too, and the ETag of the one that may go. */
+  erases?: Entry;
+  private mayErase?: string;
 
   constructor(
     private readonly client: Client,
@@ -41,11 +60,19 @@ export class Transfer {
   }
 
   async run(attempt: Attempt): Promise<Outcome> {
-    const { replace, signal } = attempt;
+    const { agreed } = this;
+    const { signal } = attempt;
+    // The store cannot hold a later attempt to that file, so the member is asked again.
+    if (agreed === UNREADABLE) this.agreed = undefined;
     const before = await this.current(signal);
+    this.found = before?.etag;
     if (before && (await this.isSameAs(before, signal))) return "same";
-    if (before && !replace) return "taken";
-    const condition: Record<string, string> = replace ? {} : { "if-none-match": "*" };
+    const versions = attempt.isSuspended
+      ? await versionsOf(this.client.until(signal), this.bucket, this.key).catch(unless(403))
+      : undefined;
+    this.erases = nullVersion(versions?.filter((it) => !it.isLatest) ?? []);
+    if ((before && before.etag !== agreed) || (this.erases && this.erases.etag !== this.mayErase)) return "taken";
+    const condition = holding(before || agreed === UNREADABLE ? agreed : undefined);
     try {
       await (this.numbers.length > 1 ? this.sendParts(condition, attempt) : this.sendWhole(condition, attempt));
       return "stored";
@@ -53,13 +80,28 @@ export class Transfer {
       if (!isRefusal(error, 412)) throw error;
       // Either somebody else was quicker, or the answer to an earlier try of ours was lost.
       const after = await this.current(signal);
+      this.found = after?.etag ?? UNREADABLE;
       return after && (await this.isSameAs(after, signal)) ? "stored" : "taken";
     }
   }
 
-  /** Frees the room that its parts take. */
+  /** Lets it replace the file for which it was last "taken", and no other. */
+  agree() {
+    this.agreed = this.found;
+    this.mayErase = this.erases?.etag;
+  }
+
+  /** Takes over the parts of an earlier drop of this name, to go on from them or to discard them. */
+  succeed(earlier: Transfer) {
+    this.uploadId = earlier.uploadId;
+    earlier.uploadId = undefined;
+  }
+
+  /** Frees the room that its parts take. Parts that cannot be discarded now are shown under Storage. */
   async discard() {
-    if (this.uploadId) await abortUpload(this.client, this.path, this.uploadId);
+    const { uploadId } = this;
+    this.uploadId = undefined;
+    if (uploadId) await abortUpload(this.client, this.path, uploadId).catch(() => {});
   }
 
   private part(number: number) {
@@ -85,8 +127,11 @@ export class Transfer {
       const { header } = await this.client.send({ method: "HEAD", path: this.path, signal });
       return { etag: header("etag"), size: Number(header("content-length")) };
     } catch (error) {
+      // A file that is encrypted with a key of the member's shows only in a listing.
+      if (isRefusal(error, 400))
+        return currentEntry(this.client.until(signal), this.bucket, this.key).catch(unless(400, 403));
       // An answer to HEAD gives no reason. If a refusal matters, the write meets it again, with one.
-      if (isRefusal(error, 400, 403, 404)) return undefined;
+      if (isRefusal(error, 403, 404)) return undefined;
       throw error;
     }
   }
@@ -111,16 +156,16 @@ export class Transfer {
   /** Goes on with an unfinished upload only if all its parts are this file's, since it may be another program's. */
   private async resumeOrBegin(signal: AbortSignal) {
     const { client, path } = this;
-    const unlessRefused = (error: unknown) => (isRefusal(error, 403, 404) ? undefined : Promise.reject(error));
-    const unfinished = await unfinishedUploads(client, this.bucket, this.key, signal).catch(unlessRefused);
+    const unfinished = await unfinishedUploads(client, this.bucket, this.key, signal).catch(unless(403, 404));
     candidates: for (const { id } of unfinished?.filter((it) => it.key === this.key) ?? []) {
-      const parts = await listParts(client, path, id, signal).catch(unlessRefused);
+      const parts = await listParts(client, path, id, signal).catch(unless(403, 404));
       if (!parts || (parts.size === 0 && id !== this.uploadId)) continue;
       for (const [number, etag] of parts) {
         if (number > this.numbers.length || etag !== etagOf(await this.digest(number, signal))) continue candidates;
       }
       return { uploadId: id, parts };
     }
+    await this.discard();
     const { xml } = await client.send({ method: "POST", path, query: { uploads: "" }, headers: this.type, signal });
     return { uploadId: text(xml, "UploadId"), parts: new Map<number, string>() };
   }
@@ -152,5 +197,6 @@ export class Transfer {
     );
     const body = `<CompleteMultipartUpload>${list.join("")}</CompleteMultipartUpload>`;
     await client.send({ method: "POST", path, query: { uploadId }, headers: condition, body, signal });
+    this.uploadId = undefined;
   }
 }

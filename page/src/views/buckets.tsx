@@ -1,19 +1,16 @@
 import { useState } from "preact/hooks";
-import { createBucket, keepVersions, listBuckets } from "../api/s3";
-import { messageOf } from "../format";
+import { eachOf } from "../api/http";
+import { createBucket, listBuckets } from "../api/s3";
+import { isPublic } from "../api/website";
 import { checkBucketName, link } from "../route";
 import type { Member } from "../session";
 import { Ask, Icon, Pending, Title, useLoad } from "../ui";
 
-function NewBucket({ member: { client }, onClose }: { member: Member; onClose(): void }) {
-  async function make(field: (name: string) => string) {
+function NewBucket({ member: { client }, owned, onClose }: { member: Member; owned: string[]; onClose(): void }) {
+  async function make(field: (name: string) => string, signal: AbortSignal) {
     const bucket = checkBucketName(field("name"));
-    await createBucket(client, bucket);
-    if (field("versions")) {
-      await keepVersions(client, bucket).catch((error) => {
-        throw new Error(`The bucket was made, but keeps no older versions yet. ${messageOf(error)}`);
-      });
-    }
+    if (owned.includes(bucket)) throw new Error("You already have a bucket of this name.");
+    await createBucket(client.until(signal), bucket, Boolean(field("versions")));
     location.hash = link({ bucket });
   }
   return (
@@ -39,6 +36,8 @@ function placeOf(place: string) {
 
 export function Buckets({ member }: { member: Member }) {
   const places = useLoad(async () => (member.only.length ? member.only : listBuckets(member.client)), "buckets");
+  const owned = member.only.length ? [] : (places.value ?? []);
+  const arePublic = useLoad((signal) => eachOf(owned, (it) => isPublic(member.client.until(signal), it)), owned);
   const [isMaking, setMaking] = useState(false);
   function close() {
     setMaking(false);
@@ -52,21 +51,22 @@ export function Buckets({ member }: { member: Member }) {
           New bucket
         </button>
       </div>
-      <Pending of={places} />
+      <Pending of={arePublic.error ? arePublic : places} />
       {places.value?.length === 0 && (
         <p class="empty">A bucket is a folder at the top of the store. Make your first one.</p>
       )}
       <ul class="buckets">
-        {places.value?.map((place) => (
+        {places.value?.map((place, at) => (
           <li key={place}>
             <a href={placeOf(place)}>
               <Icon of="bucket" />
               <bdi>{place}</bdi>
             </a>
+            {arePublic.value?.[at] && <small>Open to the public</small>}
           </li>
         ))}
       </ul>
-      {isMaking && <NewBucket member={member} onClose={close} />}
+      {isMaking && <NewBucket member={member} owned={owned} onClose={close} />}
     </>
   );
 }

@@ -1,76 +1,92 @@
+// Deleting files and folders. It takes what is there when the question is asked, and nothing that arrives later.
 import { useState } from "preact/hooks";
-import type { Client } from "../api/http";
-import { deleteObjects, type Name, pages, type versioning, versionsOf } from "../api/s3";
-import { baseName, count } from "../format";
-import { Ask } from "../ui";
-
-const BATCH = 1000;
-const MOST_NAMES_SHOWN = 5;
+import { changed, deleteEntries, isSame } from "../api/changes";
+import { type Client, eachOf } from "../api/http";
+import { sitesOf } from "../api/mirror";
+import { type Entry, listAll, versioning, versionsOf } from "../api/s3";
+import { isPublic } from "../api/website";
+import { count, foldersAbove, nameWithin, size } from "../format";
+import { Ask, type Loaded, Names, useLoad } from "../ui";
 
 interface Props {
   client: Client;
   bucket: string;
-  targets: { key: string; isFolder: boolean }[];
-  setting?: Awaited<ReturnType<typeof versioning>>;
+  /** The one in view. */
+  folder: string;
+  folders: string[];
+  files: Entry[];
+  setting: Loaded<Awaited<ReturnType<typeof versioning>>>;
   onDeleted(): void;
   onClose(): void;
 }
 
-/** What there is to delete, in batches. With `versions`, that is every version and marker. */
-async function* doomed(
-  { client, bucket, targets }: Props,
-  versions: boolean,
-  signal: AbortSignal,
-): AsyncGenerator<(Name & { isDeletion?: boolean })[]> {
-  const files = targets.filter((it) => !it.isFolder);
-  if (!versions && files.length) yield files;
-  for (const { key } of versions ? files : []) {
-    const all = (await versionsOf(client, bucket, key)).reverse();
-    while (all.length) yield all.splice(0, BATCH);
-  }
-  for (const { key } of targets.filter((it) => it.isFolder)) {
-    for await (const { entries } of pages(client, { bucket, prefix: key, versions, size: BATCH, signal }))
-      yield entries;
-  }
+/** With `versions`, that is every version and marker. */
+async function doomed(client: Client, { bucket, folders, files }: Props, versions: boolean) {
+  const ofFiles = await eachOf(files, async (file) => {
+    if (!versions) return file.isDeletion ? [] : [{ ...file, version: undefined }];
+    const all = await versionsOf(client, bucket, file.key);
+    if (all.some((it) => it.isLatest && !it.isDeletion && !isSame(it, file))) throw changed(file.key);
+    return all;
+  });
+  const ofFolders = await eachOf(folders, (prefix) => listAll(client, { bucket, prefix, versions }));
+  return [...ofFiles, ...ofFolders].flat();
 }
 
-export function DeleteDialog(props: Props) {
-  const { client, bucket, targets, setting, onDeleted, onClose } = props;
+function PublishedCopies({ client, bucket, entries }: { client: Client; bucket: string; entries: Entry[] }) {
+  const sites = useLoad(async (signal) => {
+    const folders = [...new Set(entries.flatMap((it) => foldersAbove(it.key)))];
+    const all = folders.length ? await sitesOf(client.until(signal), bucket, folders) : [];
+    const arePublic = await eachOf(all, (site) => isPublic(client, site));
+    return all.filter((_, at) => arePublic[at]).join(", ");
+  }, bucket).value;
+  return sites ? (
+    <p>The published copies in your bucket {sites} stay public. Publish again, or delete them there.</p>
+  ) : null;
+}
+
+export function DeleteDialog(latest: Props) {
+  // The list behind the dialog may be loaded again.
+  const [props] = useState(latest);
+  const { client, bucket, folder, folders, files, onDeleted, onClose } = props;
   const [deleted, setDeleted] = useState(0);
   const [withVersions, setWithVersions] = useState(false);
+  const { setting } = latest;
+  const entries = useLoad((signal) => doomed(client.until(signal), props, withVersions), withVersions).value;
+  const hasWayBack = setting.value === "Enabled" && !withVersions;
   async function action(_: unknown, signal: AbortSignal) {
-    for await (const names of doomed(props, withVersions, signal)) {
-      // Markers go last. Otherwise a version that is locked would come back.
-      for (const some of [names.filter((it) => !it.isDeletion), names.filter((it) => it.isDeletion)]) {
-        if (some.length) await deleteObjects(client, bucket, some, signal);
-      }
-      setDeleted((it) => it + names.length);
+    const acting = client.until(signal);
+    const all = entries ?? (await doomed(acting, props, withVersions));
+    if (hasWayBack && (await versioning(acting, bucket)) !== "Enabled") {
+      setting.reload();
+      throw new Error("Nothing was deleted, since the bucket has just stopped keeping older versions.");
     }
+    await deleteEntries(acting, bucket, all, setDeleted);
     onDeleted();
   }
+  const names = [
+    ...folders.map((it) => `${nameWithin(folder, it)}, and everything in it`),
+    ...files.map((it) => nameWithin(folder, it.key)),
+  ];
+  const stored = entries?.filter((it) => !it.isDeletion && (it.size > 0 || !it.key.endsWith("/")));
+  const bytes = stored?.reduce((sum, it) => sum + it.size, 0) ?? 0;
   return (
-    <Ask title={`Delete ${count(targets.length, "item")}?`} verb="Delete" danger action={action} onClose={onClose}>
-      <ul class="names">
-        {targets.slice(0, MOST_NAMES_SHOWN).map(({ key, isFolder }) => (
-          <li key={key}>
-            <bdi>{baseName(key)}</bdi>
-            {isFolder && ", and everything in it"}
-          </li>
-        ))}
-        {targets.length > MOST_NAMES_SHOWN && <li>and {targets.length - MOST_NAMES_SHOWN} more</li>}
-      </ul>
-      {(setting === "Enabled" || setting === "Suspended") && (
+    <Ask title={`Delete ${count(names.length, "item")}?`} verb="Delete" danger action={action} onClose={onClose}>
+      <Names names={names} />
+      <p class="quiet">
+        {stored ? `${size(bytes)} in ${count(stored.length, withVersions ? "version" : "file")}` : "Counting…"}
+      </p>
+      {(setting.value === "Enabled" || setting.value === "Suspended") && (
         <label class="choice">
           <input type="checkbox" name="versions" onChange={(event) => setWithVersions(event.currentTarget.checked)} />
           Erase all versions too, to free their room
         </label>
       )}
       <p>
-        {setting === "Enabled" && !withVersions
-          ? "You can get them back with “Show deleted files”."
-          : "This cannot be undone."}
+        {hasWayBack ? "You can get them back with “Show deleted files”." : "This cannot be undone."}
+        {setting.value === "Suspended" && " An older version goes too, if it was stored while the bucket kept none."}
       </p>
-      <output>{deleted > 0 && `${deleted.toLocaleString("en")} deleted so far`}</output>
+      {entries && <PublishedCopies {...{ client, bucket, entries }} />}
+      <output>{deleted > 0 && `At least ${deleted.toLocaleString("en")} deleted so far`}</output>
     </Ask>
   );
 }

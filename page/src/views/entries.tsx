@@ -1,7 +1,7 @@
 // One page of a folder, as a list or as a grid of pictures.
 import type { Client } from "../api/http";
 import type { Entry } from "../api/s3";
-import { baseName, count, date, size } from "../format";
+import { count, date, nameWithin, size } from "../format";
 import { Icon } from "../ui";
 import { isPicture, Thumbnail } from "./picture";
 
@@ -12,6 +12,8 @@ export const isMostlyPictures = (files: Entry[]) => files.filter(isPicture).leng
 interface Props {
   client: Client;
   bucket: string;
+  /** The one in view. */
+  folder: string;
   folders: string[];
   files: Entry[];
   isGrid: boolean;
@@ -21,13 +23,24 @@ interface Props {
   onOpen(key: string): void;
 }
 
-export function Entries({ client, bucket, folders, files, isGrid, selected = [], linkTo, onSelect, onOpen }: Props) {
+export function Entries({
+  client,
+  bucket,
+  folder,
+  folders,
+  files,
+  isGrid,
+  selected = [],
+  linkTo,
+  onSelect,
+  onOpen,
+}: Props) {
   const all = [...folders, ...files.map((it) => it.key)];
   const box = (key: string) =>
     onSelect && (
       <input
         type="checkbox"
-        aria-label={`Select ${baseName(key)}`}
+        aria-label={`Select ${nameWithin(folder, key)}`}
         checked={selected.includes(key)}
         onChange={(event) =>
           onSelect(event.currentTarget.checked ? [...selected, key] : selected.filter((it) => it !== key))
@@ -47,12 +60,12 @@ export function Entries({ client, bucket, folders, files, isGrid, selected = [],
         </label>
       )}
       <ul class={`entries ${isGrid ? "grid" : "list"}`}>
-        {folders.map((folder) => (
-          <li key={folder}>
-            {box(folder)}
-            <a class="open" href={linkTo(folder)}>
+        {folders.map((inner) => (
+          <li key={inner}>
+            {box(inner)}
+            <a class="open" href={linkTo(inner)}>
               <Icon of="folder" />
-              <bdi>{baseName(folder)}</bdi>
+              <bdi>{nameWithin(folder, inner)}</bdi>
             </a>
           </li>
         ))}
@@ -65,7 +78,7 @@ export function Entries({ client, bucket, folders, files, isGrid, selected = [],
               ) : (
                 <Icon of="file" />
               )}
-              <bdi>{baseName(entry.key)}</bdi>
+              <bdi>{nameWithin(folder, entry.key)}</bdi>
             </button>
             <span class="size quiet">{entry.isDeletion ? "deleted" : size(entry.size)}</span>
             <span class="date quiet">{date(entry.date)}</span>

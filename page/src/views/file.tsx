@@ -1,9 +1,10 @@
 // One file: its picture, its download and its older versions.
 import { useState } from "preact/hooks";
+import { changed, copy, deleteEntries, planRestoration, type Restoration } from "../api/changes";
 import type { Client } from "../api/http";
-import { deleteObjects, downloadUrl, type Entry, restore, versionsOf } from "../api/s3";
-import { baseName, date, messageOf, size } from "../format";
-import { Ask, Dialog, Pending, useLoad } from "../ui";
+import { downloadUrl, type Entry, head, versionsOf } from "../api/s3";
+import { baseName, date, exactDate, messageOf, size } from "../format";
+import { Ask, Dialog, Pending, useClosed, useLoad } from "../ui";
 import { Preview } from "./picture";
 
 interface Props {
@@ -12,10 +13,24 @@ interface Props {
   entry: Entry;
 }
 
-/** The browser itself fetches the file, so its size does not matter, and a refusal does not replace the page. */
-export async function download({ client, bucket, entry }: Props) {
-  const href = await downloadUrl(client, bucket, entry);
-  Object.assign(document.createElement("a"), { href, download: "" }).click();
+/** The browser itself fetches the file, so its size does not matter. It would not tell of a refusal, so this asks first. */
+export function Download({ client, bucket, entry }: Props) {
+  const [error, setError] = useState("");
+  async function download() {
+    const { header } = await head(client, bucket, entry);
+    if (!entry.isLatest && header("etag") !== entry.etag) throw changed(entry.key);
+    const href = await downloadUrl(client, bucket, entry);
+    Object.assign(document.createElement("a"), { href, download: "" }).click();
+    return "";
+  }
+  return (
+    <>
+      <button class={entry.isLatest ? "primary" : ""} onClick={() => download().catch(messageOf).then(setError)}>
+        {entry.isLatest ? "Download" : "Save a copy"}
+      </button>
+      {error && <p role="alert">Nothing was downloaded. {error}</p>}
+    </>
+  );
 }
 
 function Versions({
@@ -26,16 +41,30 @@ function Versions({
 }: Omit<Props, "entry"> & { versions: Entry[]; onChange(): void }) {
   const [status, setStatus] = useState<{ isBusy?: boolean; done?: string; error?: string }>({});
   const [doomed, setDoomed] = useState<Entry>();
+  const [asked, setAsked] = useState<Restoration>();
+  const closed = useClosed();
+  async function restore({ entry, to }: Restoration, signal: AbortSignal) {
+    await copy(client.until(signal), bucket, entry, to);
+    setStatus({ done: `The version of ${exactDate(entry.date)} is the current one again.` });
+  }
   async function bringBack(entry: Entry) {
     if (status.isBusy) return;
     setStatus({ isBusy: true });
-    const done = `The version of ${date(entry.date)} is the current one again.`;
-    setStatus(
-      await restore(client, bucket, entry).then(
-        () => ({ done }),
-        (error) => ({ error: messageOf(error) }),
-      ),
-    );
+    try {
+      const plan = await planRestoration(client.until(closed), bucket, entry, versions);
+      if (plan.erases || plan.hides) {
+        setStatus({});
+        return setAsked(plan);
+      }
+      await restore(plan, closed);
+    } catch (error) {
+      setStatus({ error: messageOf(error) });
+    }
+    onChange();
+  }
+  function close() {
+    setDoomed(undefined);
+    setAsked(undefined);
     onChange();
   }
   return (
@@ -48,7 +77,7 @@ function Versions({
             .map((entry) => (
               <tr key={entry.version}>
                 <td>
-                  {date(entry.date)}
+                  {exactDate(entry.date)}
                   <small>
                     {entry.isDeletion ? "deleted" : size(entry.size)}
                     {entry.isLatest && ", current"}
@@ -58,7 +87,7 @@ function Versions({
                   {!entry.isLatest && (
                     <>
                       <button onClick={() => bringBack(entry)}>Restore</button>
-                      <button onClick={() => download({ client, bucket, entry })}>Save a copy</button>
+                      <Download {...{ client, bucket, entry }} />
                       <button onClick={() => setDoomed(entry)}>Erase</button>
                     </>
                   )}
@@ -69,15 +98,32 @@ function Versions({
       </table>
       <output>{status.isBusy ? "Restoring…" : status.done}</output>
       {status.error && <p role="alert">{status.error}</p>}
+      {asked && (
+        <Ask
+          title="Restore this version?"
+          verb="Restore anyway"
+          danger
+          action={(_, signal) => restore(asked, signal)}
+          onClose={close}
+        >
+          {asked.erases && (
+            <p>
+              Unless the bucket keeps older versions, this erases the version of {exactDate(asked.erases.date)} (
+              {size(asked.erases.size)}) for good. To keep it, first choose “Keep older versions”.
+            </p>
+          )}
+          {asked.hides && <p>The file will then be private: its ACL will no longer let others read it.</p>}
+        </Ask>
+      )}
       {doomed && (
         <Ask
           title="Erase this version?"
           verb="Erase for good"
           danger
-          action={() => deleteObjects(client, bucket, [doomed]).then(onChange)}
-          onClose={() => setDoomed(undefined)}
+          action={(_, signal) => deleteEntries(client.until(signal), bucket, [doomed])}
+          onClose={close}
         >
-          <p>The version of {date(doomed.date)} cannot be brought back.</p>
+          <p>The version of {exactDate(doomed.date)} cannot be brought back.</p>
         </Ask>
       )}
     </>
@@ -101,11 +147,7 @@ export function FileDialog({ hasVersions, onShare, onClose, ...props }: DialogPr
         <span class="quiet">
           {entry.isDeletion ? "Deleted" : size(entry.size)}, {date(entry.date)}
         </span>
-        {!entry.isDeletion && (
-          <button class="primary" onClick={() => download({ ...props, entry })}>
-            Download
-          </button>
-        )}
+        {!entry.isDeletion && <Download {...props} entry={entry} />}
         {onShare && !entry.isDeletion && <button onClick={onShare}>Share</button>}
         <button onClick={onClose}>Close</button>
       </div>

@@ -3,7 +3,7 @@ import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { isFolder } from "../api/links";
 import { createFolder, type Cursor, deleteBucket, keepVersions, onePage, versioning } from "../api/s3";
-import { baseName, messageOf } from "../format";
+import { baseName, foldersAbove, messageOf } from "../format";
 import { link } from "../route";
 import type { Member } from "../session";
 import { Ask, Pages, Pending, Title, useLoad } from "../ui";
@@ -17,7 +17,7 @@ import { ProtectionSwitch } from "./protection";
 import { WebsiteDialog } from "./website";
 
 function Trail({ bucket, folder }: { bucket: string; folder: string }) {
-  const ends = [...folder.slice(0, -1).matchAll(/\//g)].map((slash) => folder.slice(0, slash.index + 1));
+  const ends = foldersAbove(folder.slice(0, -1));
   return (
     <nav class="trail" aria-label="Folders above">
       <a href={link({})}>Your buckets</a>
@@ -85,6 +85,7 @@ export function Folder({ member, queue, bucket, folder }: Props) {
   const [wantsGrid, setWantsGrid] = useState<boolean>();
   const [selected, setSelected] = useState<string[]>([]);
   const [dialog, setDialog] = useState<ComponentChildren>();
+  const [isDeleting, setDeleting] = useState(false);
   const listing = { bucket, prefix: folder + start, shallow: true, versions: withDeleted, size: PAGE_SIZE };
   const page = useLoad((signal) => onePage(client, { ...listing, signal }, cursors.at(-1)), where, queue.rounds);
   const setting = useLoad(() => versioning(client, bucket), bucket);
@@ -94,6 +95,10 @@ export function Folder({ member, queue, bucket, folder }: Props) {
   const files = entries.filter((it) => it.isLatest && !(it.key === folder && folder.endsWith("/")));
   const isGrid = wantsGrid ?? isMostlyPictures(files);
   const isEmpty = page.value && !next && folders.length + files.length === 0;
+  const ticked = {
+    folders: folders.filter((it) => selected.includes(it)),
+    files: files.filter((it) => selected.includes(it.key)),
+  };
   const isWhole = !start && cursors.length === 0;
 
   function go(change: Partial<typeof where>) {
@@ -103,25 +108,26 @@ export function Folder({ member, queue, bucket, folder }: Props) {
   }
   function close() {
     setDialog(undefined);
+    setDeleting(false);
     page.reload();
+    setting.reload();
   }
   const upload = (picked: Picked[]) => queue.add(bucket, folder, picked);
   const share = (path: string) => setDialog(<ShareDialog {...{ client, bucket, path }} onClose={close} />);
   const open = (key: string) => {
     const entry = files.find((it) => it.key === key);
     const onShare = member.mayManageKeys ? () => share(key) : undefined;
-    setDialog(entry && <FileDialog {...{ client, bucket, entry, hasVersions, onShare }} onClose={close} />);
+    setDialog(
+      entry && (
+        <FileDialog {...{ client, bucket, entry, onShare }} hasVersions={setting.value !== "never"} onClose={close} />
+      ),
+    );
   };
-  function askToDelete() {
-    const targets = selected.map((key) => ({ key, isFolder: folders.includes(key) }));
-    const onDeleted = () => setSelected([]);
-    setDialog(<DeleteDialog {...{ client, bucket, targets, onDeleted }} setting={setting.value} onClose={close} />);
-  }
   function askForFolder() {
-    async function make(field: (name: string) => string) {
+    async function make(field: (name: string) => string, signal: AbortSignal) {
       const name = field("name").trim();
       if (!name || name.includes("/")) throw new Error("Give a name that has no slash.");
-      await createFolder(client, bucket, `${folder}${name}/`);
+      await createFolder(client.until(signal), bucket, `${folder}${name}/`);
     }
     setDialog(
       <Ask title="New folder" verb="Make folder" action={make} onClose={close}>
@@ -133,7 +139,7 @@ export function Folder({ member, queue, bucket, folder }: Props) {
     );
   }
   function askToKeepVersions() {
-    const action = () => keepVersions(client, bucket).then(setting.reload);
+    const action = (_: unknown, signal: AbortSignal) => keepVersions(client.until(signal), bucket);
     setDialog(
       <Ask title="Keep older versions" verb="Keep them" action={action} onClose={close}>
         <p>
@@ -144,7 +150,8 @@ export function Folder({ member, queue, bucket, folder }: Props) {
     );
   }
   function askToDeleteBucket() {
-    const action = () => deleteBucket(client, bucket).then(() => (location.hash = link({})));
+    const action = (_: unknown, signal: AbortSignal) =>
+      deleteBucket(client.until(signal), bucket).then(() => (location.hash = link({})));
     setDialog(
       <Ask title={`Delete ${bucket}?`} verb="Delete bucket" danger action={action} onClose={close}>
         <p>This works only if it holds no files and no older versions. Any member can then take its name.</p>
@@ -192,7 +199,7 @@ export function Folder({ member, queue, bucket, folder }: Props) {
           </label>
         )}
         <button onClick={() => setWantsGrid(!isGrid)}>{isGrid ? "Show as list" : "Show as grid"}</button>
-        <button disabled={selected.length === 0} onClick={askToDelete}>
+        <button disabled={selected.length === 0 || (isDeleting && page.isStale)} onClick={() => setDeleting(true)}>
           Delete
         </button>
       </div>
@@ -202,7 +209,7 @@ export function Folder({ member, queue, bucket, folder }: Props) {
       )}
       {page.value && !isEmpty && (
         <Entries
-          {...{ client, bucket, folders, files, isGrid, selected }}
+          {...{ client, bucket, folder, folders, files, isGrid, selected }}
           linkTo={(other) => link({ bucket, folder: other })}
           onSelect={setSelected}
           onOpen={open}
@@ -219,6 +226,13 @@ export function Folder({ member, queue, bucket, folder }: Props) {
         </footer>
       )}
       {dialog}
+      {isDeleting && !page.isStale && (
+        <DeleteDialog
+          {...{ client, bucket, folder, setting, ...ticked }}
+          onDeleted={() => setSelected([])}
+          onClose={close}
+        />
+      )}
     </>
   );
 }

@@ -71,11 +71,13 @@ export function Keys({ member }: { member: Member }) {
           title={`End “${nameOf(doomed, member)}”?`}
           verb="End key"
           danger
-          action={() => deleteKey(member.client, doomed.id)}
+          action={(_, signal) => deleteKey(member.client.until(signal), doomed.id)}
           onClose={close}
         >
           <p>Whatever uses this key stops working. Your files stay.</p>
-          {isUnlimited(doomed) && <p>If it was stolen, also end every key and sign-in that you did not make.</p>}
+          {isUnlimited(doomed) && (
+            <p>If it was stolen, also end every key, and remove every way to sign in, that you did not make.</p>
+          )}
         </Ask>
       )}
     </>

@@ -36,7 +36,7 @@ export function ShareDialog({
     <Dialog title={`Share ${baseName(path || bucket)}`} onClose={onClose}>
       <Form
         verb="Make link"
-        action={(field) => createLink(client, bucket, path, field("lasts")).then(setUrl)}
+        action={(field, signal) => createLink(client.until(signal), bucket, path, field("lasts")).then(setUrl)}
         onCancel={onClose}
       >
         <p>
@@ -93,7 +93,7 @@ export function Links({ member: { client } }: { member: Member }) {
           title="End this link?"
           verb="End link"
           danger
-          action={() => deleteLink(client, doomed.id).then(links.reload)}
+          action={(_, signal) => deleteLink(client.until(signal), doomed.id).then(links.reload)}
           onClose={() => setDoomed(undefined)}
         >
           <p>It stops working at once. What has been downloaded stays with whoever has it.</p>
@@ -108,8 +108,8 @@ export function EarlierLinks({ member: { client }, onClose }: { member: Member; 
   const links = useLoad(() => listLinks(client), "links");
   const { value = [] } = links;
   if (value.length === 0) return links.error ? <Pending of={links} /> : null;
-  async function endAll() {
-    for (const { id } of value) await deleteLink(client, id);
+  async function endAll(_: unknown, signal: AbortSignal) {
+    for (const { id } of value) await deleteLink(client.until(signal), id);
   }
   return (
     <Ask title="End your shared links?" verb="End all links" danger action={endAll} onClose={onClose}>

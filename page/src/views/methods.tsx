@@ -47,7 +47,7 @@ export function Methods({ member, hasFullKey }: { member: Member; hasFullKey: bo
         <Ask
           title="Add a passkey"
           verb="Make a passkey"
-          action={(field) => lastingly(member, field("secret"), addPasskey).then(found.reload)}
+          action={(field, signal) => lastingly(member, field("secret"), signal, addPasskey).then(found.reload)}
           onClose={() => setAdding(false)}
         >
           <p>Your browser will ask where to keep it: on this device, on a phone or on a security key.</p>
@@ -62,7 +62,7 @@ export function Methods({ member, hasFullKey }: { member: Member; hasFullKey: bo
           title="Remove this way to sign in?"
           verb="Remove it"
           danger
-          action={() => deleteMethod(member.client, doomed).then(found.reload)}
+          action={(_, signal) => deleteMethod(member.client.until(signal), doomed).then(found.reload)}
           onClose={() => setDoomed("")}
         >
           <p>Whoever is signed in by it is signed out, perhaps you too.</p>

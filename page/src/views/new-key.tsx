@@ -34,13 +34,13 @@ export function SecretField({ member }: { member: Member }) {
 export function NewKey({ member, onClose }: { member: Member; onClose(): void }) {
   const buckets = useLoad(() => listBuckets(member.client), "buckets");
   const [made, setMade] = useState<{ key: Key; bucket: string }>();
-  async function make(field: (name: string) => string) {
+  async function make(field: (name: string) => string, signal: AbortSignal) {
     const [access, bucket] = [field("access") as Terms["access"], field("bucket")];
     if (access === "add-only" && !bucket) throw new Error("Choose the bucket that holds the backups.");
     // restic must be able to remove its locks.
     const except = access === "add-only" ? [`${bucket}/locks/`] : [];
     const terms = { name: field("name").trim(), access, only: bucket ? [bucket] : [], except, until: field("until") };
-    setMade({ key: await lastingly(member, field("secret"), (client) => createKey(client, terms)), bucket });
+    setMade({ key: await lastingly(member, field("secret"), signal, (client) => createKey(client, terms)), bucket });
   }
   if (made) {
     return (

@@ -2,6 +2,7 @@
 import { useState } from "preact/hooks";
 import type { Client } from "../api/http";
 import { endProtection, protect, protection } from "../api/protection";
+import { versioning } from "../api/s3";
 import { count, date } from "../format";
 import { Ask, Pending, useLoad } from "../ui";
 
@@ -33,8 +34,18 @@ export function ProtectionSwitch({ client, bucket, hasVersions, onChange }: Prop
       </div>
     );
   }
-  const { days, until, hasOtherDefault } = state.value;
-  const turnOn = (field: (name: string) => string) => protect(client, bucket, Number(field("days")), !!field("erase"));
+  const { days, until, hasOtherDefault, erasesAfter } = state.value;
+  async function turnOn(field: (name: string) => string, signal: AbortSignal) {
+    const acting = client.until(signal);
+    const [now, setting] = await Promise.all([protection(acting, bucket), versioning(acting, bucket)]);
+    const erasesUntold = field("erase") && !hasVersions && setting !== "never";
+    if (erasesUntold || (now?.hasOtherDefault && !hasOtherDefault)) {
+      state.reload();
+      onChange();
+      throw new Error("The bucket's settings have changed meanwhile. Read this again before you go on.");
+    }
+    await protect(acting, bucket, Number(field("days")), !!field("erase"));
+  }
   function close() {
     setAsking(false);
     state.reload();
@@ -47,16 +58,17 @@ export function ProtectionSwitch({ client, bucket, hasVersions, onChange }: Prop
       </button>
       <small>
         {days
-          ? `On. Whatever is replaced or deleted here can be got back for ${count(days, "day")}.`
+          ? `On. Whatever is replaced or deleted from now on can be got back for ${count(days, "day")}. This does not protect versions that were already old when it was turned on.`
           : until
-            ? `Turned off. What is here stays protected until ${date(until)}.`
+            ? `Turned off. Each current file stays protected until ${date(until)}. An older version is not protected beyond the time that it had already.`
             : "Off."}
+        {erasesAfter > 0 && ` Older versions are erased after ${count(erasesAfter, "day")}.`}
       </small>
       {isAsking && !days && (
         <Ask title="Protect my backups" verb="Protect" action={turnOn} onClose={close}>
           <p>
-            You can then get back whatever is replaced or deleted in {bucket}, even if a virus or a thief has your keys.
-            Your backup tool works as before.
+            You can then get back whatever is replaced or deleted in {bucket} from now on, even if a virus or a thief
+            has your keys. Your backup tool works as before.
           </p>
           <label>
             Keep replaced and deleted files for
@@ -82,7 +94,7 @@ export function ProtectionSwitch({ client, bucket, hasVersions, onChange }: Prop
           title="Stop protecting?"
           verb="Turn off"
           danger
-          action={() => endProtection(client, bucket)}
+          action={(_, signal) => endProtection(client.until(signal), bucket)}
           onClose={close}
         >
           <p>

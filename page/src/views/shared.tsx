@@ -7,7 +7,7 @@ import { baseName, date, size } from "../format";
 import { link } from "../route";
 import { Pages, Pending, Title, useLoad } from "../ui";
 import { Entries, isMostlyPictures, PAGE_SIZE } from "./entries";
-import { download, FileDialog } from "./file";
+import { Download, FileDialog } from "./file";
 import { Preview } from "./picture";
 
 function explain(error: unknown): never {
@@ -22,11 +22,7 @@ function SharedFile({ client, to: { bucket, path } }: { client: Client; to: Shar
       <div class="bar">
         <Title>{baseName(path)}</Title>
         {entry && <span class="quiet">{size(entry.size)}</span>}
-        {entry && (
-          <button class="primary" onClick={() => download({ client, bucket, entry })}>
-            Download
-          </button>
-        )}
+        {entry && <Download {...{ client, bucket, entry }} />}
       </div>
       <Pending of={found} />
       {entry && <Preview {...{ client, bucket, entry }} />}
@@ -63,7 +59,7 @@ function SharedFolder({ client, to: { bucket, path }, folder, linkTo }: FolderPr
       <Pending of={page} />
       {page.value && !next && folders.length + files.length === 0 && <p class="empty">This folder is empty.</p>}
       <Entries
-        {...{ client, bucket, folders, files, linkTo }}
+        {...{ client, bucket, folder, folders, files, linkTo }}
         isGrid={isMostlyPictures(files)}
         onOpen={(key) => setOpened(files.find((it) => it.key === key))}
       />

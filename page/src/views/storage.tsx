@@ -50,8 +50,11 @@ function Row({ client, bucket, firstPages, onChange }: RowProps) {
     mostPages,
   );
   const { value } = sums;
-  async function discard() {
-    for (const { key, id } of value?.unfinished ?? []) await abortUpload(client, `${bucket}/${key}`, id);
+  async function discard(_: unknown, signal: AbortSignal) {
+    for (const { key, id } of value?.unfinished ?? []) await abortUpload(client.until(signal), `${bucket}/${key}`, id);
+  }
+  function close() {
+    setAsking(false);
     sums.reload();
     onChange();
   }
@@ -76,13 +79,7 @@ function Row({ client, bucket, firstPages, onChange }: RowProps) {
         )}
         {!!value?.unfinished.length && <button onClick={() => setAsking(true)}>Discard unfinished</button>}
         {isAsking && (
-          <Ask
-            title="Discard unfinished uploads?"
-            verb="Discard"
-            danger
-            action={discard}
-            onClose={() => setAsking(false)}
-          >
+          <Ask title="Discard unfinished uploads?" verb="Discard" danger action={discard} onClose={close}>
             <p>One that is still running will fail. To finish one instead, upload the same file to the same place.</p>
             <ul class="names">
               {value?.unfinished.map((it) => (

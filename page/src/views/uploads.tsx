@@ -1,5 +1,5 @@
 // The panel that shows how uploads are getting on, and asks about those that need a decision.
-import { count, size } from "../format";
+import { count, exactDate, size } from "../format";
 import type { Queue, Upload } from "../uploads/queue";
 
 const MOST_ROWS = 20;
@@ -11,8 +11,11 @@ function Rows({ uploads }: { uploads: Upload[] }) {
     <ul class="names">
       {uploads.slice(0, MOST_ROWS).map(({ transfer, state, sent, error }, at) => (
         <li key={at}>
-          <bdi>{transfer.key}</bdi>
+          <bdi>{`${transfer.bucket}/${transfer.key}`}</bdi>
           {state === "sending" && <small>{`${size(sent)} of ${size(transfer.file.size)}`}</small>}
+          {state === "taken" && transfer.erases && (
+            <small>Replacing erases its older version of {exactDate(transfer.erases.date)}.</small>
+          )}
           {state === "failed" && <small>{error}</small>}
         </li>
       ))}
@@ -29,6 +32,7 @@ export function Uploads({ queue }: { queue: Queue }) {
     queue.inState("waiting", "sending"),
   ];
   const [sending, failed, taken] = [queue.inState("sending"), queue.inState("failed"), queue.inState("taken")];
+  const skipped = queue.inState("skipped");
   const sent = total(done) + sending.reduce((sum, it) => sum + it.sent, 0);
   return (
     <aside class="uploads" aria-label="Uploads">
@@ -36,9 +40,10 @@ export function Uploads({ queue }: { queue: Queue }) {
         <output>
           {done.length.toLocaleString("en")} of {count(queue.uploads.length, "file")} uploaded
           {same.length > 0 && ` (${same.length.toLocaleString("en")} already there)`}
+          {skipped.length > 0 && `, ${skipped.length.toLocaleString("en")} stopped or skipped`}
         </output>
-        {open.length > 0 && <button onClick={() => queue.remove(open)}>Stop</button>}
-        {done.length === queue.uploads.length && <button onClick={() => queue.remove(done)}>Hide</button>}
+        {open.length > 0 && <button onClick={() => queue.skip(open)}>Stop</button>}
+        {queue.unfinished.length === 0 && <button onClick={() => queue.hideFinished()}>Hide</button>}
       </div>
       {open.length > 0 && <progress aria-label="Bytes sent" value={sent} max={total(done) + total(open) || 1} />}
       <Rows uploads={sending} />
@@ -46,8 +51,8 @@ export function Uploads({ queue }: { queue: Queue }) {
         <section>
           <div class="bar">
             <b role="alert">{count(taken.length, "name")} already in use</b>
-            <button onClick={() => queue.retry(taken, { replace: true })}>Replace</button>
-            <button onClick={() => queue.remove(taken)}>Skip</button>
+            <button onClick={() => queue.retry(taken)}>Replace</button>
+            <button onClick={() => queue.skip(taken)}>Skip</button>
           </div>
           <Rows uploads={taken} />
         </section>
@@ -57,7 +62,7 @@ export function Uploads({ queue }: { queue: Queue }) {
           <div class="bar">
             <b role="alert">{count(failed.length, "file")} failed</b>
             <button onClick={() => queue.retry(failed)}>Retry</button>
-            <button onClick={() => queue.remove(failed)}>Give up</button>
+            <button onClick={() => queue.skip(failed)}>Give up</button>
           </div>
           <Rows uploads={failed} />
         </section>

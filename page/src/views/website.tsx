@@ -1,157 +1,107 @@
-// Publishing a bucket or a folder as a website, and its domains.
+// Publishing a bucket or a folder as a website. What it says of one, it has read from the store.
 import { useState } from "preact/hooks";
-import type { Client } from "../api/http";
-import { onePage } from "../api/s3";
+import { type Client, eachOf } from "../api/http";
+import { publishFolder, sitesOf } from "../api/mirror";
+import { currentEntry, type Entry } from "../api/s3";
 import { pageOptions } from "../api/sign-in";
-import {
-  addDomain,
-  deleteDomain,
-  isWebsite,
-  listDomains,
-  publishBucket,
-  publishFolder,
-  unpublish,
-} from "../api/website";
-import { baseName, count } from "../format";
+import { publishBucket, siteState, type SiteState, unpublish } from "../api/website";
+import { count } from "../format";
 import { checkBucketName } from "../route";
-import { Ask, CloseButton, Dialog, Form, Pending, useLoad } from "../ui";
+import { Ask, CloseButton, Copyable, Dialog, Form, Names, Pending, useLoad } from "../ui";
+import { Address, Domains } from "./domains";
 
-interface Site {
-  client: Client;
-  site: string;
-  /** Its host under the collective's domain, or "" if there is no such domain. */
-  home: string;
-}
-
-function Address({ host }: { host: string }) {
-  const href = Object.assign(new URL(location.origin), { hostname: host }).href;
-  return (
-    <a href={href} target="_blank" rel="noreferrer">
-      {host}
-    </a>
-  );
-}
-
-/** People paste whole addresses, and the browser knows how to spell an accent for DNS. */
-function hostIn(typed: string) {
-  try {
-    return new URL(typed.includes("://") ? typed : `https://${typed.trim()}`).hostname;
-  } catch {
-    return typed;
-  }
-}
-
-function Domains({ client, site, home }: Site) {
-  const domains = useLoad(() => listDomains(client, site), site);
-  const [typed, setTyped] = useState("");
-  const [doomed, setDoomed] = useState("");
-  const host = hostIn(typed);
-  async function add() {
-    await addDomain(client, site, host);
-    setTyped("");
-    domains.reload();
-  }
+function Off({ exposed, isAllTried, hasOwnPolicy }: SiteState) {
   return (
     <>
-      <Pending of={domains} />
-      <table>
-        <tbody>
-          {domains.value?.hosts.map((own) => (
-            <tr key={own}>
-              <td>
-                <Address host={own} />
-              </td>
-              <td class="actions">
-                <button onClick={() => setDoomed(own)}>Remove</button>
-              </td>
-            </tr>
-          ))}
-        </tbody>
-      </table>
-      {domains.value && (
-        <Form verb="Check and add" action={add}>
-          <label>
-            A domain of your own
-            <input
-              name="host"
-              required
-              placeholder="www.example.org"
-              autocapitalize="none"
-              spellcheck={false}
-              value={typed}
-              onInput={(event) => setTyped(event.currentTarget.value)}
-            />
-          </label>
-          {typed && (
-            <>
-              <p>First add this where you manage the domain's DNS:</p>
-              <pre>{`_cobble.${host}  TXT  ${domains.value.proof}${home && `\n\n${host}  CNAME  ${home}`}`}</pre>
-            </>
-          )}
-        </Form>
+      <output>The website is off.</output>
+      {hasOwnPolicy && <p>The bucket has a policy of your own, by which others may still read its files.</p>}
+      {exposed.length > 0 && (
+        <>
+          <p role="alert">Anybody can still read these files, at the store's own address:</p>
+          <Names names={exposed} />
+        </>
       )}
-      {doomed && (
-        <Ask
-          title={`Remove ${doomed}?`}
-          verb="Remove domain"
-          danger
-          action={() => deleteDomain(client, site, doomed).then(domains.reload)}
-          onClose={() => setDoomed("")}
-        >
-          <p>Visitors will no longer find the website there.</p>
-        </Ask>
-      )}
+      {!isAllTried && <p class="quiet">A file that a tool has made public by its ACL is still public.</p>}
     </>
   );
 }
 
-function Published({ onClose, ...props }: Site & { onClose(): void }) {
+interface SiteProps {
+  client: Client;
+  state: SiteState;
+  /** The collective's domain for websites, or "". */
+  websites: string;
+  onChange(): void;
+}
+
+function Site({ client, state, websites, onChange }: SiteProps) {
   const [isAsking, setAsking] = useState(false);
-  const [ended, setEnded] = useState<{ hasPolicy: boolean }>();
-  if (ended) {
-    return (
-      <>
-        <output>The website is off.</output>
-        {ended.hasPolicy && (
-          <p role="alert">The bucket has a policy of your own, by which others may still read its files.</p>
-        )}
-        <CloseButton onClose={onClose} />
-      </>
-    );
-  }
+  const { site, status, ownRules, isOpenedByPage } = state;
+  const home = websites && `${site}.${websites}`;
   return (
     <>
-      <output>
-        {props.home ? (
-          <>
-            It is published at <Address host={props.home} />
-          </>
-        ) : (
-          "It is published, but has no address until you add a domain."
-        )}
-      </output>
-      <Domains {...props} />
-      <div class="bar">
-        <button onClick={() => setAsking(true)}>Stop publishing</button>
-        <button onClick={onClose}>Close</button>
-      </div>
+      {status === "off" && <Off {...state} />}
+      {status === "refused" && (
+        <output>
+          It is set up as a website, but visitors are refused its first page.
+          {isOpenedByPage && " Check the bucket's public access block and its policy."}
+        </output>
+      )}
+      {status === "published" && (
+        <output>
+          It is published{home ? " at " : ", but has no address until you add a domain."}
+          {home && <Address host={home} />}
+        </output>
+      )}
+      {status !== "off" && <Domains {...{ client, site, home }} />}
+      {(status !== "off" || isOpenedByPage) && (
+        <div class="bar">
+          <button onClick={() => setAsking(true)}>Stop publishing</button>
+        </div>
+      )}
       {isAsking && (
         <Ask
           title="Stop publishing?"
           verb="Stop"
           danger
-          onClose={() => setAsking(false)}
-          action={async () => setEnded({ hasPolicy: await unpublish(props.client, props.site) })}
+          onClose={onChange}
+          action={(_, signal) => unpublish(client.until(signal), state)}
         >
-          <p>The files stay in your bucket {props.site}.</p>
+          <p>The files stay in your bucket {site}.</p>
+          {ownRules && (
+            <>
+              <p>This erases the website's own rules. Publishing again does not bring them back, so keep a copy.</p>
+              <Copyable label="Its rules" text={ownRules} />
+            </>
+          )}
         </Ask>
       )}
     </>
   );
 }
 
+function OtherFiles({ site, files }: { site: string; files: Entry[] }) {
+  return (
+    <>
+      <p role="alert">
+        Nothing has changed yet. Your bucket {site} holds {count(files.length, "file")} that may not have come from this
+        folder:
+      </p>
+      <Names names={files.map((it) => it.key)} />
+      <label class="choice">
+        <input type="radio" name="others" value="keep" required />
+        Leave them as they are, for anybody to read
+      </label>
+      <label class="choice">
+        <input type="radio" name="others" value="erase" required />
+        Erase them, or replace them with this folder's
+      </label>
+    </>
+  );
+}
+
 const suggestedName = (bucket: string, folder: string) =>
-  `${bucket}-${baseName(folder)}-site`
+  `${bucket}-${folder}-site`
     .toLowerCase()
     .replace(/[^a-z0-9]+/g, "-")
     .slice(0, 63)
@@ -165,58 +115,99 @@ interface Props {
   onClose(): void;
 }
 
-export function WebsiteDialog({ client, bucket, folder, onClose }: Props) {
-  const facts = useLoad(async () => {
-    const prefix = `${folder}index.html`;
-    const [{ websites }, { entries }, isPublished] = await Promise.all([
-      pageOptions(),
-      onePage(client, { bucket, prefix, size: 1 }),
-      !folder && isWebsite(client, bucket),
-    ]);
-    return { websites, isPublished, hasIndex: entries[0]?.key === prefix };
-  }, [bucket, folder]);
-  const [made, setMade] = useState("");
+interface PublishProps extends Omit<Props, "onClose"> {
+  /** The bucket to which the folder has been copied before. */
+  known?: string;
+  hasIndex: boolean;
+  onBusy(isBusy: boolean): void;
+  onCancel?(): void;
+}
+
+function Publish({ client, bucket, folder, known, hasIndex, onBusy, onCancel }: PublishProps) {
+  const [name, setName] = useState(known ?? suggestedName(bucket, folder));
   const [left, onProgress] = useState(0);
-  const site = facts.value?.isPublished ? bucket : made;
+  const [others, setOthers] = useState({ site: "", files: [] as Entry[], round: 0 });
+  const isAsking = others.site === name.trim() && others.files.length > 0;
   async function publish(field: (name: string) => string, signal: AbortSignal) {
-    const name = folder ? checkBucketName(field("name")) : bucket;
-    await (folder
-      ? publishFolder(client, { bucket, folder, site: name, signal, onProgress })
-      : publishBucket(client, bucket));
-    setMade(name);
+    onBusy(true);
+    try {
+      if (!folder) return await publishBucket(client.until(signal), bucket);
+      const site = checkBucketName(name);
+      const choice = isAsking ? { files: others.files, erase: field("others") === "erase" } : undefined;
+      const files = await publishFolder(client.until(signal), { bucket, folder, site, choice, onProgress });
+      setOthers({ site, files, round: others.round + 1 });
+    } finally {
+      onProgress(0);
+      onBusy(false);
+    }
+  }
+  return (
+    <Form verb="Publish" action={publish} onCancel={onCancel}>
+      <p>
+        {folder
+          ? "Anybody will be able to read a copy of this folder, in a bucket of its own, which counts against your quota. Publish it again, under the same name, whenever you have changed it."
+          : `Anybody will be able to read every file in ${bucket}, also those that you add later.`}
+      </p>
+      {!hasIndex && <p class="quiet">There is no index.html here yet, which is the first page that visitors get.</p>}
+      {folder && (
+        <label>
+          The website's name
+          <input
+            name="name"
+            required
+            autocapitalize="none"
+            spellcheck={false}
+            value={name}
+            onInput={(event) => setName(event.currentTarget.value)}
+          />
+        </label>
+      )}
+      {isAsking && <OtherFiles key={others.round} {...others} />}
+      {left > 0 && <output>{count(left, "file")} still to copy</output>}
+    </Form>
+  );
+}
+
+export function WebsiteDialog({ client, bucket, folder, onClose }: Props) {
+  const facts = useLoad(
+    async (signal) => {
+      const reading = client.until(signal);
+      const [{ websites }, index, sites] = await Promise.all([
+        pageOptions(),
+        currentEntry(reading, bucket, `${folder}index.html`),
+        folder ? sitesOf(reading, bucket, [folder]) : [bucket],
+      ]);
+      return { websites, hasIndex: Boolean(index), states: await eachOf(sites, (site) => siteState(reading, site)) };
+    },
+    [bucket, folder],
+  );
+  const [isBusy, setBusy] = useState(false);
+  const { websites = "", hasIndex = false, states = [] } = facts.value ?? {};
+  const published = states.find((it) => it.status === "published");
+  const isSetUp = states.some((it) => it.status !== "off");
+  function onBusy(is: boolean) {
+    setBusy(is);
+    if (!is) facts.reload();
   }
   return (
     <Dialog title="Website" onClose={onClose}>
-      <Pending of={facts} />
-      {!facts.value && <CloseButton onClose={onClose} />}
-      {facts.value && site && (
-        <Published {...{ client, site, onClose }} home={facts.value.websites && `${site}.${facts.value.websites}`} />
+      <Pending of={facts.isStale ? { ...facts, value: undefined } : facts} />
+      {!isBusy &&
+        !facts.isStale &&
+        states.map((state) => (
+          <section key={state.site}>
+            {folder && <h3>{state.site}</h3>}
+            <Site {...{ client, state, websites }} onChange={facts.reload} />
+          </section>
+        ))}
+      {facts.value && (folder || !published) && (
+        <Publish
+          {...{ client, bucket, folder, hasIndex, onBusy }}
+          known={(published ?? states[0])?.site}
+          onCancel={isSetUp && !isBusy ? undefined : onClose}
+        />
       )}
-      {facts.value && !site && (
-        <Form verb="Publish" action={publish} onCancel={onClose}>
-          <p>
-            {folder
-              ? "Anybody will be able to read a copy of this folder, which counts against your quota. Publish it again, under the same name, whenever you have changed it."
-              : `Anybody will be able to read every file in ${bucket}, also those that you add later.`}
-          </p>
-          {!facts.value.hasIndex && (
-            <p class="quiet">There is no index.html here yet, which is the first page that visitors get.</p>
-          )}
-          {folder && (
-            <label>
-              The website's name
-              <input
-                name="name"
-                required
-                autocapitalize="none"
-                spellcheck={false}
-                defaultValue={suggestedName(bucket, folder)}
-              />
-            </label>
-          )}
-          {left > 0 && <output>{count(left, "file")} still to copy</output>}
-        </Form>
-      )}
+      {(!facts.value || (isSetUp && !isBusy)) && <CloseButton onClose={onClose} />}
     </Dialog>
   );
 }

@@ -1,0 +1,93 @@
+// A website is a whole bucket, so a folder is copied to one of its own, and the rest of its bucket stays private.
+// The page tags that bucket, and each copy. It replaces, erases or publishes nothing else there without asking.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
+import { copy, deleteEntries, isSame } from "./changes";
+import { children, type Client, eachOf, text, unless } from "./http";
+import { element, type Entry, head, listAll, listBuckets, setting } from "./s3";
+import { publishBucket } from "./website";
+
+const TAG = "published-from";
+const HEADERS = "content-type content-encoding content-language content-disposition cache-control expires".split(" ");
+
+const hash = (words: string) => bytesToHex(sha256(utf8ToBytes(words)));
+const folderMark = (bucket: string, folder: string) => hash(`${bucket}/${folder}`);
+/** It names the file, since tags come along when a member moves one. */
+const fileMark = (site: string, name: string) => hash(`${site}/${name}`);
+
+/** `path` is a bucket or a file. */
+async function markOf(client: Client, path: string) {
+  const tags = children((await setting(client, path, "tagging").catch(unless(403)))?.xml, "Tag");
+  const tag = tags.find((it) => text(it, "Key") === TAG);
+  return text(tag, "Value");
+}
+
+/** The buckets to which any of these folders has been copied. */
+export async function sitesOf(client: Client, bucket: string, folders: string[]) {
+  const marks = new Set(folders.map((folder) => folderMark(bucket, folder)));
+  const names = await listBuckets(client);
+  const found = await eachOf(names, async (name) => marks.has(await markOf(client, name)));
+  return names.filter((_, at) => found[at]);
+}
+
+async function takeBucket(client: Client, site: string, mark: string) {
+  if ((await listBuckets(client)).includes(site)) {
+    if ((await markOf(client, site)) === mark) return;
+    throw new Error(`Your bucket ${site} holds something else, or was made to. Choose a name that is not in use.`);
+  }
+  // The store refuses this if the bucket has been made meanwhile, without the tag.
+  const tags = `<Tags><Tag>${element("Key", TAG)}${element("Value", mark)}</Tag></Tags>`;
+  const body = `<CreateBucketConfiguration>${tags}</CreateBucketConfiguration>`;
+  await client.send({ method: "PUT", path: site, body });
+}
+
+/** By their names within the folder. */
+async function filesIn(client: Client, bucket: string, prefix: string) {
+  const files = (await listAll(client, { bucket, prefix })).filter((it) => !it.key.endsWith("/"));
+  return new Map(files.map((it) => [it.key.slice(prefix.length), it]));
+}
+
+interface Mirror {
+  bucket: string;
+  folder: string;
+  site: string;
+  /** What the member has chosen for files in `site` that the page has not put there. */
+  choice?: { files: Entry[]; erase: boolean };
+  onProgress(left: number): void;
+}
+
+/**
+ * Brings the copies in `site` up to date, and publishes it. If it holds other files, which `choice` does not cover,
+ * this changes nothing and returns them.
+ */
+export async function publishFolder(client: Client, { bucket, folder, site, choice, onProgress }: Mirror) {
+  await takeBucket(client, site, folderMark(bucket, folder));
+  const [wanted, held] = await Promise.all([filesIn(client, bucket, folder), filesIn(client, site, "")]);
+  const leave = ({ key }: Entry) => [wanted, held].forEach((files) => files.delete(key));
+  await eachOf([...held.values()], async (file) => {
+    const source = wanted.get(file.key);
+    if (source?.etag !== file.etag) return;
+    const [a, b] = await Promise.all([head(client, bucket, source), head(client, site, file)]);
+    if (HEADERS.every((name) => a.header(name) === b.header(name))) leave(file);
+  });
+
+  const stale = [...held.values()];
+  const marks = await eachOf(stale, ({ key }) => markOf(client, `${site}/${key}`));
+  const others = stale.filter(({ key }, at) => marks[at] !== fileMark(site, key));
+  const shown = new Map(choice?.files.map((it) => [it.key, it]));
+  const wasShown = (file: Entry, then = shown.get(file.key)) => then && isSame(then, file);
+  if (!others.every((it) => wasShown(it))) return others;
+  if (!choice?.erase) others.forEach(leave);
+
+  // First, so that a full quota keeps nothing public that the member has withdrawn.
+  const withdrawn = [...held.values()].filter((it) => !wanted.has(it.key));
+  await deleteEntries(client, site, withdrawn);
+  let left = wanted.size;
+  await eachOf([...wanted], async ([key, source]) => {
+    const headers = { "x-amz-tagging-directive": "REPLACE", "x-amz-tagging": `${TAG}=${fileMark(site, key)}` };
+    await copy(client, bucket, source, { bucket: site, key, replaces: held.get(key)?.etag, headers });
+    onProgress(--left);
+  });
+  await publishBucket(client, site);
+  return [];
+}
