@@ -257,3 +257,6 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-29-flagged-answers.md](bug-29-flagged-answers.md): answers that the judge had flagged on old desktops did not recur
 - [bug-88-repair-under-jitter.md](bug-88-repair-under-jitter.md): under jitter, repair rested for packets that were only late, and took single packets for a queue
 - [bug-315-returning-node-dropped-its-votes.md](bug-315-returning-node-dropped-its-votes.md): a returning node dropped writes for which it had voted
+- [bug-301-340-363-publishing.md](bug-301-340-363-publishing.md): publishing took buckets over, and misreported websites
+- [bug-302-502-503-page-destroyed-what-it-had-not-shown.md](bug-302-502-503-page-destroyed-what-it-had-not-shown.md): the page replaced and erased newer files, also after Cancel
+- [bug-334-page-said-what-was-not-so.md](bug-334-page-said-what-was-not-so.md): the page misreported protection, uploads and deletions
