@@ -35,7 +35,7 @@ pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
 pub use buckets::{catalog::NewBucket, holdings::MAX_BUCKETS, usage::Census};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::Times;
-pub use cobble_model::{Date, Format, lock, shards::MAX_SHARDS};
+pub use cobble_model::{BLOCK_SIZE, Date, Format, lock, shards::MAX_SHARDS};
 pub use error::{Doubt, Error, ProposedKey, Result};
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry};
@@ -64,12 +64,14 @@ pub use writes::{
     condition::{Condition, Etags},
     copy::Original,
     draft::Draft,
+    outflow::Outflow,
 };
 
 /// One node's view of everything that members store.
 pub struct Objects {
     cluster: Arc<Cluster>,
     transfers: window::Transfers,
+    outflow: Outflow,
     queues: entries::queues::Queues,
     sealed: entries::Sealed,
     declared: entries::intent::Declared,
@@ -94,6 +96,7 @@ impl Objects {
         let objects = Arc::new_cyclic(|objects| Self {
             cluster,
             transfers: Default::default(),
+            outflow: Default::default(),
             queues: Default::default(),
             sealed: Default::default(),
             declared: Default::default(),

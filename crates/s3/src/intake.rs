@@ -4,10 +4,13 @@
 use std::pin::pin;
 
 use bytes::Bytes;
-use cobble_objects::{Algorithm, Checksum, Draft, Etag, Nonce};
+use cobble_objects::{Algorithm, BLOCK_SIZE, Checksum, Draft, Etag, Nonce};
 use data_encoding::BASE64;
 use futures::{Stream, StreamExt, stream};
-use hyper::{HeaderMap, StatusCode, header::CONTENT_LENGTH};
+use hyper::{
+    HeaderMap, StatusCode,
+    header::{CONTENT_LENGTH, EXPECT},
+};
 use s3s::{
     StdError,
     crypto::{Checksum as _, Md5, Sha256},
@@ -18,12 +21,14 @@ use s3s::{
 use s3s_sigv4::AmzContentSha256;
 
 use crate::{
+    admission::{BYTES_PER_WEIGHT, UploadTurn},
     call::Call,
     checksum::{self, Hasher},
     encryption::{Cipher, CustomerKey},
     error::{Refusal, Result},
     headers::text,
-    unsigned_chunks::Trailer,
+    unsigned_chunks::{Trailer, has_signed_chunks},
+    waiting::Waiting,
 };
 
 /// The most that one request may store. S3 allows 5 GiB.
@@ -31,6 +36,12 @@ pub(crate) const MAX_BODY: u64 = 64 << 30;
 
 /// MD5 takes about 50 µs for this much. A longer piece is hashed away from the threads that serve requests.
 pub(crate) const LONGEST_PIECE_IN_PLACE: usize = 32 << 10;
+
+/// Whether an upload is charged for its body only once that has its turn. A client that asks before it sends can wait
+/// at no cost. Signed chunks are excepted, since `s3s` holds each whole, whatever length the request declares.
+pub(crate) fn pays_in_turn(headers: &HeaderMap) -> bool {
+    headers.contains_key(EXPECT) && !has_signed_chunks(headers)
+}
 
 /// What a request says of its own body.
 #[derive(Default)]
@@ -43,6 +54,7 @@ pub(crate) struct Claims {
     /// Absent if it follows in a trailer, or if the server is only asked to compute it.
     checksum: Option<String>,
     in_trailer: bool,
+    pays_in_turn: bool,
 }
 
 impl Claims {
@@ -62,13 +74,14 @@ impl Claims {
             algorithm: sent.or(trailer),
             checksum,
             in_trailer: trailer.is_some(),
+            pays_in_turn: pays_in_turn(headers),
         };
         Ok(Self { algorithm: claims.algorithm.or(named.map(checksum::parse).transpose()?), ..claims })
     }
 
     /// For a body whose length is known and that needs no checking: one that is copied.
     pub(crate) fn of_length(length: u64) -> Self {
-        Self { length: Some(length), ..Self::default() }
+        Self { length: Some(length), pays_in_turn: true, ..Self::default() }
     }
 
     /// Has this checksum computed, which must not contradict the one that the request carries.
@@ -116,7 +129,7 @@ fn signed_hash(headers: &HeaderMap) -> Result<Option<[u8; 32]>> {
 }
 
 /// The length of the body once any chunks are decoded.
-fn declared_length(headers: &HeaderMap) -> Option<u64> {
+pub(crate) fn declared_length(headers: &HeaderMap) -> Option<u64> {
     text(headers, "x-amz-decoded-content-length").or(text(headers, CONTENT_LENGTH))?.parse().ok()
 }
 
@@ -161,6 +174,7 @@ pub(crate) struct Received {
     pub nonce: Option<Nonce>,
     /// Of the plain bytes, if it was wanted.
     pub hash: Option<blake3::Hash>,
+    _turn: Option<UploadTurn>,
 }
 
 /// The terms under which a body comes.
@@ -171,6 +185,16 @@ pub(crate) struct Intake<'a> {
 }
 
 impl Intake<'_> {
+    /// A small body needs none. Neither does one of a single block that its client is sending already.
+    async fn turn(&self, call: &Call<'_>, waiting: &mut Waiting<'_>) -> Result<Option<UploadTurn>> {
+        let (bytes, pays) = (self.claims.length.unwrap_or(MAX_BODY), self.claims.pays_in_turn);
+        if bytes < if pays { BYTES_PER_WEIGHT } else { BLOCK_SIZE as u64 } {
+            return Ok(None);
+        }
+        let turn = call.context.admission.upload_turn(&call.payer, bytes, pays, call.objects().outflow());
+        waiting.on(Box::pin(turn)).await.map(Some)
+    }
+
     pub(crate) async fn receive(
         mut self,
         call: &Call<'_>,
@@ -184,6 +208,8 @@ impl Intake<'_> {
         let mut room = self.claims.length.unwrap_or(0);
         check_size(room)?;
         draft.reserve(room).await?;
+        let mut waiting = Waiting::new(call.objects().outflow());
+        let turn = self.turn(call, &mut waiting).await?;
 
         let nonce = self.key.map(|_| call.objects().random());
         let cipher = self.key.zip(nonce).map(|(key, nonce)| key.cipher([(nonce, u64::MAX)], 0));
@@ -202,7 +228,7 @@ impl Intake<'_> {
                 let aside = tokio::task::spawn_blocking(move || (digests.digest(piece), digests));
                 (piece, digests) = aside.await.map_err(|_| refusal!(ServiceUnavailable, "This node is stopping."))?;
             }
-            draft.write(&piece).await?;
+            waiting.on(draft.write(&piece)).await??;
         }
         require!(size == room, IncompleteBody, "The body is shorter than the request says.");
 
@@ -216,12 +242,14 @@ impl Intake<'_> {
         }
         let hash = digests.hash.take().map(|hasher| hasher.finalize());
         let (md5, checksum) = self.claims.judge(digests)?;
+        waiting.on(draft.drain()).await??;
         Ok(Received {
             size,
             etag: Etag { digest: self.key.map_or(md5, |key| key.disguise(md5)), parts: 0 },
             checksum,
             nonce,
             hash,
+            _turn: turn,
         })
     }
 }

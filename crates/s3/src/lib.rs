@@ -49,6 +49,7 @@ mod strict;
 mod unsigned_chunks;
 mod unsupported;
 mod versions;
+mod waiting;
 mod xml_text;
 
 pub use http::Server;

@@ -83,6 +83,11 @@ impl Pending {
         PENDING.scope(this.clone(), on_behalf_of(this, request)).await
     }
 
+    /// Of the request that this task serves.
+    pub(crate) fn presence() -> Option<Arc<Presence>> {
+        PENDING.try_with(|pending| pending.presence.clone()).ok()
+    }
+
     /// It takes a trip only where a new request would. It says whether it has judged many rights one by one, which may
     /// take long. For a caller that is `hasty` it does not begin that, and never returns.
     async fn judge_again(&self, is_hasty: bool) -> Result<bool> {

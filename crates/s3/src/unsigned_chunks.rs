@@ -19,7 +19,7 @@ use sync_wrapper::SyncStream;
 
 use crate::{
     error::Result,
-    headers::{header_name, header_value, text},
+    headers::{header_name, header_value, is_chunked, text},
 };
 
 /// More than a trailer with the longest checksum takes.
@@ -43,6 +43,10 @@ impl Trailer {
 
 pub(crate) fn is_announced(headers: &HeaderMap) -> bool {
     text(headers, X_AMZ_CONTENT_SHA256) == Some("STREAMING-UNSIGNED-PAYLOAD-TRAILER")
+}
+
+pub(crate) fn has_signed_chunks(headers: &HeaderMap) -> bool {
+    is_chunked(headers) && !is_announced(headers)
 }
 
 /// Leaves the request as if it had come without chunks.

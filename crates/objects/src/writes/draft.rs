@@ -15,7 +15,7 @@ use crate::{
         table::{self, Table},
     },
     window::Window,
-    writes::condition::Replaced,
+    writes::{condition::Replaced, outflow::Outflow},
 };
 
 /// A commit begins again each time that it finds blocks moved, which takes a new fault.
@@ -39,6 +39,7 @@ struct Transfer {
     upload: Arc<Upload>,
     window: Window<BlockRef>,
     stored: Vec<BlockRef>,
+    outflow: Outflow,
     /// Until the first block.
     unadmitted: Option<Arc<Objects>>,
 }
@@ -52,8 +53,20 @@ impl Transfer {
             self.stored.extend(self.window.next().await?);
             note_progress();
         }
-        let upload = self.upload.clone();
-        self.window.start(async move { Ok(upload.put(block.into()).await?) });
+        let (upload, unsent) = (self.upload.clone(), self.outflow.add(block.len()));
+        self.window.start(async move { Ok(upload.put(block.into()).await.inspect(|_| unsent.note_stored())?) });
+        Ok(())
+    }
+
+    /// Sends the `rest` of the body, and waits until all of it is stored.
+    async fn drain(&mut self, rest: Vec<u8>) -> Result<()> {
+        if !rest.is_empty() {
+            self.send(rest).await?;
+        }
+        while let Some(block) = self.window.next().await? {
+            self.stored.push(block);
+            note_progress();
+        }
         Ok(())
     }
 }
@@ -92,6 +105,7 @@ impl Draft {
             upload: Arc::new(upload.movable()),
             window: Window::new(self.objects.clone()),
             stored: Vec::new(),
+            outflow: self.objects.outflow.clone(),
             unadmitted: Some(self.objects.clone()),
         }
     }
@@ -117,6 +131,14 @@ impl Draft {
         Ok(())
     }
 
+    /// Ends the body, and waits until it is stored, if it has filled a block. Unlike a commit, this may be given up.
+    /// The draft must then be dropped.
+    pub async fn drain(&mut self) -> Result<()> {
+        let Some(transfer) = &mut self.transfer else { return Ok(()) };
+        self.room.in_blocks = self.size;
+        transfer.drain(mem::take(&mut self.buffer)).await
+    }
+
     /// Waits until the whole body is in blocks that are synced in two sites, and has `commit` write their entry.
     pub(crate) async fn flush<T, F: Future<Output = Result<T>>>(
         &mut self,
@@ -124,13 +146,7 @@ impl Draft {
     ) -> Result<T> {
         let mut transfer = self.transfer.take().unwrap_or_else(|| self.begin_transfer());
         self.room.in_blocks = self.size;
-        if !self.buffer.is_empty() {
-            transfer.send(mem::take(&mut self.buffer)).await?;
-        }
-        while let Some(block) = transfer.window.next().await? {
-            transfer.stored.push(block);
-            note_progress();
-        }
+        transfer.drain(mem::take(&mut self.buffer)).await?;
         let (Transfer { upload, window, mut stored, .. }, mut commits) = (transfer, 0);
         drop(window);
         loop {
@@ -175,9 +191,10 @@ impl Draft {
             )
         };
         self.room.in_blocks = self.size;
+        let unsent = self.objects.outflow.add(self.buffer.len());
         let bytes = mem::take(&mut self.buffer).into();
         let commit = self.objects.commit_one_block(&self.bucket, upload, bytes, content, &self.condition);
-        self.room.spend(outlasting_its_stamps(commit)).await
+        self.room.spend(outlasting_its_stamps(commit)).await.inspect(|_| unsent.note_stored())
     }
 
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {

@@ -6,3 +6,4 @@ pub(crate) mod copy;
 pub(crate) mod draft;
 pub(crate) mod inherited_uploads;
 pub(crate) mod lock;
+pub(crate) mod outflow;

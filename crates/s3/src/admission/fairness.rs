@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 
 use super::Payer;
 
-pub(super) const BYTES_PER_WEIGHT: u64 = 64 << 10;
+pub(crate) const BYTES_PER_WEIGHT: u64 = 64 << 10;
 
 /// A transfer on a crowded node holds one block in flight and fills or drains another.
 const MOST_BYTES_HELD: u64 = 2 << 20;
@@ -71,6 +71,12 @@ impl Fairness {
         }
         held.add(payer, weight);
         Some(Permit { fairness: self.clone(), payer: payer.clone(), weight })
+    }
+
+    /// Takes it even if there is no room. The caller bounds how often.
+    pub(super) fn overdraw(self: &Arc<Self>, payer: &Payer, weight: usize) -> Permit {
+        self.held.lock().add(payer, weight);
+        Permit { fairness: self.clone(), payer: payer.clone(), weight }
     }
 }
 

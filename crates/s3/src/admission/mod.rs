@@ -10,6 +10,7 @@
 //! | Requests in progress | `fairness` | 1/4 | 1/8 |
 //! | Calls to other sites that a short request can cause | `rate` | | |
 //! | Streams of HTTP/2 | `streams` | | |
+//! | Large uploads on the site's line at once | `uploads` | | |
 //! | Text that is compressed | `rate`, for all visitors together | | |
 //! | Time on processors and disks, here and on the replicas | the priority that [`Cpu::enter`] gives | | |
 
@@ -17,6 +18,7 @@ mod connections;
 mod fairness;
 mod rate;
 mod streams;
+mod uploads;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -29,15 +31,12 @@ use cobble_cluster::Cpu;
 use cobble_host::priority::{Priority, Urgency};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::{
-    connections::Connections,
-    fairness::{BYTES_PER_WEIGHT, Fairness},
-    rate::RateLimit,
-};
+use self::{connections::Connections, fairness::Fairness, rate::RateLimit, uploads::UploadQueue};
 pub(crate) use self::{
     connections::Slot,
-    fairness::Permit,
+    fairness::{BYTES_PER_WEIGHT, Permit},
     streams::{SpareStreams, StreamTurn},
+    uploads::UploadTurn,
 };
 use crate::error::{Refusal, Result};
 
@@ -123,6 +122,7 @@ pub(crate) struct Admission {
     /// It counts microseconds.
     refusals: RateLimit,
     compression: RateLimit,
+    uploads: UploadQueue,
     cpu: Arc<Cpu>,
     payers: RandomState,
 }
@@ -140,6 +140,7 @@ impl Admission {
             strangers: Share::new(bytes / 8, bytes / 8, RATE_OF_A_STRANGER),
             refusals: RateLimit::new(1_000_000, 1),
             compression: RateLimit::new(RATE_OF_COMPRESSION, 1),
+            uploads: UploadQueue::default(),
             cpu,
             payers: RandomState::new(),
         }
@@ -261,7 +262,7 @@ impl Admission {
 mod tests {
     use super::{fairness::tests::MOST_PERMITS, *};
 
-    fn admission(memory: u64) -> Admission {
+    pub(super) fn admission(memory: u64) -> Admission {
         Admission::new(memory, Cpu::start(Arc::new(cobble_host::RealRuntime)))
     }
 

@@ -45,12 +45,13 @@ use self::{
     signature::Keyring,
 };
 use crate::{
-    admission::{Admission, COST_OF_UNSIGNED, Payer, SpareStreams},
+    admission::{Admission, BYTES_PER_WEIGHT, COST_OF_UNSIGNED, Payer, SpareStreams},
     call::{Call, Context, Query, SIGNATURE_PARAMETERS, Sender, SigningKey},
     compression,
     dates::http_date,
     error::{Refusal, Result},
     headers::{FORWARDED_SCHEME, header_value, join_lists, text},
+    intake,
     pending::Pending,
     presence,
     rules::{Rules, cors},
@@ -222,8 +223,7 @@ impl Shared {
         let is_link = query.has("X-Amz-Signature") || query.has("Signature");
         let payer_of = if is_link { Payer::Links } else { Payer::Member };
         let (payer, key) = identify_as(&self.context, client, signer, payer_of).await?;
-        // The length is the one that HTTP enforces, and not one that the request merely claims.
-        exchange.hold(self.context.admission.enter(&payer, body.size_hint().exact()).await?);
+        exchange.hold(self.context.admission.enter(&payer, self.bytes_to_charge(&head, &query, &body)).await?);
         join_lists(&mut head.headers)?;
         unsupported::check(&head.method, &head.headers)?;
         let source = client.source(&head.headers);
@@ -271,6 +271,18 @@ impl Shared {
         let mut response = self.api.call(request).await.map_err(|error| refusal!(InternalError, "{error}"))?;
         confine(response.headers_mut());
         Ok(response)
+    }
+
+    /// What a request pays for as it arrives. That is a length which HTTP or `intake` enforces, and never a mere claim.
+    fn bytes_to_charge(&self, head: &Parts, query: &Query, body: &Body) -> Option<u64> {
+        let (length, headers) = (body.size_hint().exact(), &head.headers);
+        let is_upload = || matches!(self.operation_of(head, query), Some("PutObject" | "UploadPart"));
+        match length {
+            Some(..BYTES_PER_WEIGHT) => length,
+            _ if intake::pays_in_turn(headers) && is_upload() => Some(0),
+            None if unsigned_chunks::is_announced(headers) && is_upload() => intake::declared_length(headers),
+            _ => length,
+        }
     }
 
     /// For the log, when a request's key could not be looked up. Of the reads it knows only the common ones.

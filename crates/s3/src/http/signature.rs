@@ -33,7 +33,7 @@ use crate::{
     dates,
     error::{Refusal, Result},
     headers::{encode_path, is_chunked, text},
-    unsigned_chunks,
+    unsigned_chunks::has_signed_chunks,
 };
 
 pub(super) const V4_ALGORITHM: &str = "AWS4-HMAC-SHA256";
@@ -132,7 +132,6 @@ pub(super) fn check_v2_is_on(keys: &impl Keys) -> Result<()> {
 
 /// Returns the id of the key that signed the request, if any did, and leaves the request as `s3s` is to see it.
 pub(crate) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &Query) -> Result<Option<String>> {
-    let has_signed_chunks = |headers: &HeaderMap| is_chunked(headers) && !unsigned_chunks::is_announced(headers);
     let in_chunks = is_chunked(&request.headers);
     let in_url = query.has(V4_PARAMETER) || query.has(V2_PARAMETER);
     let in_header = request.headers.contains_key(AUTHORIZATION);

@@ -4,6 +4,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use cobble_objects::{Bucket, Error, Field, Object, VersionId};
+use futures::TryFutureExt;
 use hyper::StatusCode;
 use s3s::{
     S3ErrorCode, S3Response,
@@ -134,11 +135,11 @@ async fn copy_to(
     }
 
     let size = object.summary.size;
-    let _turn = call.hold(if new_bytes { size } else { size / BYTES_PER_LISTED_BYTE })?;
     let summary = if new_bytes {
-        let body = call.read(&object, 0..size, customer_key).await?;
+        let body = call.read(&object, 0..size, customer_key).try_flatten_stream();
         destination.store(call, Claims::of_length(size).with_algorithm(algorithm)?, body).await?
     } else {
+        let _turn = call.hold(size / BYTES_PER_LISTED_BYTE)?;
         destination.attributes.checksum = object.attributes.checksum.clone();
         let Destination { bucket, key, attributes, terms, .. } = &*destination;
         match call.objects().copy(&object, bucket, key, attributes, &terms.condition).await {
@@ -176,8 +177,8 @@ pub(crate) async fn upload_part_copy(call: &Call<'_>, input: UploadPartCopyInput
     let destination = PartDestination::new(call, (&input.bucket, &input.key), &input.upload_id, input.part_number);
     let (destination, source) = futures::try_join!(destination, source(call, &input.copy_source))?;
     let range = source_range(input.copy_source_range.as_deref(), source.object.summary.size)?;
-    let (claims, _turn) = (Claims::of_length(range.end - range.start), call.hold(range.end - range.start)?);
-    let body = call.read(&source.object, range, source.customer_key).await?;
+    let claims = Claims::of_length(range.end - range.start);
+    let body = call.read(&source.object, range, source.customer_key).try_flatten_stream();
     let part = destination.store(call, claims, body).await?;
 
     let result =

@@ -4,12 +4,16 @@
 //! Invariant: whatever probes were sent, the client reads well-formed HTTP. Every response begins as `100 Continue` does, so
 //! the first few probes are simply its first bytes. Further ones go on to spell out that interim response, where that is worth
 //! the risk: some clients and proxies fail on one that they did not ask for.
+//!
+//! The same bytes serve as **signs of life**, which keep a client waiting. Those never end the interim response, since that
+//! would call for the body. They pad its line with spaces instead.
 
 use std::{
     io::{self, IoSlice},
     mem,
     pin::Pin,
     task::{Context, Poll, Waker, ready},
+    time::Duration,
 };
 
 use hyper::{
@@ -22,18 +26,26 @@ use tokio::{
     sync::oneshot,
 };
 
-use super::proxy;
+use super::{Presence, proxy};
 
 const INTERIM: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 /// How much of that any response in HTTP/1.1 begins with, and any in 1.0.
 const COMMON: usize = "HTTP/1.1 ".len();
 const COMMON_WITH_1_0: usize = "HTTP/1.".len();
+/// How much of it comes before the end of its line.
+const STATUS: usize = INTERIM.len() - "\r\n\r\n".len();
+
+/// Until it has sent its body, boto3 goes by its timeout for connecting, for which members are told to use 5 s.
+const SIGN_EVERY: Duration = Duration::from_secs(2);
+/// For a client that has not asked for an interim response. Most wait for 60 s, and the common bytes last for 7 minutes.
+const UNASKED_SIGN_EVERY: Duration = Duration::from_secs(45);
 
 /// What a client can be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Manner {
     /// A byte at a time, without end. That is for a client that has asked for an interim response, and for a batch of
-    /// deletions, which needs probes for as long as it takes.
+    /// deletions, which needs probes for as long as it takes. It is also for a copy by one of Amazon's SDKs, which would
+    /// wait in silence for as long as its bytes take.
     Bytes,
     /// Only the bytes with which every response begins. A request that needs more has been failing for long, and is refused.
     CommonBytes(usize),
@@ -44,11 +56,12 @@ pub(super) enum Manner {
 impl Manner {
     pub(super) fn of<B>(request: &Request<B>) -> Self {
         let has = |name: &str| request.headers().contains_key(name);
+        let is_copy_by_sdk = || has("x-amz-copy-source") && has("amz-sdk-request") && !proxy::has_passed_on(request);
         if request.version() != Version::HTTP_11 {
             Self::CommonBytes(COMMON_WITH_1_0)
         } else if has(ORIGIN.as_str()) && !proxy::has_passed_on(request) {
             Self::Whole
-        } else if has(EXPECT.as_str()) || is_batch(request) {
+        } else if has(EXPECT.as_str()) || is_batch(request) || is_copy_by_sdk() {
             Self::Bytes
         } else {
             Self::CommonBytes(COMMON)
@@ -60,6 +73,20 @@ pub(super) fn is_batch<B>(request: &Request<B>) -> bool {
     request.uri().query().is_some_and(|query| query.split(['&', '=']).any(|it| it == "delete"))
 }
 
+impl Presence {
+    /// Sends a sign of life if one is due, and says whether it was. For the time that it has `waited`, nothing was read.
+    pub(crate) fn keep_waiting(&self, waited: Duration, since_last_sign: Option<Duration>) -> bool {
+        let is_due = match self.manner {
+            Manner::Bytes => since_last_sign.is_none_or(|silence| silence >= SIGN_EVERY),
+            _ => since_last_sign.unwrap_or(waited).min(waited) >= UNASKED_SIGN_EVERY,
+        };
+        if is_due {
+            self.line.probes.ask(|state| state.sign = Some(self.manner));
+        }
+        is_due
+    }
+}
+
 /// The probes of one connection.
 #[derive(Default)]
 pub(super) struct Probes(Mutex<State>);
@@ -69,6 +96,9 @@ struct State {
     /// The connection's task, which sends them.
     waker: Option<Waker>,
     wanted: Option<(Manner, oneshot::Sender<()>)>,
+    sign: Option<Manner>,
+    /// Signs of life may have used up the common bytes, which must not make the request's probes fail.
+    has_given_signs: bool,
     /// Is told once `unsent` has been flushed.
     under_way: Option<oneshot::Sender<()>>,
     unsent: &'static [u8],
@@ -80,18 +110,23 @@ impl Probes {
     /// Says whether a new probe has been handed to the kernel.
     pub(super) async fn send(&self, manner: Manner) -> bool {
         let (sender, sent) = oneshot::channel();
+        self.ask(|state| state.wanted = Some((manner, sender)));
+        sent.await.is_ok()
+    }
+
+    fn ask(&self, note: impl FnOnce(&mut State)) {
         let waker = {
             let mut state = self.0.lock();
-            state.wanted = Some((manner, sender));
+            note(&mut state);
             state.waker.take()
         };
         waker.into_iter().for_each(Waker::wake);
-        sent.await.is_ok()
     }
 
     /// No probe may follow the beginning of a response.
     pub(super) fn cancel(&self) {
-        self.0.lock().wanted = None;
+        let mut state = self.0.lock();
+        (state.wanted, state.sign, state.has_given_signs) = (None, None, false);
     }
 
     pub(super) fn carry<S>(&self, stream: S) -> Probed<'_, S> {
@@ -103,6 +138,10 @@ impl State {
     fn advance_to(&mut self, end: usize) {
         self.unsent = &INTERIM[self.ahead..end];
         self.ahead = end % INTERIM.len();
+    }
+
+    fn advance(&mut self, manner: Manner) {
+        self.advance_to(if manner == Manner::Whole { INTERIM.len() } else { self.ahead + 1 });
     }
 
     fn poll_unsent(&mut self, stream: &mut (impl AsyncWrite + Unpin), cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -140,7 +179,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Probed<'_, S> {
     ) -> Poll<io::Result<usize>> {
         let mut state = self.probes.0.lock();
         ready!(state.poll_unsent(&mut self.stream, cx))?;
-        if state.ahead > COMMON {
+        // HTTP's own interim response goes on from the one that has been begun.
+        if state.ahead > COMMON && !slices.first().is_some_and(|first| first.starts_with(INTERIM)) {
             state.advance_to(INTERIM.len());
             ready!(state.poll_unsent(&mut self.stream, cx))?;
         }
@@ -166,11 +206,18 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Probed<'_, S> {
             state.waker = Some(cx.waker().clone());
         }
         ready!(state.poll_unsent(&mut self.stream, cx))?;
+        if let Some(manner) = state.sign.take() {
+            state.has_given_signs = true;
+            match state.ahead {
+                STATUS => state.unsent = b" ",
+                _ => state.advance(manner),
+            }
+            ready!(state.poll_unsent(&mut self.stream, cx))?;
+        }
         if let Some((manner, sent)) = state.wanted.take()
-            && !matches!(manner, Manner::CommonBytes(common) if state.ahead >= common)
+            && (state.has_given_signs || !matches!(manner, Manner::CommonBytes(common) if state.ahead >= common))
         {
-            let end = if manner == Manner::Whole { INTERIM.len() } else { state.ahead + 1 };
-            state.advance_to(end);
+            state.advance(manner);
             state.under_way = Some(sent);
             ready!(state.poll_unsent(&mut self.stream, cx))?;
         }
