@@ -19,7 +19,7 @@ use crate::{Objects, Result};
 const WIDEST: usize = 20;
 
 /// More would only stand in the queue ahead of other members' blocks.
-const WIDEST_ON_FULL_LINE: usize = 4;
+pub(crate) const WIDEST_ON_FULL_LINE: usize = 4;
 
 const NARROWEST: usize = 1;
 

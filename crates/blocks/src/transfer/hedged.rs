@@ -98,7 +98,7 @@ impl<T: Send + 'static> HedgedRequest<T> {
             };
             tokio::select! {
                 biased;
-                outcome = call => outcome,
+                outcome = call => outcome.inspect(|_| transfer.note_arrival()),
                 never = hedge => never,
             }
         });

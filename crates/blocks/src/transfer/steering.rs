@@ -10,7 +10,7 @@ use std::{
 };
 
 use cobble_model::{
-    BlockHash, NodeId, PartitionId, Site,
+    BLOCK_SIZE, BlockHash, NodeId, PartitionId, Site,
     block::{Fitness, Rank},
     mutation,
 };
@@ -33,6 +33,9 @@ const SLOWEST_PACE: f64 = 8.0 / 20e6;
 const SLOW_FACTOR: f64 = 4.0;
 /// What any transfer is allowed besides its bytes' time, for a cold link and a disk.
 const SLOW_AFTER: Duration = Duration::from_secs(1);
+/// Nor is a block that is sent slow before it has taken this many times what the best other link has lately needed.
+const BEHIND_OTHERS: f64 = 3.0;
+const LATELY: Duration = Duration::from_secs(15);
 /// A disk that takes this long for a block is slow, and one that takes the longer time may be hung.
 pub(crate) const SLOW_DISK: Duration = Duration::from_millis(400);
 pub(super) const STALLED_DISK: Duration = Duration::from_secs(1);
@@ -82,6 +85,8 @@ struct Appraisal {
 pub(crate) struct Steering {
     /// In bytes, to and from each other site.
     under_way: Mutex<BTreeMap<(Direction, Site), usize>>,
+    /// When a block last reached each other site, and at what pace the link had moved until then.
+    achieved: Mutex<BTreeMap<Site, (Instant, f64)>>,
     /// With the time at which each was last heard or asked for.
     conditions: Mutex<BTreeMap<NodeId, (Condition, Option<Instant>)>>,
     /// The round trip to each other site in seconds, and its pace, as they are used to rank partitions.
@@ -94,6 +99,7 @@ impl Default for Steering {
     fn default() -> Self {
         Self {
             under_way: Mutex::default(),
+            achieved: Mutex::default(),
             conditions: Mutex::default(),
             distances: Mutex::default(),
             slow_hedges: Arc::new(Semaphore::new(MAX_SLOW_HEDGES)),
@@ -121,6 +127,13 @@ impl Steering {
         sum.checked_div(conditions.len()).map_or(100, |mean| mean.min(100) as u8)
     }
 
+    /// If even that is slow, this site's own line is the cause, or its other nodes' share of it.
+    fn best_pace_besides(&self, site: &Site) -> Option<f64> {
+        let achieved = self.achieved.lock();
+        let others = achieved.iter().filter(|(other, (at, _))| *other != site && at.elapsed() < LATELY);
+        others.map(|(_, &(_, pace))| pace).reduce(f64::min)
+    }
+
     fn bytes_under_way(&self, direction: Direction) -> usize {
         self.under_way.lock().iter().filter(|((of, _), _)| *of == direction).map(|(_, bytes)| bytes).sum()
     }
@@ -137,12 +150,22 @@ pub(super) struct Transfer {
 }
 
 impl Transfer {
+    pub(super) fn note_arrival(&self) {
+        // The time of a few bytes is that of a disk.
+        if let Some((Direction::Out, site)) = self.line.as_ref().filter(|_| self.shared_with >= BLOCK_SIZE) {
+            let pace = self.due.elapsed().as_secs_f64() / self.shared_with as f64;
+            self.blocks.steering.achieved.lock().insert(site.clone(), (Instant::now(), pace));
+        }
+    }
+
     /// How much longer it may take before its peer is to blame. It must have taken several times what a typical line
-    /// would, and longer than this site's own line could need for all that is on it.
+    /// would and what the other links do, and longer than this site's own line could need for all that is on it.
     pub(super) fn time_until_slow(&self) -> Option<Duration> {
-        let allowed = self.line.as_ref().map_or(0.0, |(direction, _)| {
+        let allowed = self.line.as_ref().map_or(0.0, |(direction, site)| {
             let on_own_line = self.blocks.steering.bytes_under_way(*direction);
-            (self.shared_with as f64 * TYPICAL_PACE * SLOW_FACTOR).max(on_own_line as f64 * SLOWEST_PACE)
+            let elsewhere = self.blocks.steering.best_pace_besides(site).filter(|_| *direction == Direction::Out);
+            let pace = (TYPICAL_PACE * SLOW_FACTOR).max(elsewhere.unwrap_or(0.0) * BEHIND_OTHERS);
+            (self.shared_with as f64 * pace).max(on_own_line as f64 * SLOWEST_PACE)
         });
         (self.due + SLOW_AFTER + Duration::from_secs_f64(allowed))
             .checked_duration_since(Instant::now())
@@ -156,6 +179,10 @@ impl Drop for Transfer {
             self.blocks.steering.under_way.lock().entry(line).and_modify(|bytes| *bytes -= self.len);
         }
     }
+}
+
+fn is_a_queue(bytes: usize) -> bool {
+    bytes as f64 * SLOWEST_PACE > SLOW_AFTER.as_secs_f64()
 }
 
 impl Blocks {
@@ -179,7 +206,12 @@ impl Blocks {
     pub(crate) fn has_blocks_queued_for(&self, node: NodeId) -> bool {
         let under_way =
             self.line_with(node, Direction::Out).and_then(|line| self.steering.under_way.lock().get(&line).copied());
-        under_way.unwrap_or(0) as f64 * SLOWEST_PACE > SLOW_AFTER.as_secs_f64()
+        is_a_queue(under_way.unwrap_or(0))
+    }
+
+    /// The same, for all other sites together.
+    pub(crate) fn has_blocks_queued(&self) -> bool {
+        is_a_queue(self.steering.bytes_under_way(Direction::Out))
     }
 
     /// The nodes, those with which a block is likely to be exchanged soonest coming first.

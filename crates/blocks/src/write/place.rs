@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{
-    BlockRef, NodeId, PartitionId,
+    BLOCK_SIZE, BlockRef, NodeId, PartitionId,
     block::Fitness,
     mutation,
     quorum::{complete, is_quorum},
@@ -49,6 +49,8 @@ struct Attempt<'a, 'r> {
     claim: &'a Claim,
     time: u64,
     began: Instant,
+    /// Whether it is a whole block, and others were queued for the line when it began.
+    is_behind_others: bool,
     first_failures: BTreeMap<NodeId, Instant>,
     votes: Votes<()>,
     candidates: &'a [PartitionId],
@@ -93,6 +95,7 @@ impl Blocks {
                 claim,
                 time: self.peers.now().micros(),
                 began: Instant::now(),
+                is_behind_others: block.plain.len() == BLOCK_SIZE && self.has_blocks_queued(),
                 first_failures: BTreeMap::new(),
                 votes: self.table.no_votes(partition)?,
                 candidates,
@@ -270,10 +273,11 @@ impl Attempt<'_, '_> {
         }
     }
 
-    /// Whether this site's copy is made last, as it is on a full line. Otherwise the other replicas would soon hear of
-    /// it by repair, and each fetch it over that line while it is still on its way.
+    /// Whether this site's copy is made last, as it is on a full line or behind other blocks. Otherwise the other replicas
+    /// would soon hear of it by repair, and each fetch it over that line while it is still on its way.
     fn puts_off_own_site(&self) -> bool {
-        self.votes.votes.is_empty() && self.blocks.peers.lines.was_full() && mutation::rule("own_site_comes_last")
+        let is_held_up = self.blocks.peers.lines.was_full() || self.is_behind_others;
+        self.votes.votes.is_empty() && is_held_up && mutation::rule("own_site_comes_last")
     }
 
     fn send(&mut self, node: NodeId, after: Duration, then: Option<Forward>) {

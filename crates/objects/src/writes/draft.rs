@@ -14,7 +14,7 @@ use crate::{
         object::{Data, Head, INLINE_LIMIT, Manifest},
         table::{self, Table},
     },
-    window::Window,
+    window::{WIDEST_ON_FULL_LINE, Window},
     writes::{condition::Replaced, outflow::Outflow},
 };
 
@@ -49,7 +49,7 @@ impl Transfer {
         if let Some(objects) = self.unadmitted.take() {
             objects.cluster.admit_transfer(Direction::Out, block.len()).await?;
         }
-        while self.window.is_full() {
+        while self.window.is_full() || (self.window.in_flight() >= WIDEST_ON_FULL_LINE && self.outflow.room() == 0) {
             self.stored.extend(self.window.next().await?);
             note_progress();
         }
