@@ -20,7 +20,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Condition, Error, Etag, Multipart, Object, Objects, Part, Receipt, Result, Segment, Summary,
+    Attributes, Condition, Error, Etag, Multipart, Object, Objects, Part, Receipt, Result, Segment, Summary,
     entries::swap::Bounds,
     schema::{
         object::{Began, Data, Head, Manifest, Provisional},
@@ -40,6 +40,8 @@ struct Completion<'a> {
     objects: &'a Arc<Objects>,
     /// As it was last read or changed.
     upload: Multipart,
+    /// The object's. Unlike those in the upload's entry, they have the checksum of its parts.
+    attributes: Attributes,
     head: Head,
     data: Data,
     references: Arc<Upload>,
@@ -57,17 +59,18 @@ impl Objects {
     /// Makes an object of `parts`, which came from [`Self::parts`], and ends the upload. The object takes the room
     /// that the upload had, so no quota refuses it.
     pub async fn complete(self: &Arc<Self>, upload: Multipart, parts: Vec<Part>, etag: Etag) -> Result<Summary> {
-        self.complete_if(upload, parts, etag, &Condition::default()).await
+        self.complete_if(upload, parts, etag, &Condition::default()).await.map(|it| it.summary())
     }
 
-    /// The same, on a condition. If that does not hold, the upload goes on.
+    /// The same, on a condition. If that does not hold, the upload goes on. The receipt may be that of a rival
+    /// request with the same parts.
     pub async fn complete_if(
         self: &Arc<Self>,
         upload: Multipart,
         parts: Vec<Part>,
         etag: Etag,
         condition: &Condition,
-    ) -> Result<Summary> {
+    ) -> Result<Receipt> {
         let references =
             Arc::new(self.cluster.begin_upload(upload.bucket.object_key(&upload.key), upload.bucket.salt()));
         let head = Head::new(parts.iter().map(|part| part.segment.size).sum(), etag, &upload.attributes);
@@ -88,7 +91,7 @@ impl Objects {
             self.confirm_under_way(&upload.bucket, (&upload.key, upload.summary.id)).await?;
         }
         // Otherwise it has been completed with other parts.
-        Some(outcome?.summary()).filter(|it| it.etag == etag).ok_or(Error::NoSuchUpload)
+        Some(outcome?).filter(|it| it.summary().etag == etag).ok_or(Error::NoSuchUpload)
     }
 
     /// What these parts would make, only to be read. Nothing is stored.
@@ -128,7 +131,20 @@ impl<'a> Completion<'a> {
             futures::try_join!(table::store(references, blocks), table::store(references, segments.to_vec()))?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) }));
         let (upload, head, references) = (upload.clone(), head.clone(), references.clone());
-        Ok(Self { objects, upload, head, data, references, condition, failed_permit, lead, has_restamped, own })
+        let attributes = upload.attributes.clone();
+        Ok(Self {
+            objects,
+            upload,
+            attributes,
+            head,
+            data,
+            references,
+            condition,
+            failed_permit,
+            lead,
+            has_restamped,
+            own,
+        })
     }
 
     async fn run(mut self) -> Result<Receipt> {
@@ -220,7 +236,7 @@ impl<'a> Completion<'a> {
 
     /// `made` is the version, if the bucket has turned out to have versions.
     fn receipt(&self, made: Option<Summary>) -> Receipt {
-        Receipt::new(made.unwrap_or(self.head.summary(Default::default())), self.upload.attributes.checksum.clone())
+        Receipt::new(made.unwrap_or(self.head.summary(Default::default())), self.attributes.checksum.clone())
     }
 
     /// Which of the key's entries its object may replace.
@@ -243,8 +259,7 @@ impl<'a> Completion<'a> {
             Arc::new(Provisional { upload: upload.summary.id, permit: permit.id, receipt: self.receipt(None) })
         });
         let head = Head { provisional: provisional.clone(), ..self.head.clone() };
-        let new =
-            (Some(self.data.content(&head, &upload.attributes, objects.cluster.format())), Some(&*self.references));
+        let new = (Some(self.data.content(&head, &self.attributes, objects.cluster.format())), Some(&*self.references));
         let condition = Condition { bounds: Some(self.bounds(seen)), ..self.condition.clone() };
         let (is_made, go) = oneshot::channel();
         let swap = async {

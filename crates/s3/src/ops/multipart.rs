@@ -278,14 +278,14 @@ async fn assemble(
     let attributes = upload.attributes.clone();
     let kept = if terms.is_imposed { parts.clone() } else { Vec::new() };
     let completed = call.objects().complete_if(upload.clone(), parts, etag, &terms.condition).await;
-    if terms.have_stopped(&completed) {
+    let receipt = if terms.have_stopped(&completed) {
         let sent = call.objects().preview(&upload, kept, etag).await?;
         let summary = add_only::repeat(call, &upload.bucket, &upload.key, Sent::Stored(&sent)).await?;
-        let receipt =
-            call.objects().answer_multipart(upload, Receipt::new(summary, attributes.checksum.clone())).await?;
-        return Ok((receipt.summary(), attributes));
-    }
-    Ok((completed?, attributes))
+        call.objects().answer_multipart(upload, Receipt::new(summary, attributes.checksum.clone())).await?
+    } else {
+        completed?
+    };
+    Ok((receipt.summary(), Attributes { checksum: receipt.checksum, ..attributes }))
 }
 
 /// Whether `listed` are the parts that an object with this ETag was made of.

@@ -68,7 +68,7 @@ fn scene(setup: Setup, versioning: Option<Versioning>, scenario: impl AsyncFnOnc
 async fn complete(objects: Arc<Objects>, bucket: Arc<Bucket>, it: Upload, on: Condition) -> Result<Summary, Error> {
     let completed = async {
         let (upload, parts) = objects.multipart_to_complete(&bucket, (&it.key, it.id), &[1]).await?;
-        objects.complete_if(upload, parts.into_iter().flatten().collect(), UPLOADED, &on).await
+        objects.complete_if(upload, parts.into_iter().flatten().collect(), UPLOADED, &on).await.map(|it| it.summary())
     };
     match completed.await {
         Err(Error::NoSuchUpload) => {
