@@ -11,11 +11,11 @@ use hyper::{
 
 use crate::{
     admission::{Admission, COST_OF_LOOKUP, Payer, Permit, StreamTurn},
+    chunks::Trailer,
     compression,
     error::Result,
     headers::{header_name, header_value, text},
     rules::{Rules, policy_conditions::Source},
-    unsigned_chunks::Trailer,
 };
 
 /// What all of a node's requests share.
@@ -106,7 +106,7 @@ pub(crate) struct Sender {
     pub withheld: Vec<(HeaderName, HeaderValue)>,
     /// The operation that `strict` took it for, if it changes anything.
     pub change: Option<&'static str>,
-    /// Of a body whose chunks `s3s` does not get to see.
+    /// Of a body in chunks.
     pub trailer: Option<Trailer>,
     /// Only in HTTP/2.
     pub stream: Option<Arc<StreamTurn>>,

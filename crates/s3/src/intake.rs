@@ -12,11 +12,9 @@ use hyper::{
     header::{CONTENT_LENGTH, EXPECT},
 };
 use s3s::{
-    StdError,
     crypto::{Checksum as _, Md5, Sha256},
     dto::StreamingBlob,
     header::X_AMZ_CONTENT_SHA256,
-    stream::aws_chunked_stream::AwsChunkedStreamError,
 };
 use s3s_sigv4::AmzContentSha256;
 
@@ -24,10 +22,10 @@ use crate::{
     admission::{BYTES_PER_WEIGHT, UploadTurn},
     call::Call,
     checksum::{self, Hasher},
+    chunks::{Trailer, broken},
     encryption::{Cipher, CustomerKey},
     error::{Refusal, Result},
     headers::text,
-    unsigned_chunks::{Trailer, has_signed_chunks},
     waiting::Waiting,
 };
 
@@ -38,9 +36,9 @@ pub(crate) const MAX_BODY: u64 = 64 << 30;
 pub(crate) const LONGEST_PIECE_IN_PLACE: usize = 32 << 10;
 
 /// Whether an upload is charged for its body only once that has its turn. A client that asks before it sends can wait
-/// at no cost. Signed chunks are excepted, since `s3s` holds each whole, whatever length the request declares.
+/// at no cost.
 pub(crate) fn pays_in_turn(headers: &HeaderMap) -> bool {
-    headers.contains_key(EXPECT) && !has_signed_chunks(headers)
+    headers.contains_key(EXPECT)
 }
 
 /// What a request says of its own body.
@@ -257,15 +255,4 @@ impl Intake<'_> {
 /// The body of a request that came through `s3s`.
 pub(crate) fn pieces(body: Option<StreamingBlob>) -> impl Stream<Item = Result<Bytes>> {
     stream::iter(body).flatten().map(|piece| piece.map_err(broken))
-}
-
-/// Why a request's body ended early.
-fn broken(error: StdError) -> Refusal {
-    match error.downcast_ref() {
-        Some(AwsChunkedStreamError::SignatureMismatch) => {
-            refusal!(SignatureDoesNotMatch, "A chunk's signature is wrong.")
-        }
-        Some(AwsChunkedStreamError::ChunkDataTooLarge(..)) => refusal!(EntityTooLarge, "{error}"),
-        _ => refusal!(IncompleteBody, "The body broke off or is malformed: {error}"),
-    }
 }

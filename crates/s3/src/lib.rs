@@ -25,6 +25,7 @@ mod attributes;
 mod call;
 #[macro_use]
 mod checksum;
+mod chunks;
 mod classes;
 mod compression;
 mod conditions;
@@ -46,7 +47,6 @@ mod rules;
 mod settings;
 mod standing;
 mod strict;
-mod unsigned_chunks;
 mod unsupported;
 mod versions;
 mod waiting;

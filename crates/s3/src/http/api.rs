@@ -3,13 +3,10 @@
 
 use std::sync::Arc;
 
-use async_trait::async_trait;
 use futures::future::BoxFuture;
 
 use s3s::{
     S3, S3Request, S3Response, S3Result,
-    access::{S3Access, S3AccessContext},
-    auth::{S3Auth, SecretKey},
     config::{S3Config, StaticConfigProvider},
     dto::*,
     host::{S3Host, VirtualHost},
@@ -18,15 +15,11 @@ use s3s::{
 
 use crate::{
     call::{Call, Context, Sender},
-    error::{Refusal, Result},
+    error::Result,
     http::{Exchange, names::addressed_by_host},
     intake::MAX_BODY,
     ops::{absent, acl, bucket, copy, delete, documents, list, lock, multipart, object, tags},
-    unsigned_chunks::Trailer,
 };
-
-/// A signed chunk is held in memory until its signature is verified. SDKs send 64 KiB to 1 MiB.
-const MAX_SIGNED_CHUNK: usize = 2 << 20;
 
 #[derive(Clone)]
 struct Api(Arc<Context>);
@@ -34,9 +27,8 @@ struct Api(Arc<Context>);
 pub(crate) fn service(context: Arc<Context>) -> S3Service {
     let mut config = S3Config::default();
 
-    config.aws_chunked_stream_max_chunk_size = MAX_SIGNED_CHUNK;
     config.put_object_max_size = Some(MAX_BODY);
-    // Signatures and their dates have been checked by now. Only that of a body in chunks gets this far.
+    // Signatures and their dates have been checked by now.
     config.allow_presigned_url = false;
     // Forms are served before `s3s`, which would hold one in memory.
     (config.form_max_parts, config.post_object_max_file_size) = (0, 0);
@@ -47,9 +39,7 @@ pub(crate) fn service(context: Arc<Context>) -> S3Service {
     let api = Api(context);
     let mut builder = S3ServiceBuilder::new(api.clone());
     builder.set_config(Arc::new(StaticConfigProvider::new(Arc::new(config))));
-    builder.set_host(api.clone());
-    builder.set_auth(api.clone());
-    builder.set_access(api);
+    builder.set_host(api);
     builder.build()
 }
 
@@ -60,31 +50,14 @@ impl S3Host for Api {
     }
 }
 
-#[async_trait]
-impl S3Auth for Api {
-    async fn get_secret_key(&self, id: &str) -> S3Result<SecretKey> {
-        // The signature has been verified by now, so the key is known and works.
-        Ok(self.0.objects.key(id).await.map_err(Refusal::from)?.key.secret.as_str().into())
-    }
-}
-
-#[async_trait]
-impl S3Access for Api {
-    /// Rights are judged by the operation.
-    async fn check(&self, _: &mut S3AccessContext<'_>) -> S3Result<()> {
-        Ok(())
-    }
-}
-
 impl Api {
     fn call<T>(&self, operation: &'static str, request: S3Request<T>) -> Result<(Call<'_>, T)> {
-        let S3Request { input, method, mut headers, mut extensions, trailing_headers, .. } = request;
+        let S3Request { input, method, mut headers, mut extensions, .. } = request;
         Exchange::of(&mut extensions)?.name(operation);
         let Sender { payer, key, source, query, withheld, change, trailer, stream } =
             extensions.remove().ok_or_else(|| refusal!(InternalError))?;
         require!(method.is_safe() || change == Some(operation), NotImplemented, "The request can be read in two ways.");
         headers.extend(withheld);
-        let trailer = trailer.or(trailing_headers.map(Trailer::Signed));
         Ok((Call { context: &self.0, payer, key, source, headers, query, trailer, stream }, input))
     }
 }

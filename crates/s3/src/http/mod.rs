@@ -11,6 +11,7 @@ mod http2;
 mod iam;
 mod metrics;
 pub(crate) mod names;
+mod old_links;
 mod page;
 mod plain_read;
 mod request_id;
@@ -29,14 +30,14 @@ use hyper::{
     HeaderMap, Method, StatusCode,
     body::{Body as _, Incoming},
     header::{
-        ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_DISPOSITION, CONTENT_LENGTH,
-        CONTENT_SECURITY_POLICY, CONTENT_TYPE, DATE, EXPECT, HOST, HeaderName, HeaderValue, IF_MATCH,
-        IF_MODIFIED_SINCE, IF_NONE_MATCH, IF_UNMODIFIED_SINCE, ORIGIN, RANGE, X_CONTENT_TYPE_OPTIONS,
+        ACCESS_CONTROL_REQUEST_METHOD, CONNECTION, CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_SECURITY_POLICY,
+        CONTENT_TYPE, DATE, EXPECT, HOST, HeaderName, HeaderValue, IF_MATCH, IF_MODIFIED_SINCE, IF_NONE_MATCH,
+        IF_UNMODIFIED_SINCE, ORIGIN, RANGE, X_CONTENT_TYPE_OPTIONS,
     },
     http::request::Parts,
 };
 use prometheus_client::registry::Registry;
-use s3s::{Body, S3Error, service::S3Service};
+use s3s::{Body, S3Error, path::S3Path, service::S3Service};
 use tokio::time::Instant;
 use tracing::Instrument;
 
@@ -47,10 +48,10 @@ use self::{
 use crate::{
     admission::{Admission, BYTES_PER_WEIGHT, COST_OF_UNSIGNED, Payer, SpareStreams},
     call::{Call, Context, Query, SIGNATURE_PARAMETERS, Sender, SigningKey},
-    compression,
+    chunks, compression,
     dates::http_date,
     error::{Refusal, Result},
-    headers::{FORWARDED_SCHEME, header_value, join_lists, text},
+    headers::{FORWARDED_SCHEME, header_value, is_chunked, join_lists, text},
     intake,
     pending::Pending,
     presence,
@@ -59,7 +60,7 @@ use crate::{
         self,
         operations::{Payload, Target},
     },
-    unsigned_chunks, unsupported,
+    unsupported,
 };
 
 pub(crate) use self::{exchange::Exchange, names::bucket_in_host};
@@ -220,10 +221,15 @@ impl Shared {
         if signer.as_ref().is_err_and(|refusal| refusal.status().is_server_error()) {
             self.operation_of(&head, &query).inspect(|operation| exchange.name(operation));
         }
-        let is_link = query.has("X-Amz-Signature") || query.has("Signature");
+        let is_old_link = query.has(signature::V2_PARAMETER);
+        let is_link = query.has("X-Amz-Signature") || is_old_link;
         let payer_of = if is_link { Payer::Links } else { Payer::Member };
         let (payer, key) = identify_as(&self.context, client, signer, payer_of).await?;
         exchange.hold(self.context.admission.enter(&payer, self.bytes_to_charge(&head, &query, &body)).await?);
+        names::check_is_understood(&self.context, &head, &query, payer.member())?;
+        if is_old_link && !matches!(names::path(&self.context.names.settings(), &head)?, S3Path::Object { .. }) {
+            old_links::check_is_no_listing(&head.method, &query)?;
+        }
         join_lists(&mut head.headers)?;
         unsupported::check(&head.method, &head.headers)?;
         let source = client.source(&head.headers);
@@ -236,16 +242,17 @@ impl Shared {
         let stream = head.extensions.remove();
         let mut sender =
             Sender { payer, key, source, query, withheld: Vec::new(), change: None, trailer: None, stream };
-        let mut _parsed = None;
+        let (mut _parsed, mut may_only_create) = (None, false);
         if !head.method.is_safe() {
             let (bucket, target) = names::target(&self.context.names.settings(), &head)?;
             let operation = strict::operations::identify(&head.method, target, &sender.query, &head.headers)?;
             exchange.name(operation.name);
             sender.change = Some(operation.name);
+            may_only_create = is_old_link && old_links::confine_change(operation.name, &mut head.headers)?;
             if matches!(operation.payload, Payload::Streamed) {
                 strict::check_framing(&head, &body)?;
-                if unsigned_chunks::is_announced(&head.headers) && !head.headers.contains_key(AUTHORIZATION) {
-                    sender.trailer = Some(unsigned_chunks::decode(&mut head.headers, &mut body)?);
+                if is_chunked(&head.headers) {
+                    sender.trailer = Some(chunks::decode(&mut head.headers, &mut body, head.extensions.remove())?);
                 }
             } else {
                 let call = Call::plain(
@@ -269,6 +276,9 @@ impl Shared {
         head.extensions.insert(exchange.clone());
         let request = Request::from_parts(head, body);
         let mut response = self.api.call(request).await.map_err(|error| refusal!(InternalError, "{error}"))?;
+        if may_only_create && response.status() == StatusCode::PRECONDITION_FAILED {
+            return Err(old_links::cannot_replace());
+        }
         confine(response.headers_mut());
         Ok(response)
     }
@@ -280,7 +290,7 @@ impl Shared {
         match length {
             Some(..BYTES_PER_WEIGHT) => length,
             _ if intake::pays_in_turn(headers) && is_upload() => Some(0),
-            None if unsigned_chunks::is_announced(headers) && is_upload() => intake::declared_length(headers),
+            None if is_chunked(headers) && is_upload() => intake::declared_length(headers),
             _ => length,
         }
     }

@@ -1,4 +1,7 @@
 //! Buckets and keys in host names and URLs.
+//!
+//! Many tools put a bucket's name before their endpoint's. A request in whose host that goes unnoticed means something
+//! else: a listing becomes that of the buckets, and a key's first folder becomes the bucket.
 
 use std::net::Ipv4Addr;
 
@@ -8,7 +11,12 @@ use percent_encoding::percent_decode_str;
 use s3s::path::{ParseS3PathError, S3Path, parse_virtual_hosted_style};
 
 use super::Request;
-use crate::{call::Context, error::Result, headers::text, strict::operations::Target};
+use crate::{
+    call::{Context, Query},
+    error::Result,
+    headers::text,
+    strict::operations::Target,
+};
 
 fn without_port(host: &str) -> &str {
     host.split_once(':').map_or(host, |(name, _)| name).trim_end_matches('.')
@@ -34,7 +42,56 @@ pub(crate) fn bucket_in_host(host: &str, domains: &[String]) -> Option<String> {
 
 /// The bucket that an S3 request names by its host. Only presigned reads come under a website's name.
 pub(crate) fn addressed_by_host(host: &str, settings: &Settings) -> Option<String> {
+    let in_zone = bucket_in_host(host, settings.domain.as_slice());
+    if let Some(site) = in_zone.as_ref().and_then(|front| front.strip_suffix(".site")) {
+        // An operator's own name within that of the sites comes first.
+        let is_nearer = |front: String| front.len() < site.len();
+        let domains = [&settings.website_domains, &settings.s3_domains];
+        if !is_listed(host, settings) && !domains.iter().any(|it| bucket_in_host(host, it).is_some_and(is_nearer)) {
+            return site.rsplit_once('.').map(|(bucket, _)| bucket.into());
+        }
+    }
     bucket_in_host(host, &settings.website_domains).or_else(|| bucket_in_host(host, &settings.s3_domains))
+}
+
+/// Whether a setting gives this very name to the cluster.
+fn is_listed(host: &str, settings: &Settings) -> bool {
+    let Settings { domain, name_servers, s3_domains, website_domains, page_url, .. } = settings;
+    let lists = [name_servers, s3_domains, website_domains].into_iter().flatten();
+    let mut names = lists.chain(domain).chain(page_url.iter().map(|page| &page.host));
+    names.any(|name| name.eq_ignore_ascii_case(without_port(host)))
+}
+
+/// Those of a listing of objects that a listing of buckets does not have.
+const OF_A_LISTING: [&str; 8] =
+    ["delimiter", "encoding-type", "list-type", "marker", "max-keys", "start-after", "uploads", "versions"];
+
+/// Refuses a request that would be addressed by its path, although its host seems to name a bucket.
+pub(super) fn check_is_understood(
+    context: &Context,
+    request: &Parts,
+    query: &Query,
+    signer: Option<&str>,
+) -> Result<()> {
+    let (sent, settings) = (text(&request.headers, HOST).unwrap_or_default(), context.names.settings());
+    if addressed_by_host(sent, &settings).is_some() {
+        return Ok(());
+    }
+    let is_unknown = |host: String| match bucket_in_host(&host, settings.domain.as_slice()) {
+        Some(front) => !matches!(front.split_once('.'), Some((_, "site" | "ns"))),
+        // Others' buckets do not count, or one member could make a name useless to all.
+        None => host.match_indices('.').any(|(end, _)| {
+            context.objects.known_bucket(&host[..end]).is_some_and(|bucket| Some(bucket.owner.as_str()) == signer)
+        }),
+    };
+    let lists_no_bucket = request.uri.path() == "/" && OF_A_LISTING.iter().any(|name| query.has(name));
+    require!(
+        !lists_no_bucket && (is_listed(sent, &settings) || !site_host(sent).is_some_and(is_unknown)),
+        InvalidRequest,
+        "Buckets cannot be addressed under this host name. Put the bucket first in the path (path style), or have an \
+         operator add your endpoint's name to s3_domains."
+    );
+    Ok(())
 }
 
 /// The bucket and the rest of the path of an S3 request.
@@ -84,6 +141,17 @@ mod tests {
         let bucket = |host| bucket_in_host(host, &domains);
         assert_eq!(bucket("My.Photos.s3.example.org:3900").as_deref(), Some("my.photos"));
         assert_eq!([bucket("s3.example.org"), bucket("badexample.org"), bucket("[::1]:3900")], [None, None, None]);
+    }
+
+    #[test]
+    fn a_bucket_may_stand_before_a_sites_name() {
+        let s3_domains = ["example.org", "s3.lyon.site.example.org"].map(String::from).into();
+        let settings = Settings { domain: Some("example.org".into()), s3_domains, ..Settings::default() };
+        let bucket = |front| addressed_by_host(&format!("{front}.site.example.org"), &settings).unwrap_or_default();
+        assert_eq!(
+            ["my.photos.lyon", "lyon", "s3.lyon", "photos.s3.lyon"].map(bucket),
+            ["my.photos", "", "", "photos"]
+        );
     }
 
     proptest! {

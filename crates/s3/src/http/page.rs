@@ -13,7 +13,7 @@ use hyper::{
 };
 use s3s::Body;
 
-use super::{Client, Exchange, Request, Response, bucket_in_host, identify, response};
+use super::{Client, Exchange, Request, Response, identify, names::addressed_by_host, response};
 use crate::{
     call::{Context, Query, SIGNATURE_PARAMETERS},
     error::Result,
@@ -45,7 +45,7 @@ pub(super) fn is_asked_for(context: &Context, request: &Request) -> bool {
         && matches!(*request.method(), Method::GET | Method::HEAD)
         && header(ACCEPT).contains("text/html")
         && !is_signed()
-        && bucket_in_host(header(HOST), &context.names.settings().s3_domains).is_none()
+        && addressed_by_host(header(HOST), &context.names.settings()).is_none()
 }
 
 pub(super) async fn serve(

@@ -3,11 +3,7 @@
 //! The operation reads its headers itself. So what `s3s` would do, which is to look for twenty in the request and forty
 //! in the response, is pure cost. Rights are judged by the same function either way, and no change ever comes here.
 
-use hyper::{
-    Method,
-    header::{AUTHORIZATION, HOST},
-    http::request::Parts,
-};
+use hyper::{Method, header::HOST, http::request::Parts};
 use s3s::{Body, path::S3Path};
 
 use super::{Exchange, Response, names, response};
@@ -26,9 +22,8 @@ pub(super) struct PlainRead {
 impl PlainRead {
     /// `None` for anything unusual, which includes every name that is not valid.
     pub(super) fn recognise(context: &Context, request: &Parts, query: &Query) -> Option<Self> {
-        // A signature is left on a request only if its body has chunks to decode. Some SDKs add `x-id` to every URL.
+        // Some SDKs add `x-id` to every URL.
         let is_plain = request.method == Method::GET
-            && !request.headers.contains_key(AUTHORIZATION)
             && request.headers.get_all(HOST).iter().count() == 1
             && query.pairs().all(|(name, _)| name == "x-id");
         match is_plain.then(|| names::path(&context.names.settings(), request))? {

@@ -2,7 +2,7 @@
 //!
 //! The parsing and the arithmetic are those of `s3s`. The steps are taken here and not by its service, which would
 //! judge dates by this machine's clock, so that one dead battery refused everybody. `s3s` then sees an unsigned
-//! request, unless the body comes in chunks: it decodes those itself, starting from the signature.
+//! request.
 
 use std::{
     collections::HashSet,
@@ -30,10 +30,10 @@ use super::names::addressed_by_host;
 use crate::{
     admission::Payer,
     call::{Context, Query, overrides_a_header},
+    chunks::{Chain, has_signed_chunks},
     dates,
     error::{Refusal, Result},
     headers::{encode_path, is_chunked, text},
-    unsigned_chunks::has_signed_chunks,
 };
 
 pub(super) const V4_ALGORITHM: &str = "AWS4-HMAC-SHA256";
@@ -41,7 +41,7 @@ const MAX_SKEW: Duration = Duration::from_secs(15 * 60);
 const MAX_PRESIGNED_SECONDS: u32 = 7 * 24 * 60 * 60;
 
 const V4_PARAMETER: &str = "X-Amz-Signature";
-const V2_PARAMETER: &str = "Signature";
+pub(super) const V2_PARAMETER: &str = "Signature";
 
 /// The cluster's time. Its two readings differ only after most clocks have jumped.
 #[derive(Clone, Copy)]
@@ -131,6 +131,7 @@ pub(super) fn check_v2_is_on(keys: &impl Keys) -> Result<()> {
 }
 
 /// Returns the id of the key that signed the request, if any did, and leaves the request as `s3s` is to see it.
+/// If its chunks are signed, their [`Chain`] is then among its extensions.
 pub(crate) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &Query) -> Result<Option<String>> {
     let in_chunks = is_chunked(&request.headers);
     let in_url = query.has(V4_PARAMETER) || query.has(V2_PARAMETER);
@@ -140,7 +141,9 @@ pub(crate) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &
     let id = match text(&request.headers, AUTHORIZATION) {
         Some(header) if !header.starts_with("AWS ") => {
             let payload = text(&request.headers, X_AMZ_CONTENT_SHA256);
-            Some(v4_header(keys, request, query, ("s3", payload)).await?)
+            let (id, chain) = v4_header(keys, request, query, ("s3", payload)).await?;
+            chain.map(|chain| request.extensions.insert(chain));
+            Some(id)
         }
         _ if has_signed_chunks(&request.headers) || (in_chunks && in_header) => return Err(needs_v4_header()),
         Some(_) => Some(Box::pin(v2(keys, request, query, Mode::HeaderAuth)).await?),
@@ -155,9 +158,7 @@ pub(crate) async fn authenticate(keys: &impl Keys, request: &mut Parts, query: &
     if in_url || query.pairs().any(|(name, _)| overrides_a_header(name).is_some()) {
         request.uri = for_s3s(&request.uri).ok_or_else(|| refusal!(InvalidURI))?;
     }
-    if !in_chunks {
-        request.headers.remove(AUTHORIZATION);
-    }
+    request.headers.remove(AUTHORIZATION);
     Ok(id)
 }
 
@@ -220,7 +221,7 @@ struct V4<'a> {
 }
 
 impl V4<'_> {
-    async fn verify(&self, keys: &impl Keys, request: &Parts, query: &Query) -> Result<String> {
+    async fn verify(&self, keys: &impl Keys, request: &Parts, query: &Query) -> Result<(String, Option<Chain>)> {
         let CredentialV4 { access_key_id, date, aws_region, aws_service } = self.credential;
         require!(self.algorithm == V4_ALGORITHM, NotImplemented, "The only algorithm is {V4_ALGORITHM}.");
         let is_ours = aws_service == self.service && date == self.date.fmt_date().as_str();
@@ -268,13 +269,14 @@ impl V4<'_> {
             let path = percent_decode_str(sent_path).decode_utf8().map_err(|_| refusal!(InvalidURI))?;
             check(canonical(&encode_path(&path)))
         })?;
-        Ok(access_key_id.to_owned())
+        let chain = || Chain::new(secret.expose(), self.date.clone(), aws_region, self.signature);
+        Ok((access_key_id.to_owned(), has_signed_chunks(&request.headers).then(chain)))
     }
 }
 
 /// Returns the id of the key that signed a body with this hash. No other form of signature covers the body.
 pub(super) async fn authenticate_for_iam(keys: &impl Keys, request: &Parts, body_hash: &str) -> Result<String> {
-    v4_header(keys, request, &Query::default(), ("iam", Some(body_hash))).await
+    Ok(v4_header(keys, request, &Query::default(), ("iam", Some(body_hash))).await?.0)
 }
 
 async fn v4_header(
@@ -282,7 +284,7 @@ async fn v4_header(
     request: &Parts,
     query: &Query,
     (service, payload): (&str, Option<&str>),
-) -> Result<String> {
+) -> Result<(String, Option<Chain>)> {
     let header = text(&request.headers, AUTHORIZATION).unwrap_or_default();
     let header = AuthorizationV4::parse(header).map_err(|_| refusal!(AuthorizationHeaderMalformed))?;
     let (sent, times) = (sent_at(&request.headers)?, keys.now().await?);
@@ -313,13 +315,13 @@ async fn v4_url(keys: &impl Keys, request: &Parts, query: &Query) -> Result<Stri
     let PresignedUrlV4 { algorithm, credential, amz_date: date, signed_headers, signature, .. } = url;
     let parts =
         V4 { service: "s3", algorithm, credential, date, signed_headers: &signed_headers, signature, payload: None };
-    parts.verify(keys, request, query).await
+    Ok(parts.verify(keys, request, query).await?.0)
 }
 
 /// Each names an operation, so whoever holds a presigned URL could make it into another by adding one.
 const UNSIGNED_IN_V2: [&str; 5] = ["attributes", "legal-hold", "policyStatus", "publicAccessBlock", "retention"];
 
-fn is_signed_in_v2(parameter: &str) -> bool {
+pub(super) fn is_signed_in_v2(parameter: &str) -> bool {
     let query = [(parameter.to_owned(), String::new())];
     s3s_sigv2::create_string_to_sign(Mode::PresignedUrl, "GET", "/", Some(&query[..]), &[], None).contains('?')
 }
