@@ -9,8 +9,11 @@ from page_name import Person
 
 @pytest.fixture(scope="module")
 def cluster(request, tmp_path_factory):
-    """Three zones that a file's tests share and must leave healthy. The file's `SETTINGS` go into each cobble.toml."""
+    """Three zones that a file's tests share and must leave healthy. The file's `SETTINGS` go into each cobble.toml.
+    With the parameter "https", its clients use that."""
     with closing(Cluster(tmp_path_factory.mktemp("cluster"), getattr(request.module, "SETTINGS", ""))) as shared:
+        if getattr(request, "param", "http") == "https":
+            shared.use_https()
         yield shared.form()
 
 

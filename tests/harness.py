@@ -63,6 +63,26 @@ def private_address():
     return "127." + ".".join(str(random.SystemRandom().randint(1, 254)) for _ in range(3))
 
 
+def make_certificate(folder, name, subject, **options):
+    """Returns the TOML that names its two files."""
+    chain, key = folder / f"{name}.crt", folder / f"{name}.key"
+    key_options = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1", "-nodes", "-keyout", key]
+    run(
+        "openssl",
+        "req",
+        "-x509",
+        *key_options,
+        "-out",
+        chain,
+        "-subj",
+        f"/CN={name}",
+        "-addext",
+        f"subjectAltName={subject}",
+        **options,
+    )
+    return f'[[s3.certificates]]\nchain = "{chain}"\nkey = "{key}"\n'
+
+
 def s3_client(url, key, verify=None, **config):
     """A boto3 client that never retries, so that every failure shows."""
     defaults = {"retries": {"total_max_attempts": 1}, "s3": {"addressing_style": "path"}, "read_timeout": PATIENCE}
@@ -102,6 +122,11 @@ def client_environment(url, key):
         "RCLONE_RETRIES": "1",
         "RCLONE_LOW_LEVEL_RETRIES": "1",
     }
+
+
+def trusting(certificate):
+    """The environment in which Python, Go and Node trust this file, if there is one."""
+    return dict.fromkeys(["REQUESTS_CA_BUNDLE", "SSL_CERT_FILE", "NODE_EXTRA_CA_CERTS"] if certificate else [], certificate)
 
 
 class Node:
@@ -183,6 +208,8 @@ class Node:
 class Cluster:
     """Starts empty. `form` makes it the usual cluster, and `close` ends its processes and deletes its data."""
 
+    certificate = None
+
     def __init__(self, folder, settings="", partitions=None, binary=COBBLE):
         self.dir, self.settings, self.partitions, self.binary = Path(folder), settings, partitions, binary
         self.host = private_address()
@@ -232,8 +259,16 @@ class Cluster:
     def new_key(self, name):
         return self.running()[0].json("key", "create", name)
 
+    def use_https(self):
+        """For boto3 and the tools. Call it before the cluster is formed."""
+        self.settings += "\n" + make_certificate(self.dir, "nodes", f"IP:{self.host}")
+        self.certificate = str(self.dir / "nodes.crt")
+
+    def endpoint(self, node=None):
+        return (node or self.nodes[0]).s3_url.replace("http:", "https:" if self.certificate else "http:")
+
     def s3(self, node=None, key=None, **config):
-        return s3_client((node or self.nodes[0]).s3_url, key or self.key, **config)
+        return s3_client(self.endpoint(node), key or self.key, **{"verify": self.certificate} | config)
 
     def new_bucket(self):
         name = f"bucket-{uuid.uuid4().hex[:12]}"
@@ -242,7 +277,8 @@ class Cluster:
 
     def tool(self, *command, node=None, key=None, **options):
         """Runs `aws` or `rclone` against a node."""
-        return run(*command, env=client_environment((node or self.nodes[0]).s3_url, key or self.key), **options)
+        environment = client_environment(self.endpoint(node), key or self.key) | trusting(self.certificate)
+        return run(*command, env=environment, **options)
 
     def close(self):
         for node in self.nodes:

@@ -1,15 +1,19 @@
-"""The AWS CLI, rclone and boto3, unchanged, with every zone up and with one killed."""
+"""The AWS CLI, rclone and boto3, unchanged, over HTTP and HTTPS, with every zone up and with one killed."""
 
 import io
 import json
 import os
 import time
 
+import boto3
 import pytest
 from boto3.s3.transfer import TransferConfig
+from botocore.config import Config
 from harness import http
+from wire import read, refused
 
 MIB = 1 << 20
+pytestmark = pytest.mark.parametrize("cluster", ["http", "https"], indirect=True)
 
 
 @pytest.fixture(scope="module", params=["all zones up", "the founder's zone killed"])
@@ -60,7 +64,7 @@ def test_aws_cli(cluster, sites, album, tmp_path):
         "empty",
         "note.txt",
     ]
-    assert http(there("s3", "presign", "s3://album/empty").strip()) == (200, "")
+    assert http(there("s3", "presign", "s3://album/empty").strip().replace("https:", "http:")) == (200, "")
 
     there("s3", "rb", "--force", "s3://album")
     assert "album" not in there("s3", "ls")
@@ -94,3 +98,20 @@ def test_boto3(cluster, sites, bucket):
     assert back.getvalue() == body
     assert here.head_object(Bucket=bucket, Key="copy")["Metadata"] == {"camera": "old"}
     assert [item["Key"] for item in there.list_objects_v2(Bucket=bucket)["Contents"]] == ["copy"]
+
+
+def test_an_upload_may_have_a_condition_a_file_name_or_any_region(cluster, sites, bucket):
+    """Over HTTPS boto3 sends its bodies in chunks."""
+    s3, at = cluster.s3(sites[0]), {"Bucket": bucket, "Key": "k"}
+    first = s3.put_object(**at, Body=b"first", IfNoneMatch="*")["ETag"]
+    for condition in {"IfNoneMatch": "*"}, {"IfMatch": f'"{"0" * 32}"'}:
+        with refused("PreconditionFailed"):
+            s3.put_object(**at, Body=b"wrong", **condition)
+    s3.put_object(**at, Body=b"second", IfMatch=first, ContentDisposition='attachment; filename="été"')
+    assert s3.head_object(**at)["ContentDisposition"].encode("latin-1").decode() == 'attachment; filename="été"'
+    assert read(s3, bucket, "k") == b"second"
+
+    key = {f"aws_{name}": cluster.key[name] for name in ("access_key_id", "secret_access_key")}
+    place = {"endpoint_url": s3.meta.endpoint_url, "verify": cluster.certificate, "config": Config(proxies={})}
+    boto3.client("s3", "Lyon", **key, **place).put_object(**at, Body=b"third")
+    assert read(s3, bucket, "k") == b"third"

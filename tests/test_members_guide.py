@@ -3,7 +3,8 @@
 import random
 import re
 
-from harness import ROOT, client_environment, run
+import pytest
+from harness import ROOT, client_environment, run, trusting
 from wire import MIB, read, send
 
 SETTINGS = '[s3]\nwebsite_domains = ["web.test"]'
@@ -19,6 +20,7 @@ FILES = {
 PLACES = {"ini": (".s3cfg", ""), "python": ("recipe.py", "python recipe.py"), "js": ("recipe.mjs", "node recipe.mjs")}
 
 
+@pytest.mark.parametrize("cluster", ["http", "https"], indirect=True)
 def test_every_recipe(cluster, s3, tmp_path):
     node, friend, files = (
         cluster.nodes[0],
@@ -31,9 +33,9 @@ def test_every_recipe(cluster, s3, tmp_path):
     (tmp_path / "node_modules").symlink_to(ROOT / "tests/javascript/node_modules")
     guide, script = GUIDE, []
     for shown, real in {
-        "https://lyon.site.example.org": node.s3_url,
+        "https://lyon.site.example.org": cluster.endpoint(),
         "lyon.site.example.org": node.s3_url.removeprefix("http://"),
-        "use_https = True": "use_https = False",
+        "use_https = True": f"use_https = {bool(cluster.certificate)}",
         "'1 hour ago'": "now",
         "YOUR_KEY_ID": cluster.key["access_key_id"],
         "YOUR_SECRET": cluster.key["secret_access_key"],
@@ -47,7 +49,9 @@ def test_every_recipe(cluster, s3, tmp_path):
         script.append(block if language == "sh" else command)
 
     environment = {"HOME": tmp_path, "LANG": "C.UTF-8", "PATH": client_environment(node.s3_url, cluster.key)["PATH"]}
+    environment |= trusting(cluster.certificate)
     printed = run("bash", "-exc", "\n".join(script), cwd=tmp_path, env=environment, timeout=500).stdout
+    printed = printed.replace("https:", "http:")
 
     cat, film = files["photos/cat.jpg"], files["photos/film.mp4"]
     for copy in ("s3cmd", "python", "javascript", "encrypted"):

@@ -64,7 +64,7 @@ def test_every_node_gives_the_page_to_a_browser_and_to_nothing_else(cluster, buc
     assert get(node, Accept=html, If_None_Match=headers["ETag"])[0] == 304
     assert get(node, "/?from=newsletter", Accept=html, Host="store.test")[0] == 200
 
-    signed = cluster.s3().generate_presigned_url("list_buckets").removeprefix(node.s3_url)
+    signed = cluster.s3(signature_version="s3v4").generate_presigned_url("list_buckets").removeprefix(node.s3_url)
     assert b"<ListAllMyBucketsResult" in get(node, signed, Accept=html)[2]
     for path, headers in [
         ("/", {}),

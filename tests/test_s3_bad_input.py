@@ -155,6 +155,32 @@ def test_signed_chunks(cluster, s3, bucket, url):
     assert put(url, 3, [b"abc", b"def", b""]).code == "IncompleteBody"
 
 
+def test_signed_chunks_may_have_a_condition(cluster, s3, bucket, url):
+    def create(url):
+        signer = in_chunks(cluster.key, url, 3, **{"If-None-Match": "*"})
+        return send("PUT", url, signer.headers, signer.chunk(b"abc") + signer.chunk(b"")).status
+
+    assert [create(url), create(url + "2")] == [412, 200]
+    s3.delete_object(Bucket=bucket, Key="k2")
+
+
+@pytest.mark.parametrize("end", [b"\r\n", b"\n\r\n"], ids=["as Amazon's SDKs end it", "as minio-go ends it"])
+def test_a_signed_trailer(cluster, s3, bucket, url, end):
+    def put(url, summed, tamper=lambda signature: signature):
+        signer = in_chunks(cluster.key, url, 3, f"{SIGNED_CHUNKS}-TRAILER", **{"x-amz-trailer": "x-amz-checksum-crc32"})
+        chunks = signer.chunk(b"abc") + signer.chunk(b"").removesuffix(b"\r\n")
+        line = f"x-amz-checksum-crc32:{b64(zlib.crc32(summed).to_bytes(4, 'big'))}".encode()
+        signature = b"x-amz-trailer-signature:%s\r\n" % signer.sign_next("TRAILER", line + b"\n")
+        return send("PUT", url, signer.headers, chunks + line + end + tamper(signature) + b"\r\n")
+
+    assert put(url + "2", b"abc").status == 200
+    assert read(s3, bucket, "k2") == b"abc"
+    s3.delete_object(Bucket=bucket, Key="k2")
+    assert put(url, b"other").code == "BadDigest"
+    assert put(url, b"abc", lambda _: b"").code == "SignatureDoesNotMatch"
+    assert put(url, b"abc", lambda signature: signature.replace(b":", b":0")).code == "SignatureDoesNotMatch"
+
+
 def test_an_upload_without_a_length_is_not_stored_empty(cluster, s3, bucket, url):
     upload = s3.create_multipart_upload(Bucket=bucket, Key="k")["UploadId"]
     for target in url, f"{url}?partNumber=1&uploadId={upload}":

@@ -4,8 +4,7 @@ import http.client
 import json
 
 import pytest
-from harness import s3_client
-from test_s3_protocol import make_certificate
+from harness import make_certificate, s3_client
 from wire import read, refused, send
 
 

@@ -9,28 +9,8 @@ import ssl
 from unittest import mock
 
 import pytest
-from harness import run, s3_client, wait_for
+from harness import make_certificate, s3_client, wait_for
 from wire import MIB, Signer, post_form, read, send, signed
-
-
-def make_certificate(folder, name, subject, **options):
-    """Returns the TOML that names its two files."""
-    chain, key = folder / f"{name}.crt", folder / f"{name}.key"
-    key_options = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1", "-nodes", "-keyout", key]
-    run(
-        "openssl",
-        "req",
-        "-x509",
-        *key_options,
-        "-out",
-        chain,
-        "-subj",
-        f"/CN={name}",
-        "-addext",
-        f"subjectAltName={subject}",
-        **options,
-    )
-    return f'[[s3.certificates]]\nchain = "{chain}"\nkey = "{key}"\n'
 
 
 def test_https_picks_certificates_by_name_and_reloads_them(new_cluster, tmp_path):

@@ -95,7 +95,8 @@ def test_a_revoked_key_and_its_presigned_urls_stop_working_on_every_node(cluster
     key = cluster.new_key("leaver")
     clients = [cluster.s3(node, key) for node in cluster.nodes]
     clients[1].create_bucket(Bucket="leavers-bucket")
-    urls = [client.generate_presigned_url("put_object", {"Bucket": "leavers-bucket", "Key": "k"}) for client in clients]
+    places = [{"Bucket": "leavers-bucket", "Key": node.zone} for node in cluster.nodes]
+    urls = [client.generate_presigned_url("put_object", place) for client, place in zip(clients, places)]
     assert {send("PUT", url).status for url in urls} == {200}
     cluster.nodes[0].cli("key", "revoke", key["access_key_id"])
     wait_for("every node to refuse the key", lambda: {send("PUT", url).code for url in urls} == {"InvalidAccessKeyId"})

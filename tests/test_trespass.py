@@ -42,8 +42,10 @@ def test_a_version_2_link_cannot_be_turned_on_the_public_access_block(cluster, s
     block = {"BlockPublicAcls": True, "IgnorePublicAcls": True, "BlockPublicPolicy": True, "RestrictPublicBuckets": True}
     s3.put_public_access_block(Bucket=bucket, PublicAccessBlockConfiguration=block)
     link = lambda call: cluster.s3(signature_version="s3").generate_presigned_url(call, {"Bucket": bucket})
-    assert send("GET", link("list_objects")).status == 200
+    assert send("GET", link("get_bucket_acl")).status == 200
     answers = [
+        send("GET", link("get_bucket_acl") + "&policyStatus"),
+        send("GET", link("get_bucket_acl") + "&publicAccessBlock"),
         send("GET", link("list_objects") + "&policyStatus"),
         send("GET", link("list_objects") + "&publicAccessBlock"),
         send("PUT", link("create_bucket") + "&publicAccessBlock", body=b"<PublicAccessBlockConfiguration/>"),

@@ -99,17 +99,20 @@ class Signer:
         self.headers = dict(self.request.headers)
         self.last = self.headers["Authorization"].rsplit("=", 1)[1]
 
-    def chunk(self, data):
-        hashes = [hashlib.sha256(piece).hexdigest() for piece in (b"", data)]
+    def sign_next(self, kind, *pieces):
+        hashes = [hashlib.sha256(piece).hexdigest() for piece in pieces]
         words = [
-            "AWS4-HMAC-SHA256-PAYLOAD",
+            f"AWS4-HMAC-SHA256-{kind}",
             self.headers["X-Amz-Date"],
             self.auth.credential_scope(self.request),
             self.last,
             *hashes,
         ]
         self.last = self.auth.signature("\n".join(words), self.request)
-        return f"{len(data):x};chunk-signature={self.last}\r\n".encode() + data + b"\r\n"
+        return self.last.encode()
+
+    def chunk(self, data):
+        return b"%x;chunk-signature=%s\r\n%s\r\n" % (len(data), self.sign_next("PAYLOAD", b"", data), data)
 
 
 def signed(key, method, url, headers=(), body=b"", **options):

@@ -10,14 +10,14 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
-from harness import each, need, slow
+from harness import each, eventually, need, slow
 from steps import add_setting, done, failures, run
 
 MIB = 1 << 20
 AWS = [sys.executable, "-m", "awscli"]
 BOTO3 = "import boto3, sys; boto3.client('s3').upload_file(sys.argv[1], 'photos', sys.argv[2])"
 GUIDES_TIMEOUTS = ["--cli-connect-timeout", "5", "--cli-read-timeout", "15"]
-# Packets' heads and acknowledgements take a tenth.
+# Packets' heads and acknowledgements take 6%, and a busy machine causes some hedges.
 MOST_SENT_PER_BYTE = 1.35
 
 
@@ -48,6 +48,11 @@ class Home:
     def sent_mib(self):
         shown = subprocess.run(["tc", "-s", "qdisc", "show", "dev", "lo"], capture_output=True, text=True, check=True)
         return int(re.search(r"qdisc tbf.*\n Sent (\d+)", shown.stdout)[1]) / MIB
+
+    def sent_in(self, seconds):
+        before = self.sent_mib()
+        time.sleep(seconds)
+        return self.sent_mib() - before
 
     def folder(self, name, files, mib):
         (folder := self.cluster.root / name).mkdir()
@@ -108,6 +113,7 @@ def test_nothing_more_is_sent_for_a_client_that_has_left(new_cluster, request_):
     home, body = Home(new_cluster, 4, by_setting=True), os.urandom(12 * MIB)
     if request_ == "copy":
         done(home.other.s3("PUT", "/photos/source", body))
+        need(eventually(lambda: home.sent_in(3) < 0.1, 120), "the source to have all its copies")
         upload = re.search(rb"<UploadId>(.*?)<", done(home.other.s3("POST", "/photos/film?uploads")).body)[1].decode()
         source = {"x-amz-copy-source": "photos/source", "x-amz-copy-source-range": f"bytes=1-{len(body) - 1}"}
         connection = home.node.begin("PUT", f"/photos/film?partNumber=1&uploadId={upload}", 0, source)
@@ -115,13 +121,10 @@ def test_nothing_more_is_sent_for_a_client_that_has_left(new_cluster, request_):
         connection = home.node.begin("PUT", "/photos/film", len(body))
         with suppress(TimeoutError):
             connection.send(body)
-    time.sleep(2)
-    need(home.sent_mib() > 0.2, "the body to be on its way")
+    need(eventually(lambda: home.sent_in(2) > 0.2, 30), "the body to be on its way")
     connection.close()
     time.sleep(5)
-    before = home.sent_mib()
-    time.sleep(10)
-    assert (sent := home.sent_mib() - before) < 2, f"{sent:.1f} MiB were sent from 5 to 15 s after the client had left"
+    assert (sent := home.sent_in(10)) < 2, f"{sent:.1f} MiB were sent from 5 to 15 s after the client had left"
     assert home.other.s3("GET", "/photos/film").status == 404
 
 

@@ -12,7 +12,7 @@ use crate::{
     classes,
     dates::http_date,
     error::Result,
-    headers::{header_name, header_value, text},
+    headers::{encode_path, header_name, header_value, text},
     xml_text,
 };
 
@@ -130,7 +130,7 @@ pub(crate) fn add_to_headers(attributes: &Attributes, headers: &mut HeaderMap) -
 /// Says when a lifecycle rule will expire the object, if one will.
 pub(crate) fn add_expiry(bucket: &Bucket, key: &str, summary: &Summary, tags: &[Tag], headers: &mut HeaderMap) {
     if let Some((time, rule)) = bucket.settings.expiry(key, summary, tags) {
-        let value = header_value(format!(r#"expiry-date="{}", rule-id="{}""#, http_date(time), rule.id));
+        let value = header_value(format!(r#"expiry-date="{}", rule-id="{}""#, http_date(time), encode_path(&rule.id)));
         headers.extend(value.ok().map(|value| (amz::X_AMZ_EXPIRATION, value)));
     }
 }

@@ -181,10 +181,6 @@ impl Drop for Transfer {
     }
 }
 
-fn is_a_queue(bytes: usize) -> bool {
-    bytes as f64 * SLOWEST_PACE > SLOW_AFTER.as_secs_f64()
-}
-
 impl Blocks {
     pub(crate) fn is_in_site(&self, node: NodeId) -> bool {
         self.peers.lines.is_in_site(node)
@@ -206,12 +202,7 @@ impl Blocks {
     pub(crate) fn has_blocks_queued_for(&self, node: NodeId) -> bool {
         let under_way =
             self.line_with(node, Direction::Out).and_then(|line| self.steering.under_way.lock().get(&line).copied());
-        is_a_queue(under_way.unwrap_or(0))
-    }
-
-    /// The same, for all other sites together.
-    pub(crate) fn has_blocks_queued(&self) -> bool {
-        is_a_queue(self.steering.bytes_under_way(Direction::Out))
+        under_way.unwrap_or(0) as f64 * SLOWEST_PACE > SLOW_AFTER.as_secs_f64()
     }
 
     /// The nodes, those with which a block is likely to be exchanged soonest coming first.

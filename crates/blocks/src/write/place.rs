@@ -49,8 +49,6 @@ struct Attempt<'a, 'r> {
     claim: &'a Claim,
     time: u64,
     began: Instant,
-    /// Whether it is a whole block, and others were queued for the line when it began.
-    is_behind_others: bool,
     first_failures: BTreeMap<NodeId, Instant>,
     votes: Votes<()>,
     candidates: &'a [PartitionId],
@@ -95,7 +93,6 @@ impl Blocks {
                 claim,
                 time: self.peers.now().micros(),
                 began: Instant::now(),
-                is_behind_others: block.plain.len() == BLOCK_SIZE && self.has_blocks_queued(),
                 first_failures: BTreeMap::new(),
                 votes: self.table.no_votes(partition)?,
                 candidates,
@@ -273,10 +270,10 @@ impl Attempt<'_, '_> {
         }
     }
 
-    /// Whether this site's copy is made last, as it is on a full line or behind other blocks. Otherwise the other replicas
-    /// would soon hear of it by repair, and each fetch it over that line while it is still on its way.
+    /// Whether this site's copy is made last, as it is on a full line and for a whole block. Otherwise the other replicas
+    /// would soon hear of it by repair, and each fetch it over that line while it is still on its way, or has been given up.
     fn puts_off_own_site(&self) -> bool {
-        let is_held_up = self.blocks.peers.lines.was_full() || self.is_behind_others;
+        let is_held_up = self.blocks.peers.lines.was_full() || self.block.len as usize == BLOCK_SIZE;
         self.votes.votes.is_empty() && is_held_up && mutation::rule("own_site_comes_last")
     }
 

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use super::fairness::weight_of_transfer;
+
 const OWN_STREAMS: u32 = 16;
 /// Chromium opens no more.
 const MOST_STREAMS: u32 = 256;
@@ -17,6 +19,8 @@ const MOST_PER_OBJECT: u64 = 32;
 const MEMORY_PER_SPARE_STREAM: u64 = 16 << 20;
 /// The waiting heads of a connection can hold 4 MB, so all together hold a sixteenth of the node's memory at worst.
 const MEMORY_PER_BORROWER: u64 = 64 << 20;
+/// With this, the objects that one connection is being sent take half of what its address may hold.
+const MEMORY_PER_WEIGHT: u64 = 8 << 20;
 /// The strangers' room grows no further.
 const MOST_MEMORY: u64 = 8 << 30;
 
@@ -24,6 +28,7 @@ const MOST_MEMORY: u64 = 8 << 30;
 pub(crate) struct SpareStreams {
     streams: Arc<Semaphore>,
     borrowers: Arc<Semaphore>,
+    weight_of_a_connection: usize,
 }
 
 /// Of one connection.
@@ -31,6 +36,7 @@ pub(crate) struct StreamRoom {
     own: Arc<Semaphore>,
     spare: Arc<Semaphore>,
     borrower: Option<OwnedSemaphorePermit>,
+    weight: Arc<Semaphore>,
 }
 
 /// Lasts until the stream's body has ended.
@@ -38,17 +44,26 @@ pub(crate) struct StreamTurn {
     room: Arc<StreamRoom>,
     is_borrowed: bool,
     permits: Mutex<Vec<OwnedSemaphorePermit>>,
+    /// It is taken last, and never held while the stream waits, so streams cannot wait for each other in a circle.
+    weight: Mutex<Option<OwnedSemaphorePermit>>,
 }
 
 impl SpareStreams {
     pub(crate) fn new(memory: u64) -> Self {
         let one_per = |bytes: u64| Arc::new(Semaphore::new((memory.min(MOST_MEMORY) / bytes) as usize));
-        Self { streams: one_per(MEMORY_PER_SPARE_STREAM), borrowers: one_per(MEMORY_PER_BORROWER) }
+        let weight_of_a_connection =
+            weight_of_transfer(None).max((memory.min(MOST_MEMORY) / MEMORY_PER_WEIGHT) as usize);
+        Self {
+            streams: one_per(MEMORY_PER_SPARE_STREAM),
+            borrowers: one_per(MEMORY_PER_BORROWER),
+            weight_of_a_connection,
+        }
     }
 
     pub(crate) fn connect(&self) -> Arc<StreamRoom> {
         let (own, spare) = (Arc::new(Semaphore::new(OWN_STREAMS as usize)), self.streams.clone());
-        Arc::new(StreamRoom { own, spare, borrower: self.borrowers.clone().try_acquire_owned().ok() })
+        let weight = Arc::new(Semaphore::new(self.weight_of_a_connection));
+        Arc::new(StreamRoom { own, spare, weight, borrower: self.borrowers.clone().try_acquire_owned().ok() })
     }
 }
 
@@ -64,13 +79,26 @@ impl StreamRoom {
             own = self.own.clone().acquire_owned() => (own, false),
             spare = self.spare.clone().acquire_owned() => (spare, true),
         };
-        Arc::new(StreamTurn { room: self, is_borrowed, permits: Mutex::new(permit.into_iter().collect()) })
+        Arc::new(StreamTurn {
+            room: self,
+            is_borrowed,
+            permits: Mutex::new(permit.into_iter().collect()),
+            weight: Mutex::default(),
+        })
     }
 }
 
 impl StreamTurn {
-    /// Waits until an object of this size may be sent. If too little can be borrowed for it, that takes an own stream.
+    /// Waits until an object of this size may be sent.
     pub(crate) async fn make_room_for(&self, bytes: u64) {
+        *self.weight.lock() = None;
+        self.borrow_for(bytes).await;
+        let weight = self.room.weight.clone().acquire_many_owned(weight_of_transfer(Some(bytes)) as u32).await;
+        *self.weight.lock() = weight.ok();
+    }
+
+    /// If too little can be borrowed, it takes an own stream.
+    async fn borrow_for(&self, bytes: u64) {
         if !self.is_borrowed {
             return;
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cobble_objects::{Bucket, Field, Object};
 use hyper::{
     HeaderMap, Method, StatusCode,
-    header::{ACCEPT_ENCODING, CONTENT_TYPE, HOST, HeaderValue, LOCATION, RANGE, VARY},
+    header::{ACCEPT_ENCODING, CONTENT_RANGE, CONTENT_TYPE, HOST, HeaderValue, LOCATION, RANGE, VARY},
 };
 use percent_encoding::percent_decode_str;
 use s3s::{Body, dto::WebsiteConfiguration};
@@ -165,6 +165,8 @@ fn moved(status: StatusCode, place: &[u8]) -> Result<Response> {
 /// It shows nothing that the visitor sent, so it needs no escaping.
 fn error_page(refusal: Refusal) -> Response {
     let (status, code) = (refusal.status(), refusal.0.code().as_str());
-    let headers = HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("text/html; charset=utf-8"))]);
+    let mut headers = HeaderMap::from_iter([(CONTENT_TYPE, HeaderValue::from_static("text/html; charset=utf-8"))]);
+    // A refusal's other headers would tell visitors of deleted files.
+    headers.extend(refusal.0.headers().and_then(|own| Some((CONTENT_RANGE, own.get(CONTENT_RANGE)?.clone()))));
     response(status, headers, format!("<!doctype html><title>{status}</title><h1>{status}</h1><p>{code}</p>\n").into())
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cobble_objects::{
-    Bucket,
+    Bucket, Error,
     lock::{self, Lock, Mode, Period},
 };
 use hyper::StatusCode;
@@ -99,6 +99,22 @@ async fn lock_of(call: &Call<'_>, action: Action, (bucket, key): (&str, &str)) -
     Ok(call.object(bucket, action, key).await?.1.attributes.lock)
 }
 
+/// A change of a lock takes a delete marker for an absent version. A read tells the two apart.
+async fn telling_markers<T>(
+    call: &Call<'_>,
+    action: Action,
+    (bucket, key): (&str, &str),
+    set: Result<T, Error>,
+) -> Result<T> {
+    if let Err(Error::NoSuchVersion) = set
+        && let Err(refusal) = call.object(bucket, action, key).await
+        && refusal.status() == StatusCode::METHOD_NOT_ALLOWED
+    {
+        return Err(refusal);
+    }
+    Ok(set?)
+}
+
 pub(crate) async fn put_object_retention(
     call: &Call<'_>,
     input: PutObjectRetentionInput,
@@ -112,7 +128,8 @@ pub(crate) async fn put_object_retention(
         }
     };
     let authority = call.authority(&bucket, &input.key)?;
-    call.objects().set_retention(&bucket, (&input.key, call.version()?), retention, authority).await?;
+    let set = call.objects().set_retention(&bucket, (&input.key, call.version()?), retention, authority).await;
+    telling_markers(call, Action::PUT_RETENTION, (&input.bucket, &input.key), set).await?;
     reply(PutObjectRetentionOutput::default())
 }
 
@@ -134,7 +151,8 @@ pub(crate) async fn put_object_legal_hold(
     let bucket = bucket_for(call, Action::PUT_HOLD, (&input.bucket, &input.key)).await?;
     let is_held = input.legal_hold.and_then(|hold| parse_hold(hold.status?.as_str()));
     let is_held = is_held.ok_or_else(|| refusal!(MalformedXML, "{HOLDS}"))?;
-    call.objects().set_legal_hold(&bucket, (&input.key, call.version()?), is_held).await?;
+    let set = call.objects().set_legal_hold(&bucket, (&input.key, call.version()?), is_held).await;
+    telling_markers(call, Action::PUT_HOLD, (&input.bucket, &input.key), set).await?;
     reply(PutObjectLegalHoldOutput::default())
 }
 

@@ -12,9 +12,15 @@ pub(crate) struct Element {
 }
 
 impl Element {
-    /// Some SDKs call the list of parts by the name of its type.
+    /// Some SDKs call a document by the name of its type.
     pub(super) fn is_called(&self, name: &str) -> bool {
-        name == self.name || (self.name, name) == (COMPLETION.name, "CompletedMultipartUpload")
+        const TYPES: [(&str, &str); 4] = [
+            ("CompleteMultipartUpload", "CompletedMultipartUpload"),
+            ("LegalHold", "ObjectLockLegalHold"),
+            ("LifecycleConfiguration", "BucketLifecycleConfiguration"),
+            ("Retention", "ObjectLockRetention"),
+        ];
+        name == self.name || TYPES.contains(&(self.name, name))
     }
 }
 

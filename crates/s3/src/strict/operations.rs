@@ -1,7 +1,7 @@
 //! Every operation that changes something, with all that a request for it may say in its head.
 
-use hyper::{HeaderMap, Method};
-use s3s::header::X_AMZ_COPY_SOURCE;
+use hyper::{HeaderMap, Method, header::TRANSFER_ENCODING};
+use s3s::header::{X_AMZ_COPY_SOURCE, X_AMZ_METADATA_DIRECTIVE, X_AMZ_TAGGING_DIRECTIVE};
 
 use self::{Payload::Streamed, Target::*};
 use super::grammar::{self, Element};
@@ -131,7 +131,7 @@ const PART: &[&str] = &["partNumber", "uploadId"];
 #[rustfmt::skip]
 pub(crate) static CHANGES: &[Operation] = &[
     operation("CopyObject", ("PUT", Object, &[]), &[SOURCE, DIRECTIVES, NEW_OBJECT, CONDITIONS], EMPTY),
-    operation("PutObject", ("PUT", Object, &[]), &[NEW_OBJECT, CONDITIONS], Streamed),
+    operation("PutObject", ("PUT", Object, &[]), &[DIRECTIVES, NEW_OBJECT, CONDITIONS], Streamed),
     operation("DeleteObject", ("DELETE", Object, &[]), &[BYPASS, CONDITIONS_OF_DELETION], EMPTY),
     operation("DeleteObjects", ("POST", Bucket, &["delete"]), &[BYPASS],
         xml(LONG_LIST, &grammar::DELETE, Action::DELETE)),
@@ -216,6 +216,11 @@ pub(crate) fn identify(
     require!(names_no_version || OF_A_VERSION.contains(&name), InvalidArgument, "{name} takes no version id.");
     require!(query.get("x-id").is_none_or(|id| id == name), InvalidRequest, "This is a {name}, whatever x-id says.");
     check_headers(name, operation.headers, headers)?;
+    // s3fs sends REPLACE, which a PUT does anyway. Anything else may be a copy that has lost its source.
+    let only_replaces = |directive| headers.get(directive).is_none_or(|value| value == "REPLACE");
+    let is_clear =
+        name != "PutObject" || [X_AMZ_METADATA_DIRECTIVE, X_AMZ_TAGGING_DIRECTIVE].into_iter().all(only_replaces);
+    require!(is_clear, NotImplemented, "PutObject takes no directive but REPLACE. Nothing was changed.");
     Ok(operation)
 }
 
@@ -227,6 +232,11 @@ pub(crate) fn check_form(query: Option<&str>, headers: &HeaderMap, fields: &Head
 }
 
 fn check_headers(operation: &str, known: &[Headers], headers: &HeaderMap) -> Result<()> {
+    // HTTP undoes only the last coding, and the body would be stored in the others.
+    let mut codings = headers.get_all(TRANSFER_ENCODING).iter();
+    let is_plain =
+        codings.next().is_none_or(|it| it.as_bytes().eq_ignore_ascii_case(b"chunked")) && codings.next().is_none();
+    require!(is_plain, NotImplemented, "The only Transfer-Encoding is chunked. Nothing was changed.");
     for header in headers.keys() {
         let full = header.as_str();
         let is_ours = full.starts_with("x-amz-") || full.starts_with("x-cobble-");
