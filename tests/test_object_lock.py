@@ -194,6 +194,7 @@ def test_a_link_for_uploading_can_neither_lock_nor_unlock(cluster, s3, at, signa
         ("", {"x-amz-object-lock-legal-hold": "ON"}, b""),
     ]:
         assert send("PUT", link + more, headers, body).status == 403, more
+    s3.delete_object(**at)  # A link of version 2 only creates.
     assert send("PUT", link).status == 200
 
 

@@ -51,7 +51,7 @@ def test_a_version_2_link_cannot_be_turned_on_the_public_access_block(cluster, s
         send("PUT", link("create_bucket") + "&publicAccessBlock", body=b"<PublicAccessBlockConfiguration/>"),
         send("DELETE", link("delete_bucket") + "&publicAccessBlock"),
     ]
-    assert [answer.status for answer in answers] == [403] * 4
+    assert [answer.status for answer in answers] == [403] * 6
     assert s3.get_public_access_block(Bucket=bucket)["PublicAccessBlockConfiguration"] == block
 
 

@@ -130,7 +130,9 @@ pub(crate) fn add_to_headers(attributes: &Attributes, headers: &mut HeaderMap) -
 /// Says when a lifecycle rule will expire the object, if one will.
 pub(crate) fn add_expiry(bucket: &Bucket, key: &str, summary: &Summary, tags: &[Tag], headers: &mut HeaderMap) {
     if let Some((time, rule)) = bucket.settings.expiry(key, summary, tags) {
-        let value = header_value(format!(r#"expiry-date="{}", rule-id="{}""#, http_date(time), encode_path(&rule.id)));
+        // A space reads the same whether or not a client decodes it.
+        let id = encode_path(&rule.id).replace("%20", " ");
+        let value = header_value(format!(r#"expiry-date="{}", rule-id="{id}""#, http_date(time)));
         headers.extend(value.ok().map(|value| (amz::X_AMZ_EXPIRATION, value)));
     }
 }
