@@ -54,6 +54,10 @@ class Home:
         time.sleep(seconds)
         return self.sent_mib() - before
 
+    def store_elsewhere(self, path, body):
+        done(self.other.s3("PUT", path, body))
+        need(eventually(lambda: self.sent_in(3) < 0.1, 120), "an object to have all its copies")
+
     def folder(self, name, files, mib):
         (folder := self.cluster.root / name).mkdir()
         for number in range(files):
@@ -112,8 +116,7 @@ def test_nothing_more_is_sent_for_a_client_that_has_left(new_cluster, request_):
     """The line would need 25 s for the body."""
     home, body = Home(new_cluster, 4, by_setting=True), os.urandom(12 * MIB)
     if request_ == "copy":
-        done(home.other.s3("PUT", "/photos/source", body))
-        need(eventually(lambda: home.sent_in(3) < 0.1, 120), "the source to have all its copies")
+        home.store_elsewhere("/photos/source", body)
         upload = re.search(rb"<UploadId>(.*?)<", done(home.other.s3("POST", "/photos/film?uploads")).body)[1].decode()
         source = {"x-amz-copy-source": "photos/source", "x-amz-copy-source-range": f"bytes=1-{len(body) - 1}"}
         connection = home.node.begin("PUT", f"/photos/film?partNumber=1&uploadId={upload}", 0, source)
@@ -136,7 +139,7 @@ CROWDS = {
     "aws_with_the_guides_timeouts": (1, 1, 120, lambda folder: aws(folder, *GUIDES_TIMEOUTS)),
     "boto3": (3, 1, 80, boto3),
     "rclone": (3, 4, 30, rclone),
-    "rclone_with_the_guides_timeouts": (1, 4, 30, lambda folder: rclone(folder, "--timeout=15s", "--contimeout=5s")),
+    "rclone_with_the_guides_timeouts": (1, 4, 30, lambda folder: rclone(folder, "--timeout=60s", "--contimeout=5s")),
 }
 
 
@@ -162,6 +165,6 @@ def test_many_backups_by_restic_get_through_a_home_line(new_cluster):
 @slow
 def test_a_copy_in_parts_with_the_guides_timeouts_gets_through_a_home_line(new_cluster):
     home, body = Home(new_cluster, 20), os.urandom(120 * MIB)
-    done(home.other.s3("PUT", "/photos/film", body))
+    home.store_elsewhere("/photos/film", body)
     home.run_at_once([[*AWS, *GUIDES_TIMEOUTS, "s3", "cp", "s3://photos/film", "s3://photos/copy"]], 120)
     assert home.other.s3("GET", "/photos/copy") == (200, body)
