@@ -76,12 +76,12 @@ pub(super) fn is_batch<B>(request: &Request<B>) -> bool {
 impl Presence {
     /// Sends a sign of life if one is due, and says whether it was. For the time that it has `waited`, nothing was read.
     pub(crate) fn keep_waiting(&self, waited: Duration, since_last_sign: Option<Duration>) -> bool {
-        let is_due = match self.manner {
+        let is_due = match self.sender.manner {
             Manner::Bytes => since_last_sign.is_none_or(|silence| silence >= SIGN_EVERY),
             _ => since_last_sign.unwrap_or(waited).min(waited) >= UNASKED_SIGN_EVERY,
         };
         if is_due {
-            self.line.probes.ask(|state| state.sign = Some(self.manner));
+            self.line.probes.ask(|state| state.sign = Some(self.sender.manner));
         }
         is_due
     }
