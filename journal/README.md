@@ -196,6 +196,11 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-308-settings-that-read-as-on.md](bug-308-settings-that-read-as-on.md): protection that had failed read as on
 - [bug-312-408-forced-deletions.md](bug-312-408-forced-deletions.md): `bucket delete` destroyed what it had not shown
 - [bug-320-retention-that-has-ended.md](bug-320-retention-that-has-ended.md): an upload escaped the bucket's lock
+- [bug-331-conditions-on-chunks.md](bug-331-conditions-on-chunks.md): over HTTPS, conditional uploads got 403
+- [bug-335-checksum-of-a-completion.md](bug-335-checksum-of-a-completion.md): a completion did not keep the checksum that it showed
+- [bug-346-unknown-host-names.md](bug-346-unknown-host-names.md): a bucket's name in an unknown host name was overlooked
+- [bug-367-links-of-version-2.md](bug-367-links-of-version-2.md): boto3's links gave more than they were made for
+- [bug-461-uploads-on-a-thin-line.md](bug-461-uploads-on-a-thin-line.md): large uploads never arrived over a thin line
 - [bug-140-steps-under-way.md](bug-140-steps-under-way.md): how a new default of object lock stops the steps that are under way, with a site away too
 - [last-mends-of-0.4.md](last-mends-of-0.4.md): sign-ins, alerts, SMART, drains and the switch of formats
 - [bug-idle-dead-disk.md](bug-idle-dead-disk.md): an idle node did not notice a dead disk
