@@ -23,3 +23,5 @@ An AI reviewer added that in the test every data disk is mounted, so a node that
 the object was never deleted. So the claim holds of the general case, and we have not tried to serve that special one.
 
 **The test** used to demand that no such object is left. That contradicts `test_late_disks.py`, which demands that one in the same state is kept. It now checks the third row.
+
+**Since 0.5 it is a [known issue](../README.md#known-issues) again,** because an assumption mends nothing. `test_accept_loss_leaves_no_object_whose_bytes_were_freed` is back, and is expected to fail.

@@ -9,7 +9,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
-from harness import each, eventually, need, slow, with_control
+from harness import each, eventually, known_issue, need, slow, with_control
 from injector import findings, hold_the_same
 from power import LYING, SECTOR, cut_power, on_disks, power_on  # noqa: F401
 from steps import kill, run
@@ -203,8 +203,19 @@ def test_a_power_cut_that_spoils_the_sector_under_way_at_two_sites_needs_no_oper
 @slow
 @with_control
 def test_a_disk_that_lies_about_its_syncs_is_exposed_by_the_node_that_remembers(on_disks, control):
+    delete_on_a_lying_disk(on_disks, control, meets_lyon=True)
+
+
+@slow
+@known_issue(72, "deleted objects were read with")
+@with_control
+def test_a_disk_that_lies_about_its_syncs_brings_no_deleted_object_back(on_disks, control):
+    delete_on_a_lying_disk(on_disks, control, meets_lyon=False)
+
+
+def delete_on_a_lying_disk(on_disks, control, meets_lyon):
     """porto's disk keeps the deletions only in its cache, except in the control. gent is away during them.
-    lyon leaves only once it has met porto again."""
+    lyon is away afterwards, at once or when it has met porto again."""
     cluster = on_disks()
     lyon, gent, porto = cluster.nodes
     doomed = lyon.store("doomed", 30, 1000)
@@ -215,9 +226,13 @@ def test_a_disk_that_lies_about_its_syncs_is_exposed_by_the_node_that_remembers(
     need(set(each(lambda path: lyon.s3("DELETE", path).status, doomed)) == {204}, "its deletions to succeed")
     cut_power(lyon, porto)
     gent.start()
-    power_on(lyon, porto)
-    assert eventually(cluster.is_whole, 90), gent.headline()
-    lyon.stop()
+    if meets_lyon:
+        power_on(lyon, porto)
+        assert eventually(cluster.is_whole, 90), gent.headline()
+        lyon.stop()
+    else:
+        power_on(porto)
+        need(eventually(lambda: gent.status() and porto.status(), 60), "both to start")
     time.sleep(8)
     wrong = gent.wrong_reads(dict.fromkeys(doomed))
     assert wrong.keys() <= {503}, f"deleted objects were read with {wrong}"

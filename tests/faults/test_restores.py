@@ -10,7 +10,7 @@ import time
 from collections import Counter
 
 import pytest
-from harness import each, eventually, need, slow, with_control
+from harness import each, eventually, known_issue, need, slow, with_control
 from injector import Disk as InjectedDisk
 from injector import hold_the_same
 from power import SECTOR
@@ -177,6 +177,13 @@ def test_a_node_counts_as_a_copy_once_its_machine_has_a_new_generation(new_clust
 @slow
 @with_control
 def test_a_disk_image_that_is_rolled_back_is_exposed_by_the_node_that_remembers(new_cluster, control):
+    roll_back_an_image(new_cluster, control, has_generation=False, meets_lyon=True)
+
+
+@slow
+@known_issue(25, "deleted objects")
+@with_control
+def test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back(new_cluster, control):
     roll_back_an_image(new_cluster, control, has_generation=False)
 
 
@@ -185,9 +192,9 @@ def test_a_virtual_machine_that_is_rolled_back_brings_no_deleted_object_back(new
     roll_back_an_image(new_cluster, control=False, has_generation=True)
 
 
-def roll_back_an_image(new_cluster, control, has_generation):
+def roll_back_an_image(new_cluster, control, has_generation, meets_lyon=False):
     """porto's file system is put back from a snapshot, except in the control. gent is away from before the snapshot until
-    after the deletions. lyon is away from then on, but without a generation id only once it has met porto again.
+    after the deletions. lyon is away from then on, or once it has met porto again.
     This needs real root, for a loop device."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
@@ -219,7 +226,7 @@ def roll_back_an_image(new_cluster, control, has_generation):
         offline(lambda: run("cp", "--sparse=always", image, snapshot))
         need(eventually(lambda: not porto.wrong_reads(doomed), 60), "porto to restart")
         need(set(each(lambda path: lyon.s3("DELETE", path).status, doomed)) == {204}, "its deletions to succeed")
-        if generation:
+        if not meets_lyon:
             lyon.stop()
 
         def roll_back():
@@ -231,7 +238,7 @@ def roll_back_an_image(new_cluster, control, has_generation):
         offline(roll_back)
         gent.start()
         need(eventually(lambda: gent.status() and porto.status(), 60), "both to start")
-        if not generation:
+        if meets_lyon:
             assert eventually(cluster.is_whole, 90), gent.headline()
             lyon.stop()
         time.sleep(8)

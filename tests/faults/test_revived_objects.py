@@ -5,7 +5,7 @@ import shutil
 import subprocess
 import time
 
-from harness import Node, each, eventually, need, slow
+from harness import Node, each, eventually, known_issue, need, slow
 from losses import accept_loss
 from steps import FOUR_SITES, MB, answered, done, kill, move, stage, texts
 
@@ -14,10 +14,9 @@ def stored_bytes(nodes):
     return sum(pack.stat().st_blocks * 512 for node in nodes for pack in (node.dir / "blocks").glob("*.pack"))
 
 
-@slow
-def test_an_object_that_accept_loss_leaves_without_bytes_is_reported_and_can_be_deleted(new_cluster):
+def accept_the_loss_of_deletions(new_cluster):
     """lyon and gent lose meta/, and porto's comes from a backup that is older than some deletions. So the partitions
-    of the blocks have lost references too."""
+    of the blocks have lost references too. Returns graz, the deleted objects, and those of them that are back."""
     cluster = new_cluster(zones=FOUR_SITES, tuning='collection_delay = "3s"')
     lyon, gent, porto, graz = cluster.nodes
     need(move(graz, 12) and eventually(lambda: stage(graz) is None, 90), "twelve shards")
@@ -40,7 +39,21 @@ def test_an_object_that_accept_loss_leaves_without_bytes_is_reported_and_can_be_
     need(eventually(lambda: "Accepted" in (graz.cli("layout", "accept-loss", "--yes") or ""), 60), "an accepted loss")
     need(eventually(lambda: all(it.status().get("recovering_partitions") == 0 for it in cluster.nodes), 90), "joins")
     time.sleep(30)
-    shown = [path for path in paths if graz.s3("HEAD", path).status == 200]
+    return graz, paths, [path for path in paths if graz.s3("HEAD", path).status == 200]
+
+
+@slow
+@known_issue(120, "are back and cannot be read")
+def test_accept_loss_leaves_no_object_whose_bytes_were_freed(new_cluster):
+    graz, _, shown = accept_the_loss_of_deletions(new_cluster)
+    unreadable = sum(each(lambda path: graz.s3("GET", path).status not in (200, 404), shown))
+    assert not unreadable, f"{unreadable} of 60 deleted objects are back and cannot be read"
+
+
+@slow
+def test_an_object_that_accept_loss_leaves_without_bytes_is_reported_and_can_be_deleted(new_cluster):
+    graz, paths, shown = accept_the_loss_of_deletions(new_cluster)
+    cluster = graz.cluster
     statuses = each(lambda path: graz.s3("GET", path).status, need(shown, "revived objects"))
     assert set(statuses) == {503}
     assert sorted(f"/photos/{key}" for key in texts(done(graz.s3("GET", "/photos?list-type=2")), "Key")) == sorted(

@@ -4,7 +4,8 @@ import os
 import subprocess
 import time
 
-from harness import Node, eventually, need, with_control
+from harness import Node, eventually, known_issue, need, slow, with_control
+from steps import entries
 
 
 @with_control
@@ -70,3 +71,25 @@ def test_two_sites_take_the_cluster_back_from_a_thief_who_stays(new_cluster):
     assert eventually(lambda: all(node.status().get("safety") == "safe" for node in honest), 120), lyon.headline()
     lyon.stop()
     assert eventually(lambda: not fresh.wrong_reads(objects), 30)
+
+
+@slow
+@known_issue(71, "the honest nodes keep")
+@with_control
+def test_a_thiefs_move_does_not_erase_the_honest_copies_at_once(new_cluster, control):
+    """porto moves every partition to itself and two nodes of the thief's. In the control one of those stays off, so the move cannot end."""
+    cluster = new_cluster(tuning='collection_delay = "3s"')
+    lyon, gent, porto = cluster.nodes
+    objects = lyon.store("wedding", 40, 100)
+    dens = [join(porto, zone) for zone in ("den", "lair")]
+    need(eventually(lambda: len(lyon.status()["nodes"]) == 5, 60), "lyon to hear of both")
+    if control:
+        dens[1].stop()
+    for node in lyon, gent:
+        need(porto.cli("layout", "remove", node.status()["node_id"]), "a removal to be staged")
+    need(eventually(lambda: porto.cli("layout", "apply", "--yes"), 60), "the thief's layout")
+
+    def kept():
+        return len({entry["key"] for node in (lyon, gent) for entry in entries(node)})
+
+    assert not eventually(lambda: kept() < len(objects), 60), f"the honest nodes keep {kept()} of {len(objects)} objects"

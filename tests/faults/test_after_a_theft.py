@@ -1,0 +1,117 @@
+"""The guides' steps after the theft of a key or of a disk."""
+
+import base64
+import os
+import re
+import subprocess
+import time
+from pathlib import Path
+from xml.etree import ElementTree
+
+from absences import id_of
+from blake3 import blake3
+from harness import eventually, known_issue, need, slow, with_control
+from iam_calls import call, key_in
+from locks import default_of
+from passkeys import allow_passkeys, encoded, invited_member
+from steps import FOUR_SITES, done, kill, texts
+
+GUIDE = Path(__file__).parents[2] / "docs" / "members.md"
+
+
+def versions_and_markers(node, bucket):
+    """The kind, key and id of each version and marker."""
+    root = ElementTree.fromstring(done(node.s3("GET", f"/{bucket}?versions")).body)
+    need(root.findtext("{*}IsTruncated") == "false", "one page of versions")
+    found = ((item.tag.split("}")[-1], item.findtext("{*}Key"), item.findtext("{*}VersionId")) for item in root)
+    return [item for item in found if item[1]]
+
+
+@slow
+@known_issue(370, "the guide's rescue failed|the rescued repository is damaged")
+@with_control
+def test_the_guide_rescues_a_protected_backup_whatever_the_thief_deletes(lyon, tmp_path, control):
+    """A backup with versioning has been pruned, and is then protected. The thief does as in the guide's drill, but
+    spares the old versions under `index/`. The member runs the guide's commands, which are read from the guide."""
+    key, address, bucket = lyon.cluster.key, f"http://127.0.0.1:{lyon.port}", "ada-drill"
+    remote = {"TYPE": "s3", "PROVIDER": "Other", "ENV_AUTH": "true", "ENDPOINT": address}
+    env = {f"RCLONE_CONFIG_COBBLE_{name}": value for name, value in remote.items()}
+    env |= {"AWS_ACCESS_KEY_ID": key.access_key, "AWS_SECRET_ACCESS_KEY": key.secret_key, "AWS_ENDPOINT_URL": address}
+    env |= {
+        "AWS_DEFAULT_REGION": "us-east-1",
+        "RESTIC_PASSWORD": "a phrase",
+        "HOME": str(tmp_path),
+        "PATH": os.environ["PATH"],
+    }
+
+    def shell(script):
+        return subprocess.run(
+            ["bash", "-ec", script], cwd=tmp_path, env=env, capture_output=True, text=True, timeout=120
+        )
+
+    (photos := tmp_path / "photos").mkdir()
+    for number in range(20):
+        (photos / f"{number}.jpg").write_bytes(os.urandom(50_000))
+    done(lyon.s3("PUT", f"/{bucket}", headers={"x-cobble-versioning": "Enabled"}))
+    restic = f"restic --no-cache -r s3:{address}/{bucket}"
+    ran = shell(f"{restic} init; {restic} backup photos; rm photos/1*; {restic} backup photos")
+    need(ran.returncode == 0, f"backups: {ran.stderr}")
+    need(shell(f"{restic} forget --keep-last 1 --prune --max-unused 0").returncode == 0, "a prune")
+    done(lyon.s3("PUT", f"/{bucket}?object-lock", default_of(30), {"x-amz-bucket-object-lock-token": "rolling"}))
+    time.sleep(2)
+    env["BEFORE"] = time.strftime("%FT%TZ", time.gmtime())
+    time.sleep(2)
+
+    for name in texts(lyon.s3("GET", f"/{bucket}?list-type=2"), "Key"):
+        done(lyon.s3("DELETE", f"/{bucket}/{name}"))
+    for kind, name, version in reversed(versions_and_markers(lyon, bucket)):  # Oldest first, as a batch does.
+        if control or kind == "DeleteMarker" or not name.startswith("index/"):
+            lyon.s3("DELETE", f"/{bucket}/{name}?versionId={version}")
+
+    blocks = re.findall(r"```sh\n(.*?)```", GUIDE.read_text(), re.S)
+    rescue = shell(need([block for block in blocks if "rescued-repository" in block], "the guide's rescue")[0])
+    assert rescue.returncode == 0, f"the guide's rescue failed: {rescue.stderr[-300:]}"
+    assert shell("diff -r photos rescued/photos").returncode == 0
+    # A restore may miss the stale index by luck. A check does not.
+    check = shell("restic -r rescued-repository --no-lock --no-cache check")
+    assert check.returncode == 0, f"the rescued repository is damaged: {check.stderr[-300:]}"
+
+
+@slow
+@known_issue(374, "he is signed in")
+@with_control
+def test_a_stolen_disk_and_an_old_answer_of_a_passkey_sign_nobody_in_after_the_guides_steps(new_cluster, control):
+    """A thief has porto's files, and has seen one sign-in. The operators expel porto and replace every key. He then
+    sends that answer again, under a ticket that he has sealed himself, or in the control under the old one."""
+    cluster = new_cluster(zones=FOUR_SITES)
+    lyon, _, porto, _ = cluster.nodes
+    allow_passkeys(cluster)
+    passkey, ada = invited_member(lyon, "ada")
+    done(lyon.s3("PUT", "/ada", key=ada))
+    proof = passkey.answer(call(porto, None, "BeginSignIn"))
+    seen = key_in(call(porto, None, "SignIn", **proof))
+    time.sleep(3)
+    kill(porto)
+    ticket = base64.urlsafe_b64decode(proof["Ticket"] + "==")
+    tag = lambda key, dated: blake3(b"sign in\0" + dated, key=key).digest()
+    files = [file.read_bytes() for file in (porto.dir / "meta").rglob("*") if file.is_file()]
+    near = {
+        file[name.end() + at :][:32]
+        for file in files
+        for name in re.finditer(b"seal of challenges", file)
+        for at in range(100)
+    }
+    keys = [key for key in near if len(key) == 32 and tag(key, ticket[32:]) == ticket[:32]]
+    need(
+        lyon.cli("expel", id_of(porto), "--yes") and eventually(lambda: lyon.cli("layout", "apply", "--yes"), 30),
+        "steps 1 and 3",
+    )
+    need(eventually(lambda: lyon.cli("key", "rotate", "--all", "--overlap", "0s", "--json"), 30), "step 4")
+    need(lyon.s3("GET", "/ada", key=seen).status == 403, "the sign-in that he saw to have ended")
+    done(lyon.s3("PUT", "/ada/diary", b"written after the theft", key=key_in(passkey.sign_in(lyon))))
+    if keys and not control:
+        # The state ends with its timeout. With another one he need not wait 20 minutes, until the answer is forgotten.
+        dated = (time.time_ns() // 1000).to_bytes(8, "big") + ticket[40:-4] + bytes([ticket[-4] ^ 1]) + ticket[-3:]
+        proof["Ticket"] = encoded(tag(keys[0], dated) + dated)
+    reply = call(lyon, None, "SignIn", **proof)
+    assert reply.status == 403, f"he is signed in, and reads {lyon.s3('GET', '/ada/diary', key=key_in(reply))}"

@@ -1,0 +1,176 @@
+"""Data disks that hang, and nodes that are to get rid of a bad one."""
+
+import json
+import os
+import subprocess
+import threading
+import time
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
+
+from absences import id_of
+from data_disks import QUICK_COLLECTION, BadDisk, packed
+from harness import eventually, known_issue, need, slow, with_control
+from injector import hold_the_same
+from steps import FOUR_SITES, doctors_findings, entries, kill, run
+
+
+@slow
+@known_issue(433, "after 60 s porto has")
+@with_control
+def test_a_site_catches_up_from_the_sound_replica_while_the_third_has_a_hung_disk(new_cluster, control):
+    """porto misses 3,000 small photos. When it returns, gent's data disk hangs, or in the control answers with
+    errors."""
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    disk = BadDisk(gent, gent.dir / "blocks")
+    gent.restart()
+    porto.stop()
+    lyon.store("photo", 3000, 17_000)
+    time.sleep(5)
+    disk.set("errors" if control else "hangs")
+    porto.start()
+    has = lambda node: packed(node.dir / "blocks") // 20480
+    assert eventually(lambda: has(porto) >= 3000, 60), f"after 60 s porto has {has(porto)} of lyon's {has(lyon)} blocks"
+
+
+def two_data_disks(node, cleanup):
+    """All of the node's blocks go to two further disks of one size."""
+    folders = []
+    for name in ("second", "third"):
+        (mount := node.cluster.root / name).mkdir()
+        run("mount", "-t", "tmpfs", "-o", "size=300m,mode=700", "disk", mount)
+        cleanup.callback(subprocess.run, ["umount", "--recursive", "--lazy", mount])
+        (folder := mount / "cobble").mkdir()
+        need(node.cli("disk", "add", folder), "a further disk")
+        folders.append(folder)
+    need(node.cli("disk", "drain", node.dir / "blocks"), "the first disk to take no blocks")
+    return folders
+
+
+@slow
+@known_issue(433, "45 s later gent lacks")
+@with_control
+def test_a_node_refills_after_its_hung_disk_is_let_go_by_force(new_cluster, control):
+    """One of gent's two data disks hangs during uploads, or in the control answers with errors."""
+    cluster = new_cluster(partitions=64)
+    lyon, gent, _ = cluster.nodes
+    with ExitStack() as cleanup:
+        bad, _ = two_data_disks(gent, cleanup)
+        disk = BadDisk(gent, bad)
+        gent.restart()
+        lyon.store("before", 60, 300_000)
+        need(eventually(lambda: hold_the_same(cluster.nodes), 60) and packed(bad), "blocks on that disk")
+        disk.set("errors" if control else "hangs")
+        lyon.store("during", 60, 300_000)
+        time.sleep(12)
+        need(gent.cli("disk", "drain", bad, "--force"), "the disk to be let go")
+        is_whole = eventually(cluster.is_whole, 45)
+        missing = sum(entry["blocks_missing"] for entry in entries(gent))
+        assert is_whole and not missing, f"45 s later gent lacks {missing} of 120 blocks. {lyon.headline()}"
+
+
+@slow
+@known_issue(433, "gent still lacks")
+@with_control
+def test_a_hung_disk_that_is_let_go_by_force_is_refilled(new_cluster, control):
+    """Gent keeps its blocks on a second disk, which hangs, except in the control."""
+    cluster = new_cluster()
+    lyon, gent, _ = cluster.nodes
+    disk = cluster.root / "second"
+    disk.mkdir()
+    bad = BadDisk(gent, disk)
+    gent.restart()
+    need(gent.cli("disk", "add", disk) and gent.cli("disk", "drain", gent.dir / "blocks"), "a second disk")
+    lyon.store("before", 20, 200_000)
+    need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
+    if not control:
+        bad.set("syncs_hang")
+    lyon.store("meanwhile", 20, 200_000)
+    time.sleep(12)
+    need(gent.cli("disk", "add", gent.dir / "blocks") and gent.cli("disk", "drain", disk, "--force"), "the disk to go")
+    lyon.store("after", 20, 200_000)
+    lacking = lambda: sum(json.loads(line)["blocks_missing"] for line in gent.cli("inspect", "entries").splitlines())
+    assert eventually(lambda: hold_the_same(cluster.nodes), 45), (
+        f"gent still lacks {lacking()} of 60 blocks. {lyon.headline()}"
+    )
+
+
+@slow
+@known_issue(433, "nobody is told")
+@with_control
+def test_a_sites_contact_is_told_of_a_data_disk_that_hangs(new_cluster, control):
+    """In the control it is the disk of meta/ that hangs. The contact's ntfy server runs here."""
+    cluster, messages = new_cluster(tuning='contact_after = "8s"'), []
+    lyon, gent, _ = cluster.nodes
+
+    class Ntfy(BaseHTTPRequestHandler):
+        def do_POST(self):
+            messages.append(self.rfile.read(int(self.headers["Content-Length"])))
+            self.send_response(204)
+            self.end_headers()
+
+    with HTTPServer(("127.0.0.1", 8065), Ntfy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        need(lyon.cli("settings", "set", "site.gent.ntfy=http://127.0.0.1:8065/gent"), "a contact")
+        disk = BadDisk(gent, gent.dir / ("meta" if control else "blocks"))
+        gent.restart()
+        disk.set("syncs_hang")
+        upload = lambda: gent.s3("PUT", f"/photos/{time.monotonic()}", os.urandom(200_000))
+        need(eventually(lambda: upload() and "unable to" in lyon.headline(), 40), "`status` to notice")
+        eventually(lambda: upload() and messages, 35)
+        server.shutdown()
+    assert messages, f"nobody is told. {lyon.headline()} `doctor` finds {doctors_findings(lyon)}"
+
+
+def exit_code(node, seconds, *args):
+    """None if the command had to be interrupted."""
+    command = [os.environ["COBBLE"], *map(str, args), "--dir", node.dir]
+    try:
+        return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=seconds).returncode
+    except subprocess.TimeoutExpired:
+        return None
+
+
+@slow
+@known_issue(564, "`drain --force` and `add` ended with")
+@with_control
+def test_a_hung_disk_can_be_let_go_after_a_plain_drain_was_tried(new_cluster, control):
+    """A data disk hangs. The operator first tries a plain drain, except in the control, and then `--force`."""
+    cluster = new_cluster()
+    lyon, gent, _ = cluster.nodes
+    old, new = cluster.root / "old", cluster.root / "new"
+    old.mkdir()
+    new.mkdir()
+    disk = BadDisk(gent, old)
+    gent.restart()
+    need(gent.cli("disk", "add", old), "a second disk")
+    lyon.store("photo", 20, 100_000)
+    disk.set("syncs_hang")
+    if not control:
+        exit_code(gent, 5, "disk", "drain", old)
+    codes = exit_code(gent, 20, "disk", "drain", old, "--force"), exit_code(gent, 10, "disk", "add", new)
+    assert codes == (0, 0), f"`drain --force` and `add` ended with {codes}. {gent.cli('disk', 'list')}"
+
+
+@slow
+@known_issue(436, "keep it running")
+@with_control
+def test_a_removed_node_with_a_dead_data_disk_becomes_safe_to_stop(new_cluster, control):
+    """graz's data disk dies, except in the control, and the operator removes the node."""
+    cluster = new_cluster(zones=FOUR_SITES, tuning=QUICK_COLLECTION)
+    lyon, *_, graz = cluster.nodes
+    disk = BadDisk(graz, graz.dir / "blocks")
+    graz.restart()
+    objects = graz.store("photo", 20, 300_000)
+    need(eventually(lambda: packed(graz.dir / "blocks") > 5e6, 30), "blocks on graz")
+    time.sleep(3)
+    if not control:
+        disk.set("errors")
+        need(eventually(lambda: lyon.status()["safety"] != "safe", 30), "the disk to be noticed")
+    need(lyon.cli("layout", "remove", id_of(graz)) and lyon.cli("layout", "apply", "--yes"), "a new layout")
+    need(eventually(lambda: lyon.status()["moving_partitions"] == 0, 60), "the move to end")
+    is_safe = eventually(lambda: "safe to stop" in lyon.cli("status"), 30)
+    assert is_safe, [line for line in lyon.cli("status").splitlines() if "graz" in line]
+    kill(graz)
+    assert not lyon.wrong_reads(objects)

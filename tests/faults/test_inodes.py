@@ -1,0 +1,59 @@
+"""A disk on which another program has used up the inodes."""
+
+import os
+import subprocess
+import time
+from contextlib import contextmanager, suppress
+
+from harness import each, eventually, known_issue, need, slow, with_control
+from injector import findings
+from steps import failures, kill, run
+
+
+@contextmanager
+def on_a_disk_with_few_inodes(node):
+    node.stop()
+    node.dir.rename(folder := node.cluster.root / "folder")
+    node.dir.mkdir()
+    run("mkfs.ext4", "-q", "-N", 2000, "-d", folder, image := node.cluster.root / "image", "3G")
+    run("mount", "-o", "loop", image, node.dir)
+    try:
+        node.dir.chmod(0o700)
+        node.start()
+        need(eventually(node.cluster.is_whole, 60), f"{node.zone} to count on its new disk")
+        yield
+    finally:
+        kill(node)
+        subprocess.run(["umount", node.dir])
+
+
+def fill_up(folder, with_bytes):
+    """As another program on that disk would."""
+    with suppress(OSError):
+        while not with_bytes:
+            (folder / os.urandom(8).hex()).touch()
+    for size in (1 << 28, 1 << 24, 1 << 20) if with_bytes else ():
+        with suppress(OSError), (folder / os.urandom(8).hex()).open("wb") as file:
+            for step in range(1000):
+                os.posix_fallocate(file.fileno(), step * size, size)
+
+
+@slow
+@known_issue(347, "without porto, of 20 uploads")
+@with_control
+def test_no_site_is_called_expendable_beside_a_disk_without_inodes(new_cluster, control):
+    """Another program uses up the inodes of gent's disk, or in the control its bytes. Uploads then fill the open
+    pack."""
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    with on_a_disk_with_few_inodes(gent):
+        (junk := gent.dir / "junk").mkdir()
+        fill_up(junk, with_bytes=control)
+        lyon.store("film", 30, 3_000_000)
+        time.sleep(15)
+        if not eventually(lambda: lyon.status()["safety"] == "safe", 10):
+            return
+        said = lyon.headline(), [it["name"] for it in findings(lyon)], gent.cli("disk", "list").split()[-6:]
+        porto.stop()
+        failed = failures(each(lambda number: lyon.s3("PUT", f"/photos/new{number}", os.urandom(300_000)), range(20)))
+        assert not failed, f"without porto, of 20 uploads {failed}. Before that: {said}"

@@ -1,0 +1,23 @@
+"""Listings of versions whose keys change between two pages."""
+
+from urllib.parse import quote
+
+from harness import each, known_issue, with_control
+from steps import answered, done, put, set_versioning, texts
+
+
+@known_issue(345, "the two pages show")
+@with_control
+def test_a_listing_shows_a_null_version_that_is_replaced_between_its_pages(lyon, control):
+    """A key has a null version and two newer ones, and versioning is suspended. After the first page of two it is
+    written again. In the control that page ends before the key."""
+    put(lyon, "/photos/notes")
+    done(answered(lambda: set_versioning(lyon, "Enabled")))
+    each(lambda path: put(lyon, path), ["/photos/notes"] * 2 + ["/photos/agenda"] * (2 if control else 0), 1)
+    done(answered(lambda: set_versioning(lyon, "Suspended")))
+    first = lyon.s3("GET", "/photos?versions&max-keys=2")
+    put(lyon, "/photos/notes", b"newer")
+    [key], [version] = texts(first, "NextKeyMarker"), texts(first, "NextVersionIdMarker")
+    second = lyon.s3("GET", f"/photos?versions&key-marker={key}&version-id-marker={quote(version, safe='')}")
+    ids = texts(first, "VersionId") + texts(second, "VersionId")
+    assert ids.count("null") == 1, f"the two pages show {ids}"

@@ -1,0 +1,95 @@
+"""Revoked keys, where a cut goes through a site or two partial cuts meet."""
+
+import json
+import subprocess
+import time
+from collections import Counter
+from contextlib import contextmanager
+
+from botocore.credentials import Credentials
+from harness import each, eventually, known_issue, need, slow, with_control
+
+ROUTER = "198.51.100.1"
+
+
+def nft(name, hook, rules):
+    subprocess.run(
+        ["nft", f"table ip {name} {{ chain it {{ type filter hook {hook} priority 0; {rules} }}; }}"], check=True
+    )
+
+
+def ports(nodes):
+    return "{" + ",".join(str(node.port + 2) for node in nodes) + "}"
+
+
+@contextmanager
+def apart(*pairs):
+    """No packet passes between the two groups of each pair. Clients still reach them all."""
+    ways = [way for these, those in pairs for way in ((these, those), (those, these))]
+    nft("apart", "input", "".join(f"udp sport {ports(a)} udp dport {ports(b)} drop;" for a, b in ways))
+    yield
+    subprocess.run(["nft", "delete table ip apart"], check=True)
+
+
+def put_behind_routers(*nodes):
+    """Others see them at an address that is not their own, so they are nobody's relay."""
+    subprocess.run(["ip", "address", "add", f"{ROUTER}/32", "dev", "lo"], check=True)
+    nft(
+        "routers",
+        "output",
+        f"ip daddr {ROUTER} ip daddr set 127.0.0.1; udp sport {ports(nodes)} ip saddr set {ROUTER};",
+    )
+    for node in nodes:
+        node.restart()
+    hidden = lambda: sum("via:" in str(row["addresses"]) for row in nodes[0].status()["nodes"])
+    need(eventually(lambda: hidden() == len(nodes), 60), "the nodes to notice their routers")
+
+
+def new_key(node, *args):
+    made = json.loads(need(node.cli("key", "create", *args, "--json"), "a key"))
+    return Credentials(made["access_key_id"], made["secret_access_key"])
+
+
+@slow
+@known_issue(373, "sent after its revocation")
+@with_control
+def test_a_node_that_reaches_one_other_site_obeys_no_revoked_key(new_cluster, control):
+    """One of gent's nodes reaches only porto. Porto reaches both of gent's nodes, and in the control also lyon.
+    Only lyon can be reached from outside, so no other node is a relay."""
+    cluster = new_cluster(zones=("lyon", "gent", "gent", "porto"), delays_ms=(20, 20, 20, 20))
+    lyon, gent, stray, porto = cluster.nodes
+    keys = [new_key(lyon, f"guest{number}") for number in range(10)]
+    for key in keys:
+        need(lyon.cli("bucket", "grant", "photos", key.access_key, "--write"), "a grant")
+    objects = lyon.store("diary", 16, 100)
+    put_behind_routers(gent, stray, porto)
+    time.sleep(8)
+    with apart(([stray], [lyon, gent]), *([] if control else [([lyon], [porto])])):
+        time.sleep(15)
+        read = each(lambda path: stray.s3("GET", path).status == 200 and path, objects)
+        path, got = need([path for path in read if path], "an object that it can read")[0], []
+        for key in keys:
+            if lyon.cli("key", "revoke", key.access_key):  # Lyon has a quorum of about half of the accounts.
+                got.append(stray.s3("PUT", path, b"defaced", key=key).status)
+            time.sleep(0.7)
+    assert 200 not in got, f"a PUT with each key, sent after its revocation had succeeded, got {got}"
+
+
+@slow
+@known_issue(373, "10 s after its revocation")
+@with_control
+def test_no_side_of_a_cut_through_a_site_obeys_a_revoked_key(new_cluster, control):
+    """One of porto's two nodes is on gent's side of a cut. In the control both are on lyon's."""
+    cluster = new_cluster(zones=("lyon", "gent", "porto", "porto"))
+    lyon, gent, porto, second = cluster.nodes
+    stolen = new_key(lyon, "laptop", "--account", "photos")
+    objects = lyon.store("diary", 20, 100)
+    time.sleep(5)
+    island = [gent] if control else [gent, second]
+    with apart((island, [node for node in cluster.nodes if node not in island])):
+        time.sleep(15)
+        # Only one side has a quorum of the account's register.
+        other = next((b for a, b in ((lyon, gent), (gent, lyon)) if a.cli("key", "revoke", stolen.access_key)), None)
+        time.sleep(10)
+        got = Counter(each(lambda path: other.s3("DELETE", path, key=stolen).status, objects if other else [], 20))
+    assert not got[204], f"10 s after its revocation, the key's DELETEs get {dict(got)} at {other.zone}"
