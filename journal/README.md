@@ -142,6 +142,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-01-folders.md](bug-01-folders.md): a listing left out a folder whose own key had been deleted
 - [bug-305-319-310-given-up-requests.md](bug-305-319-310-given-up-requests.md): requests that were given up undid later writes, since guesses decided whether to ask their clients
 - [bug-307-failed-writes-on-slow-lines.md](bug-307-failed-writes-on-slow-lines.md): a write that got an error undid later ones, behind a full downlink
+- [bug-337-upload-dated-before-its-predecessor.md](bug-337-upload-dated-before-its-predecessor.md): a cache got 304 for an upload in parts that had replaced its copy
 - [bug-02-given-up-requests.md](bug-02-given-up-requests.md): a request that its client had given up undid later writes
 - [bug-03-uploads-once.md](bug-03-uploads-once.md): a multipart upload could take effect twice, or after its abort
 - [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between

@@ -191,7 +191,7 @@ impl<'a> Completion<'a> {
         let changed = seen.summary().map(|it| it.modified).max(stamped);
         self.head.began.get_or_insert(Began { date, is_ambiguous: false }).is_ambiguous |=
             changed.is_some_and(|changed| changed.seconds() >= date.seconds());
-        self.head.modified = Some(objects.times().await?.latest());
+        self.head.modified = Some(objects.times().await?.of_new_objects());
         if *self.references.key() != seen.place {
             self.references = Box::pin(self.references.redirect(seen.place.clone())).await?.into();
         }

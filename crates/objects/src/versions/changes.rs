@@ -126,7 +126,8 @@ impl Objects {
         (new, claims): (&Version, Claims<'_>),
     ) -> Result<Attempt<(Option<Summary>, bool)>> {
         // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
-        let now = if rule("version_is_dated_by_the_later_time") { self.times().await?.latest() } else { self.now() };
+        let now =
+            if rule("version_is_dated_by_the_later_time") { self.times().await?.of_new_objects() } else { self.now() };
         let mut new = Version { head: Head { modified: Some(now), ..new.head.clone() }, ..new.clone() };
         let settings = self.settings_to_add(seen, &new).await?;
         if settings.versioning.is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {

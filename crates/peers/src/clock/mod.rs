@@ -128,10 +128,17 @@ impl Times {
         if self.contested.since(self.passed) < JUMP { other_half } else { self.median }
     }
 
+    /// The date of a new object. One that carries none has its stamp's, which may be up to a second ahead, so all others
+    /// follow such a lead too. Beyond that it fades, so that two nodes agree even where only one of them trusts its stamps.
+    pub fn of_new_objects(self) -> Date {
+        let lead = self.stamp.map_or(Duration::ZERO, |stamp| stamp.since(self.latest()));
+        self.latest() + lead.min((2 * AGREEMENT).saturating_sub(lead))
+    }
+
     /// The date that a new object must carry, unless its stamp is sure to be as good.
     pub fn date_beside_stamp(self) -> Option<Date> {
         let is_as_good = self.stamp.is_some_and(|stamp| stamp.abs_diff(self.latest()) < AGREEMENT);
-        (!is_as_good && rule("doubtful_stamp_is_no_date")).then(|| self.latest())
+        (!is_as_good && rule("doubtful_stamp_is_no_date")).then(|| self.of_new_objects())
     }
 }
 
