@@ -76,9 +76,12 @@ A request that is merely slow, or has no date, must be served if nothing is newe
 - Each lost ballot costs a probe, and most clients can take nine (it was seven). So a change that keeps losing gets 503 sooner than before.
 - A batch of deletions that takes over about 5 s gets a `100 Continue`. It was 10 s at the least.
 - A change of settings from a client over 100 ms away cannot ride in another's ballot, and waits for its own.
+- A PUT of one block that is probed takes its look before the block leaves. If its right ends just then, it can get 503 in place of 403.
 - Behind a proxy, a request that waits for 3 s while its key is written gets 503, though its client may be there.
 
 ## Tests
 
 `tests/faults/test_broken_lines.py`, `test_proxies.py` and `test_failed_writes_on_slow_lines.py`; the scenario `a_probe_adds_no_trip_between_sites`; the unit tests of `presence`.
 `testing/proofs/src/given_up.rs` has moves, buckets that are made again, jumps, lagging gateways and a proxy. It finds each failure of the old rule, and shows that each remaining window is real.
+
+The checker that had found the 80 lost writes was run again with new seeds, once in each of the three scenarios that had shown them and in four others. It found no write undone.

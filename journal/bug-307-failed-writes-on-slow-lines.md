@@ -29,9 +29,10 @@ A node whose heartbeats to most sites all take over half a second *to get there*
 **While format 7 is in force,** nothing is shared or reserved, and a node that restarts with a slow clock stamps below a failed write. Nodes of 0.3 cannot witness a time, and any node may go back to 0.3 until the switch.
 A reservation alone would be worse: the restarted node would lead the others by minutes, and its own failed writes would undo theirs. An upgrade from 0.4 is not affected.
 
-**By reading, and without a test:** one node speaks for its site. If a site's nodes do not hear each other, one of them can hold a lease and have missed a jump that the other has witnessed.
+**One node speaks for its site.** If a site's nodes do not hear each other, one of them can hold a lease and have missed a jump that the other has witnessed.
+The simulator shows it with two nodes in each site, where one of each gets no heartbeat through to the other three. No fix was tried. It would need leases from most of each site's nodes, and so many more heartbeats.
 
 ## Tests
 
 The scenario `nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line`, which fails without the rule; the two slow tests with a full downlink in `tests/faults/test_failed_writes_on_slow_lines.py`; and the unit tests of `stamps`.
-`test_nor_during_an_upgrade` is marked.
+`test_nor_during_an_upgrade` and `nor_when_only_half_of_each_sites_nodes_have_heard_of_it` are marked.

@@ -237,6 +237,16 @@ def test_a_request_that_was_given_up_undoes_no_later_write_on_a_connection_that_
     check_late_requests(lyon, gent, 15, lines=list(opened))
 
 
+def test_nor_does_one_that_was_sent_ahead_of_the_last_answer(new_cluster):
+    lyon, gent, _ = new_cluster().nodes
+    lines = [connect(lyon) for _ in STORIES]
+    requests = [wire(lyon, "HEAD", "/photos") + request for request in given_up(lyon, presigned)]
+    time.sleep(2)
+    write_later(gent)
+    arrive_late(lines, requests)
+    check_that_nothing_is_undone(gent)
+
+
 def test_nor_on_a_line_that_broke_before_the_last_packet_of_its_handshake(new_cluster):
     """To the node the connection is new when the request comes, which has no date."""
     lyon, gent, _ = new_cluster().nodes

@@ -77,9 +77,10 @@ def test_a_put_that_full_disks_refused_undoes_no_later_deletion_through_such_a_s
     assert not wrong, f"deleted objects are back: {wrong}"
 
 
-def check_unanswered_writes(cluster, end):
+def check_unanswered_writes(cluster, clock_ahead, end):
     """PUTs at lyon get no answer, since their client hangs up or the node is killed. 20 ms later gent gets the next."""
     lyon, gent, porto = cluster.nodes
+    restarted_on_a_machine(lyon).shift_clock(clock_ahead)
     paths = [f"/photos/k{number}" for number in range(20)]
     each(lambda path: put(gent, path, b"first"), paths)
     time.sleep(10)
@@ -105,18 +106,11 @@ SLOW_UPLINK = (290, 5, 5)  # Round trips to lyon take 300 ms, nearly all on its 
 
 @pytest.mark.parametrize("end", ["hang_up", "crash"])
 def test_a_write_without_an_answer_undoes_no_later_one_if_its_nodes_clock_is_a_second_ahead(new_cluster, end):
-    cluster = new_cluster(delays_ms=SLOW_UPLINK)
-    restarted_on_a_machine(cluster.nodes[0]).shift_clock(1)
-    check_unanswered_writes(cluster, end)
+    check_unanswered_writes(new_cluster(delays_ms=SLOW_UPLINK), 1, end)
 
 
 @slow
 @known_issue(310, "later writes were undone", by_chance=True)
 @with_control
 def test_nor_if_that_clock_is_ahead_by_less_than_a_round_trip(new_cluster, control):
-    lyon = new_cluster(delays_ms=SLOW_UPLINK).nodes[0]
-    [library] = need(list(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1")), "libfaketime")
-    lyon.env |= {"LD_PRELOAD": f"{lyon.env['LD_PRELOAD']} {library}", "FAKETIME": "+0" if control else "+0.28"}
-    lyon.env |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_DISABLE_SHM": "1"}
-    lyon.restart()
-    check_unanswered_writes(lyon.cluster, "hang_up")
+    check_unanswered_writes(new_cluster(delays_ms=SLOW_UPLINK), 0 if control else 0.28, "hang_up")

@@ -64,6 +64,16 @@ def test_nor_does_one_that_was_held_up_on_its_way_to_the_proxy(lyon, proxy, sign
     check_that_nothing_is_undone(gent)
 
 
+def test_behind_the_guides_proxy_a_put_whose_node_froze_amid_its_body_is_refused_whatever_its_key(lyon, proxy):
+    line, request = proxy(), wire(lyon, "PUT", "/photos/k", b"held up")
+    line.sendall(request[:-1])
+    time.sleep(1)
+    with frozen(lyon):
+        line.sendall(request[-1:])
+        time.sleep(6)
+    assert (status_of(line), held(lyon, "/photos/k")) == (503, 404)
+
+
 def test_a_client_behind_the_guides_proxy_replaces_its_own_object_after_a_pause(lyon, proxy):
     line = proxy()
     for body in (b"one", b"two"):

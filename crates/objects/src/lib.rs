@@ -152,7 +152,7 @@ impl Objects {
     /// How long ago this node's copy of a bucket's record was made.
     pub fn bucket_unchanged_for(&self, name: &str) -> Duration {
         let round = self.cluster.gossip().version(&<Bucket as record::Registered>::register(name));
-        self.known_times().earlier().since(Date::from_micros(round))
+        self.now().since(Date::from_micros(round))
     }
 
     /// Refuses a feature whose records some node may be unable to read.

@@ -182,7 +182,7 @@ impl Pending {
         self.presence.check_connected()?;
         if self.presence.is_doubted() {
             let objects = &self.context.objects;
-            let node_was_away = objects.was_away_since(self.presence.last_piece());
+            let node_was_away = self.presence.silent_since().is_some_and(|since| objects.was_away_since(since));
             let mut commit = Commit { unchanged_for, is_plain, node_was_away };
             for name in self.grounds.lock().iter().flat_map(|grounds| grounds.rights.keys()) {
                 commit.heed_bucket(objects.bucket_unchanged_for(name));

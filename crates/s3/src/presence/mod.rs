@@ -190,7 +190,7 @@ pub(crate) struct Commit {
     pub unchanged_for: Duration,
     /// A plain write holds no turn, and meets no earlier step of its own request.
     pub is_plain: bool,
-    /// Whether this node has been frozen or cut off since [the request's last piece](Presence::last_piece).
+    /// Whether this node has been frozen or cut off since [the client fell silent](Presence::silent_since).
     pub node_was_away: bool,
 }
 
@@ -242,8 +242,9 @@ impl Presence {
         self.note_progress();
     }
 
-    pub(crate) fn last_piece(&self) -> Instant {
-        *self.last_piece.lock()
+    /// Since when a proxy's client has been silent, if that is long.
+    pub(crate) fn silent_since(&self) -> Option<Instant> {
+        Instant::now().checked_sub(self.silence()?.get())
     }
 
     pub(crate) fn note_progress(&self) {
@@ -297,7 +298,8 @@ impl Presence {
         let is_there =
             self.is_there(if commit.is_plain && !is_overtaken { LONG_PROBE_TIMEOUT } else { PROBE_TIMEOUT }).await;
         if is_there && is_overtaken {
-            sleep_until(self.last_piece() + END_FOLLOWS_WITHIN).await;
+            let last_piece = *self.last_piece.lock();
+            sleep_until(last_piece + END_FOLLOWS_WITHIN).await;
         }
         self.check_connected().and(if is_there { Ok(()) } else { Err(Withdrawn::Unconfirmed) })
     }

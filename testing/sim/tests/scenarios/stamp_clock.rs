@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 
 use crate::staging::{YEAR, outsider, set_clocks};
 
@@ -151,6 +151,24 @@ fn nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line() {
             w.restart(a).await;
             w.wait(30).await;
             assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
+        })
+    });
+}
+
+/// Known issue 307.
+#[test]
+fn nor_when_only_half_of_each_sites_nodes_have_heard_of_it() {
+    known_issue(Shows::OnSomeDraws, "a write that had failed replaced one", || {
+        Setup { nodes_per_site: 2, fast_writes: true, partitions: 1, ..Setup::default() }.run(async |w| {
+            w.wait(15).await;
+            let replicas = w.replicas("k");
+            let others = w.nodes_except(&replicas);
+            let from_others = others.iter().copied().fold(Calls::named("Heartbeat"), Calls::from);
+            let _deaf = w.net().lose(replicas.into_iter().fold(from_others, Calls::to));
+            set_clocks(w, &replicas, 120).await;
+            set_clocks(w, &replicas, 0).await;
+            fail(w).await;
+            write_later(w, *others.iter().find(|&&node| w.site_of(node) == w.site_of(replicas[1])).unwrap()).await;
         })
     });
 }
