@@ -4,7 +4,7 @@ import http.client
 import json
 
 import pytest
-from harness import make_certificate, s3_client
+from harness import make_certificate, s3_client, wait_for
 from wire import read, refused, send
 
 
@@ -31,18 +31,20 @@ def test_only_one_site_may_embed_a_picture(cluster, s3, bucket):
     assert stranger_gets(cluster, bucket) == 403
 
 
-def test_only_one_address_may_read(cluster, s3, bucket):
-    def status_from(address):
-        node = cluster.nodes[0]
-        connection = http.client.HTTPConnection(node.host, node.s3_port, source_address=(address, 0))
-        connection.request("GET", f"/{bucket}/k", headers={"X-Forwarded-For": "127.0.0.9"})
-        return connection.getresponse().status
+def status_from(cluster, bucket, address, headers):
+    node = cluster.nodes[0]
+    connection = http.client.HTTPConnection(node.host, node.s3_port, source_address=(address, 0))
+    connection.request("GET", f"/{bucket}/k", headers=headers)
+    return connection.getresponse().status
 
+
+def test_only_one_address_may_read(cluster, s3, bucket):
+    status = lambda address: status_from(cluster, bucket, address, {"X-Forwarded-For": "127.0.0.9"})
     s3.put_object(Bucket=bucket, Key="k")
     block(s3, bucket, BlockPublicPolicy=True, RestrictPublicBuckets=True)
     at_home = {"Condition": {"IpAddress": {"aws:SourceIp": "127.0.0.8/30"}}}
     s3.put_bucket_policy(Bucket=bucket, Policy=policy(bucket, at_home))
-    assert [status_from("127.0.0.9"), status_from("127.0.0.12")] == [200, 403]
+    assert [status("127.0.0.9"), status("127.0.0.12")] == [200, 403]
     assert not s3.get_bucket_policy_status(Bucket=bucket)["PolicyStatus"]["IsPublic"]
 
 
@@ -58,6 +60,15 @@ def test_a_bucket_can_insist_on_tls(new_cluster, tmp_path):
         with refused("AccessDenied"):
             operation(Bucket=bucket, Key="k")
     assert read(secure, bucket, "k") == b"secret"
+
+
+def test_only_a_named_proxy_is_believed_to_have_ended_tls(cluster, s3, bucket):
+    s3.put_object(Bucket=bucket, Key="k")
+    s3.put_bucket_policy(Bucket=bucket, Policy=policy(bucket, {"Condition": {"Bool": {"aws:SecureTransport": "true"}}}))
+    cluster.nodes[0].cli("settings", "set", "tls_proxies=127.0.0.9")
+    status = lambda address, scheme: status_from(cluster, bucket, address, {"X-Forwarded-Proto": scheme})
+    wait_for("the proxy to be believed", lambda: status("127.0.0.9", "https") == 200)
+    assert [status("127.0.0.9", "http"), status("127.0.0.12", "https")] == [403, 403]
 
 
 def test_a_block_refuses_new_public_rights(s3, bucket):

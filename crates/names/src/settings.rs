@@ -4,7 +4,7 @@
 
 use std::{
     collections::BTreeMap,
-    net::{Ipv4Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, SocketAddr},
     str::FromStr,
 };
 
@@ -37,6 +37,8 @@ pub struct Settings {
     /// With `web.example.org` here, `BUCKET.web.example.org` serves that bucket's website.
     pub website_domains: Vec<String>,
     pub sigv2: bool,
+    /// Those that end TLS. Only their `X-Forwarded-Proto` satisfies a policy's `aws:SecureTransport`.
+    pub tls_proxies: Vec<IpAddr>,
     /// Whether nodes listen on ports 80 and 443, and spread those connections over the site's nodes. What that gains
     /// was not measured. It is off since another program may need those ports, and a domain turns it on. Turn it on by
     /// hand if your own DNS leads to the sites. See `journal/one-name.md`, "Behind the router".
@@ -120,6 +122,7 @@ impl Default for Settings {
             s3_domains: Vec::new(),
             website_domains: Vec::new(),
             sigv2: true,
+            tls_proxies: Vec::new(),
             public_ports: false,
             redirect_to_https: false,
             acme_email: None,
@@ -171,6 +174,7 @@ impl Settings {
             "s3_domains" => self.s3_domains.extend(list(&value, host)?),
             "website_domains" => self.website_domains.extend(list(&value, host)?),
             "sigv2" => self.sigv2 &= flag()?,
+            "tls_proxies" => self.tls_proxies = list(&value, |word| parse(word, "an IP address"))?,
             "public_ports" => self.public_ports = flag()?,
             "redirect_to_https" => self.redirect_to_https = flag()?,
             "acme_email" => self.acme_email = Some(insist(&value, value.contains('@'), "give an e-mail address")?),

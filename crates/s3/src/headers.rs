@@ -57,8 +57,8 @@ pub(crate) fn location(request: &HeaderMap, bucket: &str, key: &str) -> String {
     if names_bucket { format!("{scheme}://{host}/{key}") } else { format!("{scheme}://{host}/{bucket}/{key}") }
 }
 
-/// Set by a proxy that ends TLS, or by this server when it does. It shapes URLs in responses, and answers
-/// `aws:SecureTransport`. A client that lies in it exposes only what it could have fetched over TLS.
+/// Set by a proxy that ends TLS, or by this server when it does. It shapes URLs in responses. Policies
+/// believe it only over TLS, or from a proxy that the settings name.
 pub(crate) const FORWARDED_SCHEME: &str = "x-forwarded-proto";
 
 pub(crate) fn scheme(request: &HeaderMap) -> &'static str {

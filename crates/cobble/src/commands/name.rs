@@ -37,6 +37,7 @@ Keys (a list has commas between its items):
   oidc_client_secret   The secret that goes with it
   oidc_root            A root certificate in PEM, if the provider has no public one
   oidc_sign_up         Whether everybody whom the provider knows gets an account, uninvited [default: false]
+  tls_proxies          The IP addresses of proxies that end TLS, whose X-Forwarded-Proto policies believe
   resolver             The IP:PORT at which members' domains are looked up [default: each machine's own]
   sigv2                Whether the old signature is accepted [default: true]";
 

@@ -1,6 +1,16 @@
 //! Connections: accepting them, bounding what an idle, slow or deaf client can hold, and ending them politely.
 
-use std::{convert::Infallible, io, net::IpAddr, pin::pin, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    net::IpAddr,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use cobble_host::runtime::{expendable, extra_threads};
 use cobble_names::{Arrivals, is_handover};
@@ -31,6 +41,9 @@ const HEAD_TIMEOUT: Duration = Duration::from_secs(100);
 /// Also the longest request head. A body is read in pieces of up to this size.
 const MAX_BUFFER: usize = 64 << 10;
 
+/// An object's 8 KiB of metadata may come in fields of 8 bytes, beside the headers that any request has.
+const MAX_HEADERS: usize = 1024 + 100;
+
 /// The kernel would otherwise hold megabytes for each client that reads nothing. Bytes in flight do not count.
 const MAX_UNSENT: u32 = 128 << 10;
 
@@ -57,6 +70,8 @@ pub(super) struct Client {
     pub is_public: bool,
     pub since: Instant,
     pub line: Arc<Line>,
+    uses_tls: AtomicBool,
+    is_tls_proxy: bool,
 }
 
 impl Client {
@@ -64,7 +79,8 @@ impl Client {
         // Matching it must cost no more than matching a key does.
         let referer =
             text(request, REFERER).map(|referer| referer[..referer.floor_char_boundary(MAX_KEY_BYTES)].into());
-        Source { address: self.ip.to_canonical(), is_secure: scheme(request) == "https", referer }
+        let is_believed = self.is_tls_proxy || self.uses_tls.load(Relaxed);
+        Source { address: self.ip.to_canonical(), is_secure: is_believed && scheme(request) == "https", referer }
     }
 
     async fn unless_evicted<T>(&self, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
@@ -129,7 +145,17 @@ impl Server {
 impl Shared {
     fn admit(&self, ip: IpAddr, is_public: bool, line: Line) -> Arc<Client> {
         let slot = self.context.admission.connect(ip);
-        Arc::new(Client { address: Payer::at(ip), slot, ip, is_public, since: Instant::now(), line: line.into() })
+        let is_tls_proxy = self.context.names.settings().tls_proxies.contains(&ip.to_canonical());
+        Arc::new(Client {
+            address: Payer::at(ip),
+            slot,
+            ip,
+            is_public,
+            since: Instant::now(),
+            line: line.into(),
+            uses_tls: AtomicBool::new(false),
+            is_tls_proxy,
+        })
     }
 
     async fn connect(
@@ -182,6 +208,7 @@ impl Shared {
         stopping: watch::Receiver<()>,
     ) -> io::Result<()> {
         let stream = timeout(HEAD_TIMEOUT, self.shake_hands(stream, client)).await??;
+        client.uses_tls.store(true, Relaxed);
         if stream.get_ref().1.alpn_protocol() == Some(HTTP2) {
             self.converse_in_http2(stream, client, stopping).await
         } else {
@@ -223,7 +250,8 @@ impl Shared {
             })
         });
         let mut builder = http1::Builder::new();
-        builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).max_buf_size(MAX_BUFFER).half_close(true);
+        builder.timer(TokioTimer::new()).header_read_timeout(HEAD_TIMEOUT).half_close(true);
+        builder.max_buf_size(MAX_BUFFER).max_headers(MAX_HEADERS);
         {
             let mut connection = pin!(builder.serve_connection(TokioIo::new(&mut stream), service));
             tokio::select! {
