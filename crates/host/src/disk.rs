@@ -65,6 +65,15 @@ pub type Row = (Bytes, Bytes);
 /// The first byte of the one table whose rows are large (up to tens of KiB) and mostly written in key order.
 pub const LARGE_TABLE: u8 = b'v';
 
+/// The first byte of the table that repeats the head of each large row.
+pub const SMALL_TABLE: u8 = b'e';
+
+/// The key of the small row that goes with a large one: the same partition and name, without the stamp between them.
+pub fn small_row_of(large: &[u8]) -> Option<Vec<u8>> {
+    let [LARGE_TABLE, high, low, rest @ ..] = large else { return None };
+    Some([&[SMALL_TABLE, *high, *low], rest.get(16..)?].concat())
+}
+
 /// The first byte of the table in which a salvage lists what it could not read. Each row is a range within one table:
 /// the rest of its key is the first key, and its value is the end, exclusive. The rows in such a range may be missing,
 /// out of date, or back from deletion. The store reads and writes them as usual, and its user deletes the record.

@@ -50,7 +50,7 @@ fn uncached() -> ReadOptions {
     options
 }
 
-fn visit_places(engine: &Engine, mut visit: impl FnMut(&[u8], Place)) -> Result<(), DiskError> {
+pub fn visit_places(engine: &Engine, mut visit: impl FnMut(&[u8], Place)) -> Result<(), DiskError> {
     let mut options = uncached();
     options.set_readahead_size(CHUNK);
     let mut rows = engine.db.raw_iterator_opt(options);

@@ -206,6 +206,10 @@ impl Engine {
             let mut note = WriteBatch::default();
             note.put(KEPT_ROW, last.to_be_bytes());
             self.write_index(note)?;
+            // If the index is still damaged, the next salvage comes here again.
+            if let Err(error) = super::moved_values::find_again(self) {
+                tracing::warn!("cannot look for values that were moved: {error}");
+            }
         }
         let kept = self.db.get(KEPT_ROW).map_err(|error| self.error(error))?;
         self.files.kept_up_to.store(kept.and_then(|kept| kept.try_into().ok()).map_or(0, u32::from_be_bytes), Relaxed);

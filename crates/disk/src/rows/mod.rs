@@ -13,6 +13,7 @@ mod index;
 mod log;
 mod lookups;
 mod marks;
+mod moved_values;
 pub(crate) mod options;
 mod parity;
 mod patrol;

@@ -9,7 +9,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use cobble_host::{
     DiskError, Row, Rows, Scan,
-    disk::{LARGE_TABLE, Leap},
+    disk::{LARGE_TABLE, Leap, SMALL_TABLE},
 };
 use cobble_model::{
     Content, Key, Layout, PartitionId, Stamp, damage::ALL_NAMES, fast_write::ReplacedStamps, fixture, format::Record,
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 #[repr(u8)]
 pub enum Keyspace {
     /// Partition and name, to [`Head`].
-    Heads = b'e',
+    Heads = SMALL_TABLE,
     /// Partition, stamp and name, to `Option<Content>`.
     Versions = LARGE_TABLE,
     /// Partition, time and id of each entry's item in the Merkle tree, to its name if it is a tombstone.

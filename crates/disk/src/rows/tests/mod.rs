@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, os::unix::fs::FileExt, path::PathBuf, sync::mps
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
+mod moved;
 mod receipts;
 
 use super::{
