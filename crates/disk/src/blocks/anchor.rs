@@ -2,7 +2,7 @@
 //!
 //! A backup may take the index earlier than a pack, which then has holes where the index names blocks. The index
 //! therefore names an empty **anchor** file, with the inode and the time of change that the kernel gave it and no tool
-//! can. The anchor is replaced after blocks have been freed, so an index from before that names one which is gone, or
+//! can. The anchor is replaced before blocks are freed, so an index from before that names one which is gone, or
 //! which a tool has made again.
 //!
 //! Invariant: after any crash the index's anchor is there, since the old one is deleted last.

@@ -120,6 +120,12 @@ impl Shelf {
     }
 
     pub fn renew_anchor(&self) -> io::Result<()> {
+        let _alone = self.end.lock();
+        self.replace_anchor()
+    }
+
+    /// The caller holds `end`.
+    fn replace_anchor(&self) -> io::Result<()> {
         self.index.check_in_place()?;
         self.needs_new_anchor.store(false, Relaxed);
         anchor::renew(&self.root, &self.index).inspect_err(|_| self.needs_new_anchor.store(true, Relaxed))
@@ -319,13 +325,16 @@ impl Shelf {
         let changes = Changes { places, live, ..Changes::default() };
         self.index.commit(&changes, end, !replaced.is_empty())?;
         changes.live.iter().for_each(|(&pack, &bytes)| self.set_live(pack, bytes));
+        if !replaced.is_empty() {
+            // No earlier index may pass for this one once there is a hole. A full disk needs the hole first.
+            let _ = self.replace_anchor();
+        }
         for &place in &replaced {
             let file = File::options().write(true).open(pack::path(&self.root, place.pack));
             if let Err(error) = file.and_then(|file| pack::punch(&file, place)) {
                 self.faults.note(format_args!("cannot free a block in pack {}: {error}", place.pack));
             }
         }
-        self.needs_new_anchor.fetch_or(!replaced.is_empty(), Relaxed);
         changes.live.keys().filter(|&&pack| pack != end.pack).for_each(|&pack| self.delete_if_empty(pack, end));
         Ok(())
     }

@@ -388,6 +388,18 @@ async fn a_copy_lists_no_block_whose_record_is_a_hole_also_after_a_restart() {
 }
 
 #[tokio::test]
+async fn the_anchor_of_an_earlier_index_is_gone_as_soon_as_a_block_is_freed() {
+    let root = TempDir::new().unwrap();
+    let folders = folders(&root, 1);
+    let store = BlockDisks::open(&folders).unwrap();
+    fill(&store, 0..2).await;
+    let mut files = fs::read_dir(&folders[0]).unwrap().flatten();
+    let anchor = files.find(|file| file.file_name().to_string_lossy().starts_with("anchor.")).unwrap().path();
+    store.remove(PARTITION, block(0).0).await.unwrap();
+    assert!(!anchor.exists());
+}
+
+#[tokio::test]
 async fn a_sound_block_under_a_damaged_header_is_still_held_also_in_a_copy() {
     for damage in [&[0xff][..], &[0; 42]] {
         let root = TempDir::new().unwrap();
