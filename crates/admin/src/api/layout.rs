@@ -165,6 +165,15 @@ pub struct Loss {
     pub change: Option<Change>,
 }
 
+/// Numbers of this node's partitions.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ConfirmedFolder {
+    /// It counts in these because of the confirmation.
+    pub released: usize,
+    /// It still does not count in these: a replica is away or empty, or has shown the folder to be old.
+    pub waiting: usize,
+}
+
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct LostNode {
     pub id: String,

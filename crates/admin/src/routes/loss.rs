@@ -10,12 +10,19 @@ use utoipa_axum::routes;
 use super::{Noted, Refusal, Routes, layout, noted};
 use crate::{
     Admin,
-    api::{AcceptLoss, Loss, LostNode},
+    api::{AcceptLoss, ConfirmedFolder, Loss, LostNode},
     words::{counted, short},
 };
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(accept_loss))
+    Routes::new().routes(routes!(accept_loss)).routes(routes!(confirm_folder))
+}
+
+/// Vouches that this node's folder was only moved, and is no backup, so that it counts beside another copy
+#[utoipa::path(post, path = "/layout/confirm-folder", responses((status = OK, body = ConfirmedFolder)))]
+async fn confirm_folder(State(admin): State<Arc<Admin>>) -> Noted<ConfirmedFolder> {
+    let (released, waiting) = admin.cluster.confirm_folder().await?;
+    noted(format!("in {}", counted(released, "partition")), ConfirmedFolder { released, waiting })
 }
 
 /// Lets partitions that have lost two replicas for good go on with what is left

@@ -88,6 +88,7 @@ fn kind_of<'a>(route: &'a str, body: &Value) -> Option<(&'a str, Log, Order)> {
         "layout/together" => ("pair sites", Log::Main, Urgent),
         "layout/apply" => ("apply layout", Log::Main, Urgent),
         "layout/accept-loss" => ("accept loss", Log::Main, Urgent),
+        "layout/confirm-folder" => ("confirm folder", Log::Main, Urgent),
         "upgrade/finish" => ("finish upgrade", Log::Main, Urgent),
         "time/confirm" => ("confirm time", Log::Main, Urgent),
         other => (other, Log::Main, LogFirst),

@@ -258,6 +258,10 @@ impl Cluster {
         Ok(())
     }
 
+    pub async fn confirm_folder(&self) -> Result<(usize, usize)> {
+        Ok(self.table.confirm_folder().await?)
+    }
+
     /// Waits for names at which an accepted loss may have brought back a version whose blocks were let go.
     pub async fn due_for_review(&self) -> BTreeMap<PartitionId, Ranges> {
         let _ = self.table.replica.changes().wait_for(|state| state.due_for_review().next().is_some()).await;

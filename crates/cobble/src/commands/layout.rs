@@ -8,7 +8,11 @@ use cobble_admin::{
 };
 use console::style;
 
-use super::{Consent, Output, loss::Acceptance, say, spinner, table};
+use super::{
+    Consent, Output,
+    loss::{Acceptance, confirm_folder},
+    say, spinner, table,
+};
 
 /// How many of the busiest links a preview names. `--json` has them all.
 const LINKS_SHOWN: usize = 12;
@@ -46,6 +50,8 @@ enum Action {
     Apply(Consent),
     /// Let partitions that have lost two replicas for good go on with what is left
     AcceptLoss(Acceptance),
+    /// Say that this node's folder was only moved, and is no backup. That is needed if two were copied at once
+    ConfirmFolder(Consent),
 }
 
 #[derive(clap::Args)]
@@ -78,6 +84,7 @@ impl Layout {
             }
             Action::Apply(consent) => apply(client, &consent),
             Action::AcceptLoss(acceptance) => acceptance.run(client),
+            Action::ConfirmFolder(consent) => confirm_folder(client, &consent),
         }
     }
 }

@@ -1,9 +1,9 @@
-//! `layout accept-loss`: showing what is lost, and going on without it.
+//! Going on where two replicas may have lost something: by accepting the loss, or by saying that there is none.
 
 use anyhow::Result;
 use cobble_admin::{
     Client,
-    api::{AcceptLoss, Loss, LostNode},
+    api::{AcceptLoss, ConfirmedFolder, Loss, LostNode},
     words::{counted, listed, short},
 };
 
@@ -43,6 +43,17 @@ impl Acceptance {
     }
 }
 
+pub fn confirm_folder(client: &Client, consent: &Consent) -> Result<()> {
+    say("If this node's folder came from a backup, confirming it can lose writes, and bring deleted objects back.")?;
+    consent.ask("Is it the folder with which this node last ran?")?;
+    let ConfirmedFolder { released, waiting } = client.post("layout/confirm-folder", &())?;
+    say(format!("Confirmed it in {}.", counted(released, "partition")))?;
+    if waiting == 0 {
+        return Ok(());
+    }
+    say(format!("It does not count yet in {}: see `cobble doctor`.", counted(waiting, "partition")))
+}
+
 fn named(nodes: &[LostNode]) -> String {
     listed(nodes.iter().map(|node| format!("{} in {}", short(&node.id), node.site)))
 }
@@ -57,6 +68,7 @@ fn describe(loss: &Loss) -> Vec<String> {
                  undo their latest writes and deletions. An object that no disk can read any more is lost, however old.",
                 counted(loss.partitions.len(), "partition")
             ),
+            "If two nodes' folders were only moved, nothing is lost: run `cobble layout confirm-folder` on them.".into(),
             format!("Buckets with entries there: {buckets}."),
             "Buckets and access keys are kept as the nodes that answer last knew them. A bucket of which none has a \
              record will be gone with all its objects, and is missing from that list."

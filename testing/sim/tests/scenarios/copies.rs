@@ -70,7 +70,7 @@ fn a_restored_folder_is_exposed_although_its_witness_was_moved() {
 }
 
 #[test]
-fn folders_that_are_moved_at_any_moments_under_load_lose_nothing_and_need_no_command() {
+fn folders_that_are_moved_at_any_moments_under_load_lose_nothing() {
     needs_rule("copies_do_not_wait_for_each_other", || {
         for seed in 0..40 {
             Setup { seed, sites: 4, partitions: 4, ..Setup::default() }.run(async |w| {
@@ -95,6 +95,11 @@ fn folders_that_are_moved_at_any_moments_under_load_lose_nothing_and_need_no_com
                     }
                 };
                 tokio::join!(join_all(w.nodes().into_iter().map(mover)), join_all(keys.map(member)));
+                w.heal().await;
+                w.wait(30).await;
+                for node in w.nodes() {
+                    w.on(node, |cluster| async move { cluster.confirm_folder().await }).await.unwrap();
+                }
                 w.recover().await;
                 w.crash(w.nodes()[0]);
                 for key in keys {
@@ -103,4 +108,36 @@ fn folders_that_are_moved_at_any_moments_under_load_lose_nothing_and_need_no_com
             });
         }
     });
+}
+
+/// The replica that misses the write is cut off from before the backups, so it remembers nothing that they lack.
+async fn restore_backups_of_which_nobody_knows(w: &World) {
+    let [a, b, c] = w.replicas("k");
+    w.isolate(&[c]);
+    w.wait(10).await;
+    let backups = [a, b].map(|node| (node, w.disk(node).image()));
+    w.put(a, "k").await.unwrap();
+    backups.into_iter().for_each(|(node, backup)| w.restore_files(node, backup));
+    w.heal().await;
+    w.wait(120).await;
+    w.get(c, "k").await.unwrap_err();
+}
+
+#[test]
+fn two_restored_folders_do_not_vouch_for_each_other() {
+    needs_rule("two_copies_wait_for_an_operator", || {
+        three_sites().run(async |w| restore_backups_of_which_nobody_knows(w).await)
+    });
+}
+
+#[test]
+fn three_folders_that_are_moved_at_once_need_no_command() {
+    for seed in 0..10 {
+        Setup { seed, ..three_sites() }.run(async |w| {
+            let value = w.put(w.nodes()[0], "k").await.unwrap();
+            w.nodes().into_iter().for_each(|node| w.move_folder(node));
+            w.recover().await;
+            assert_eq!(w.get(w.nodes()[1], "k").await.unwrap(), Some(value));
+        });
+    }
 }
