@@ -1,6 +1,7 @@
 """Keys, grants, quotas and versions work while some nodes run the last release, and what is new waits for them."""
 
 import os
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from itertools import permutations, product
@@ -130,3 +131,28 @@ def test_an_upload_takes_effect_once_or_never_between_gateways_of_both_releases(
         with ThreadPoolExecutor(4) as pool:
             print(sum(pool.map(lambda race: race(), races)), "aborted")
         assert all("Uploads" not in s3.list_multipart_uploads(Bucket=bucket) for s3 in clients)
+
+
+def test_a_loss_is_accepted_only_once_its_holders_are_upgraded(new_cluster):
+    cluster = previous_release(new_cluster)
+    lyon, *lost = cluster.nodes
+    bucket = cluster.new_bucket()
+    put(cluster.s3(lyon), bucket, "k", b"kept")
+    wait_for("lyon's copy", lyon.entries)
+    upgrade(cluster, lyon)
+    for node in lost:
+        node.stop()
+        shutil.rmtree(node.dir / "meta")
+    accept = lambda: lyon.cli("layout", "accept-loss", "--yes", check=False)
+    if os.environ.get("COBBLE_PREVIOUS"):
+        for node in lost:
+            node.start()
+        wait_for("the refusal", lambda: "an older release" in accept().stderr)
+        for node in lost:
+            node.stop()
+    for node in lost:
+        node.binary = COBBLE
+        node.start()
+    wait_for("an accepted loss", lambda: "Accepted" in accept().stdout)
+    cluster.wait_ready()
+    assert read(cluster.s3(lost[0]), bucket, "k") == b"kept"

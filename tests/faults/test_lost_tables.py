@@ -13,7 +13,7 @@ def tables_of(node):
 
 
 def merge_tables(node):
-    """Each restart adds a table or two to the index, and four are merged into one. The next two then stay apart from it."""
+    """Each restart adds a table or two to the index, and four are merged into one. The next two then stay apart."""
     for _ in range(5):
         node.stop()
         node.start()

@@ -72,7 +72,9 @@ pub(super) struct Succession {
     counting: usize,
     /// None if two owners count, since those have everything. If every owner is gone, all the learners.
     heirs: Vec<NodeId>,
-    /// The nodes that hold any of its entries.
+    /// The owners that count, and are damaged.
+    damaged: Vec<NodeId>,
+    /// The nodes that hold any of its entries, but for the owners that count.
     sources: Vec<NodeId>,
 }
 
@@ -85,8 +87,11 @@ impl Succession {
             Some((_, best)) => vec![best],
             None => placement.learners().filter(|&node| remains(node).is_some()).collect(),
         };
-        let sources = placement.holders().filter(|&node| remains(node).is_some_and(|it| it.holds_any)).collect();
-        Self { counting, heirs, sources }
+        let damaged = owners().filter(|(it, _)| it.has_joined && !it.is_undamaged).map(|(_, node)| node).collect();
+        let is_source = |node: &NodeId| {
+            remains(*node).is_some_and(|it| it.holds_any && !(it.has_joined && placement.owners().contains(node)))
+        };
+        Self { counting, heirs, damaged, sources: placement.holders().filter(is_source).collect() }
     }
 
     /// The number of sources from which this node has to join.
@@ -119,19 +124,23 @@ impl Cluster {
         let (mut successions, mut pairs) = (BTreeMap::new(), Vec::new());
         for (partition, placement) in layout.partitions().filter(|(it, _)| ask.partitions.contains(it)) {
             let succession = Succession::new(placement, |node| answers.get(&node)?.get(&partition).copied());
-            for &heir in succession.heirs.iter().filter(|_| rule("heir_gathers")) {
-                pairs.extend(succession.sources.iter().filter(|&&it| it != heir).map(|&it| (partition, heir, it)));
-            }
+            let takers = BTreeSet::from_iter(succession.heirs.iter().chain(&succession.damaged).copied());
+            pairs.extend(takers.into_iter().map(|taker| (partition, taker)).filter(|_| rule("heir_gathers")));
             successions.insert(partition, succession);
         }
-        let gathering = stream::iter(pairs).map(|(partition, heir, source)| self.gather(partition, heir, source));
-        gathering.buffer_unordered(AT_ONCE).try_collect::<()>().await.map(|()| successions)
+        let gathering = stream::iter(pairs).map(|(it, taker)| self.gather(it, taker, &successions[&it]));
+        gathering.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        Ok(successions)
     }
 
-    async fn gather(self: &Arc<Self>, partition: PartitionId, heir: NodeId, source: NodeId) -> Result<()> {
-        let mut next = Some(Bytes::new());
-        while let Some(from) = next {
-            next = self.call_patiently(heir, &Gather { partition, source, from }).await?;
+    /// From one source at a time, so that nothing is fetched twice.
+    async fn gather(self: &Arc<Self>, partition: PartitionId, taker: NodeId, succession: &Succession) -> Result<()> {
+        let is_heir = succession.heirs.contains(&taker);
+        for &source in &succession.sources {
+            let mut next = (source != taker).then(Bytes::new);
+            while let Some(from) = next {
+                next = self.call_patiently(taker, &Gather { partition, source, from, is_heir }).await?;
+            }
         }
         Ok(())
     }

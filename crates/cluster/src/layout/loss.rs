@@ -155,16 +155,10 @@ impl LossSurvey {
         self.layout.partitions().map(lost).filter(|(_, names)| !names.is_empty()).collect()
     }
 
-    /// The nodes that have to take part: the holders of the lost partitions under this layout that are not gone. One that
-    /// no longer votes may be away if two owners still count, since nothing is then gathered.
+    /// The nodes that have to take part: the holders of the lost partitions under this layout that are not gone.
     fn holders_in(&self, layout: &Layout) -> BTreeSet<NodeId> {
-        let mut holders = BTreeSet::new();
-        for (partition, at) in self.lost().into_keys().filter_map(|it| Some((it, layout.placement(it)?))) {
-            let counting = at.owners().into_iter().filter_map(|node| self.damaged_names(node, partition)).count();
-            let draining = at.draining.iter().copied().filter(|node| counting < 2 || self.answers.contains_key(node));
-            holders.extend(at.voters().chain(draining).filter(|node| !self.gone.contains(node)));
-        }
-        holders
+        let placements = self.lost().into_keys().filter_map(|partition| layout.placement(partition));
+        placements.flat_map(Placement::holders).filter(|node| !self.gone.contains(node)).collect()
     }
 
     /// The voters that answered with a life that the layout does not name, because their disks were replaced.

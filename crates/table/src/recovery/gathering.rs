@@ -3,12 +3,12 @@
 //! Invariant: afterwards that **heir** has every version that the source can read, or a newer one, unless its own resolved
 //! watermark proves it dead. The source need not vote: it may be a copy, an old disk, a learner, or absent.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{
-    Key, NodeId, PartitionId, Stamp, Watermark,
+    Entry, Key, NodeId, PartitionId, Stamp, Watermark,
     mutation::{Limit, rule},
     tree::ItemId,
     watermarks::absence_kills,
@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use super::excerpt::{MAX_ITEMS, ReadItems};
 use crate::{
     Table,
-    replica::{Txn, index, rows},
+    replica::{SyncPriority, Txn, index, rows},
 };
 
 /// The versions that one step takes at most: 4 MB, if all have their bytes inline.
@@ -27,12 +27,14 @@ const VERSIONS_PER_STEP: Limit = Limit::new(256, 3);
 /// The heads among which the source looks for them.
 const HEADS_PER_STEP: Limit = Limit::new(4096, 5);
 
-/// Has the heir take one step through the source's names. The reply is where the next begins, unless this was the last.
+/// Has a replica take one step through the source's names. The reply is where the next begins, unless this was the last.
 #[derive(Serialize, Deserialize)]
 pub struct Gather {
     pub partition: PartitionId,
     pub source: NodeId,
     pub from: Bytes,
+    /// Otherwise it takes only what it has lost to damage.
+    pub is_heir: bool,
 }
 
 impl Call for Gather {
@@ -95,32 +97,48 @@ async fn list(table: Arc<Table>, _: NodeId, call: ListUnresolved) -> Result<Unre
 }
 
 async fn gather(table: Arc<Table>, _: NodeId, call: Gather) -> Result<Option<Bytes>, Refusal> {
-    let Gather { partition, source, from } = call;
+    let Gather { partition, source, from, is_heir } = call;
     table.require_rebuilt(partition)?;
     let of_source = |failure: Failure| Refusal::Denied(format!("it needs node {source} ({failure})"));
     let resolved = table.replica.state().partition(partition).watermarks.resolved;
     let resolved = if rule("heir_takes_nothing_dead") { resolved } else { Watermark::default() };
+    // In a damaged range, holding nothing proves nothing.
+    let passed = if table.is_damaged(partition) { Watermark::default() } else { resolved };
     let Unresolved { versions, next } =
-        table.peers.call(source, &ListUnresolved { partition, resolved, from }).await.map_err(of_source)?;
+        table.peers.call(source, &ListUnresolved { partition, resolved: passed, from }).await.map_err(of_source)?;
 
     let (state, own) = table.replica.unguarded_snapshot().await;
     let keys: Vec<Key> = versions.iter().map(|(name, ..)| Key { partition, name: name.clone() }).collect();
-    let mut wanted = Vec::new();
-    for ((key, held), (_, stamp, item)) in keys.iter().zip(rows::heads(&*own, &keys).await?).zip(versions) {
-        let resolved = if key.kind().is_collected() { resolved } else { Watermark::default() };
-        let held = held.map(|it| it.stamp);
-        let is_dead = absence_kills(resolved, stamp) && held.map(Stamp::unedited) != Some(stamp.unedited());
-        // In a damaged range the others keep what they have, and resync chooses.
-        if Some(stamp) > held && !is_dead && !state.hides(key) {
+    let (mut wanted, mut bodiless) = (Vec::new(), BTreeSet::new());
+    for ((key, head), (_, stamp, item)) in keys.iter().zip(rows::heads(&*own, &keys).await?).zip(versions) {
+        let held = head.as_ref().map(|head| head.stamp);
+        let lacks_body = match head.filter(|_| table.has_lost_body(key)) {
+            Some(head) => !index::has_item(&*own, key, &head).await?,
+            None => false,
+        };
+        bodiless.extend(held.filter(|_| lacks_body).map(|held| (key.clone(), held)));
+        let is_dead = key.kind().is_collected()
+            && absence_kills(resolved, stamp)
+            && held.map(Stamp::unedited) != Some(stamp.unedited());
+        let takes_news = if state.hides(key) { rule("damaged_range_is_gathered") } else { is_heir && !is_dead };
+        if (Some(stamp) > held && takes_news) || (Some(stamp) == held && lacks_body) {
             wanted.push(item);
         }
     }
     for items in wanted.chunks(MAX_ITEMS.get()) {
         let found = table.peers.call(source, &ReadItems { partition, items: items.into() }).await.map_err(of_source)?;
         let found: Vec<_> = found.into_iter().map(|(name, entry)| (Key { partition, name }, entry)).collect();
-        let keys = found.iter().map(|(key, _)| key.clone()).collect();
-        let take = move |txn: &mut Txn| found.iter().for_each(|(key, entry)| txn.merge(key, entry));
-        table.replica.update(keys, take).await?;
+        let (keys, bodiless) = (found.iter().map(|(key, _)| key.clone()).collect(), bodiless.clone());
+        let take_all = move |txn: &mut Txn| found.iter().for_each(|(key, entry)| take(txn, key, entry, &bodiless));
+        table.replica.update_unguarded(SyncPriority::Now, keys, take_all).await?;
     }
     Ok(next)
+}
+
+/// In a damaged range the entry stays untrusted, and resync chooses. The `bodiless` versions are not in the Merkle tree.
+fn take(txn: &mut Txn, key: &Key, entry: &Entry, bodiless: &BTreeSet<(Key, Stamp)>) {
+    match txn.held(key).map(|held| held.stamp).filter(|&held| bodiless.contains(&(key.clone(), held))) {
+        Some(held) if txn.state().hides(key) && entry.stamp >= held => txn.replace_held(key, Some(entry), false),
+        _ => txn.merge(key, entry),
+    }
 }

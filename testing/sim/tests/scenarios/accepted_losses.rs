@@ -6,12 +6,19 @@ use cobble_cluster::Staged;
 use cobble_model::{NodeId, PartitionId};
 use cobble_sim::{Calls, Setup, World, needs_rule};
 
+use crate::damage::lose_entry;
 use crate::staging::{
     SEVERAL_COLLECTIONS, accept_loss, collecting, outsider, put_unknown_to, recover, stop_anti_entropy, until_purged,
 };
 
 fn one_partition() -> Setup {
     Setup { partitions: 1, ..Setup::default() }
+}
+
+fn with_stand_ins() -> Setup {
+    let mut setup = Setup { sites: 5, ..collecting() };
+    setup.tuning.stand_in_after = Duration::from_secs(60);
+    setup
 }
 
 async fn start_all_and_accept(w: &World, through: NodeId) {
@@ -100,9 +107,7 @@ fn the_first_quorum_has_the_writes_that_only_a_moved_folder_holds() {
 #[test]
 fn a_loss_waits_for_an_absent_node_and_keeps_the_write_that_only_that_one_holds() {
     needs_rule("heir_gathers", || {
-        let mut setup = Setup { sites: 5, ..collecting() };
-        setup.tuning.stand_in_after = Duration::from_secs(60);
-        setup.run(async |w| {
+        with_stand_ins().run(async |w| {
             let [absent, b, c] = w.replicas("k");
             w.wait(SEVERAL_COLLECTIONS).await;
             let backup = w.disk(c).image();
@@ -122,6 +127,27 @@ fn a_loss_waits_for_an_absent_node_and_keeps_the_write_that_only_that_one_holds(
             start_all_and_accept(w, c).await;
             w.wait(600).await;
             assert!(w.replicas("k").contains(&absent));
+            assert_eq!(w.get(absent, "k").await.unwrap(), Some(value));
+        })
+    });
+}
+
+#[test]
+fn an_absent_node_gives_back_what_damage_has_taken_from_all_three_replicas() {
+    needs_rule("damaged_range_is_gathered", || {
+        with_stand_ins().run(async |w| {
+            let absent = w.replicas("k")[0];
+            let value = w.put(absent, "k").await.unwrap();
+            w.converge().await;
+            w.crash(absent);
+            w.wait(180).await;
+            let no_repair = w.stop_repair();
+            for replica in w.replicas("k") {
+                lose_entry(w, replica, "k").await;
+            }
+            no_repair.release();
+            start_all_and_accept(w, absent).await;
+            w.wait(600).await;
             assert_eq!(w.get(absent, "k").await.unwrap(), Some(value));
         })
     });

@@ -47,10 +47,11 @@ fn a_restored_folder_waits_for_its_only_witness() {
 fn a_restored_folder_does_not_take_the_word_of_an_emptied_witness() {
     needs_rule("emptied_disk_is_no_witness", || {
         three_sites().run(async |w| {
-            let [_, b, c] = restore_with_one_witness(w).await;
+            let [a, b, c] = restore_with_one_witness(w).await;
             w.wipe(b);
             w.heal().await;
             w.wait(120).await;
+            w.on(a, |cluster| async move { cluster.confirm_folder().await }).await.unwrap();
             w.get(c, "k").await.unwrap_err();
         })
     });
@@ -71,43 +72,41 @@ fn a_restored_folder_is_exposed_although_its_witness_was_moved() {
 
 #[test]
 fn folders_that_are_moved_at_any_moments_under_load_lose_nothing() {
-    needs_rule("copies_do_not_wait_for_each_other", || {
-        for seed in 0..40 {
-            Setup { seed, sites: 4, partitions: 4, ..Setup::default() }.run(async |w| {
-                let pause = async || tokio::time::sleep(w.dice().millis(0..=1500)).await;
-                let keys = ["a", "b", "c", "d", "e"];
-                let mover = async |node| {
-                    for _ in 0..w.dice().within(0..=3) {
-                        pause().await;
-                        w.move_folder(node);
-                        w.restart(node).await;
-                    }
-                };
-                let member = async |key| {
-                    for _ in 0..12 {
-                        pause().await;
-                        let node = w.dice().pick(&w.nodes());
-                        match w.dice().within(0..=2) {
-                            0 => drop(w.put(node, key).await),
-                            1 => drop(w.delete(node, key).await),
-                            _ => drop(w.get(node, key).await),
-                        }
-                    }
-                };
-                tokio::join!(join_all(w.nodes().into_iter().map(mover)), join_all(keys.map(member)));
-                w.heal().await;
-                w.wait(30).await;
-                for node in w.nodes() {
-                    w.on(node, |cluster| async move { cluster.confirm_folder().await }).await.unwrap();
+    for seed in 0..40 {
+        Setup { seed, sites: 4, partitions: 4, ..Setup::default() }.run(async |w| {
+            let pause = async || tokio::time::sleep(w.dice().millis(0..=1500)).await;
+            let keys = ["a", "b", "c", "d", "e"];
+            let mover = async |node| {
+                for _ in 0..w.dice().within(0..=3) {
+                    pause().await;
+                    w.move_folder(node);
+                    w.restart(node).await;
                 }
-                w.recover().await;
-                w.crash(w.nodes()[0]);
-                for key in keys {
-                    w.get(w.nodes()[1], key).await.unwrap();
+            };
+            let member = async |key| {
+                for _ in 0..12 {
+                    pause().await;
+                    let node = w.dice().pick(&w.nodes());
+                    match w.dice().within(0..=2) {
+                        0 => drop(w.put(node, key).await),
+                        1 => drop(w.delete(node, key).await),
+                        _ => drop(w.get(node, key).await),
+                    }
                 }
-            });
-        }
-    });
+            };
+            tokio::join!(join_all(w.nodes().into_iter().map(mover)), join_all(keys.map(member)));
+            w.heal().await;
+            w.wait(30).await;
+            for node in w.nodes() {
+                w.on(node, |cluster| async move { cluster.confirm_folder().await }).await.unwrap();
+            }
+            w.recover().await;
+            w.crash(w.nodes()[0]);
+            for key in keys {
+                w.get(w.nodes()[1], key).await.unwrap();
+            }
+        });
+    }
 }
 
 /// The replica that misses the write is cut off from before the backups, so it remembers nothing that they lack.
@@ -132,12 +131,15 @@ fn two_restored_folders_do_not_vouch_for_each_other() {
 
 #[test]
 fn three_folders_that_are_moved_at_once_need_no_command() {
-    for seed in 0..10 {
-        Setup { seed, ..three_sites() }.run(async |w| {
-            let value = w.put(w.nodes()[0], "k").await.unwrap();
-            w.nodes().into_iter().for_each(|node| w.move_folder(node));
-            w.recover().await;
-            assert_eq!(w.get(w.nodes()[1], "k").await.unwrap(), Some(value));
-        });
-    }
+    needs_rule("copies_do_not_wait_for_each_other", || {
+        for seed in 0..10 {
+            Setup { seed, ..three_sites() }.run(async |w| {
+                let value = w.put(w.nodes()[0], "k").await.unwrap();
+                w.nodes().into_iter().for_each(|node| w.move_folder(node));
+                w.heal().await;
+                w.recover().await;
+                assert_eq!(w.get(w.nodes()[1], "k").await.unwrap(), Some(value));
+            });
+        }
+    });
 }

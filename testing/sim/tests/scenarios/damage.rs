@@ -43,7 +43,7 @@ async fn lose_rows(w: &World, node: NodeId, key: &str, earlier: &Image) {
     w.wait(3).await;
 }
 
-async fn lose_entry(w: &World, node: NodeId, key: &str) {
+pub async fn lose_entry(w: &World, node: NodeId, key: &str) {
     lose_rows(w, node, key, &Image::default()).await;
 }
 
@@ -538,6 +538,7 @@ fn a_learner_that_is_redirected_keeps_the_last_copy_of_a_write() {
     scenario();
     // So does one that enters anew, as a replica does that is taken back.
     let _entering_anew = mutation::without("redirected_learner_keeps_its_entries");
+    let _from_no_former_learner = mutation::without("heir_gathers");
     needs_rule("learner_erases_only_what_two_hold", scenario);
 }
 
