@@ -192,6 +192,14 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-found-disks.md](bug-found-disks.md): a new node erased the disks that it found
 - [bug-100-late-disks.md](bug-100-late-disks.md): a disk that came after `accept-loss` lost blocks
 - [bug-110-inherited-uploads.md](bug-110-inherited-uploads.md): an upload that an early build left half completed was made again
+- [bug-303-407-heirs.md](bug-303-407-heirs.md): one replica gathers all that is left of a lost partition, and the order is saved
+- [bug-309-loss-or-cut.md](bug-309-loss-or-cut.md): `accept-loss` shuts out only whom the operator names
+- [bug-311-late-disks-in-an-upgrade.md](bug-311-late-disks-in-an-upgrade.md): late and foreign disks in an upgrade from 0.3
+- [bug-313-moved-values.md](bug-313-moved-values.md): finding values whose newest rows are lost
+- [bug-314-two-restored-folders.md](bug-314-two-restored-folders.md): two copies wait for an operator
+- [bug-336-revived-by-a-backup.md](bug-336-revived-by-a-backup.md): going through what an accepted loss has left
+- [bug-401-lost-votes.md](bug-401-lost-votes.md): refilling without a vote, and getting votes back
+- [bug-523-anchor-before-the-hole.md](bug-523-anchor-before-the-hole.md): a disk's anchor is replaced before a block is freed
 - [bug-120-lost-deletions.md](bug-120-lost-deletions.md): why `accept-loss` keeps an object whose deletion and references were both lost
 - [bug-306-confirmed-time.md](bug-306-confirmed-time.md): `confirm-time` ended locks and expired new objects
 - [bug-308-settings-that-read-as-on.md](bug-308-settings-that-read-as-on.md): protection that had failed read as on
