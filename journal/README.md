@@ -207,6 +207,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-320-retention-that-has-ended.md](bug-320-retention-that-has-ended.md): an upload escaped the bucket's lock
 - [bug-331-conditions-on-chunks.md](bug-331-conditions-on-chunks.md): over HTTPS, conditional uploads got 403
 - [bug-335-checksum-of-a-completion.md](bug-335-checksum-of-a-completion.md): a completion did not keep the checksum that it showed
+- [bug-341-343-372-462-467-470-what-tools-send.md](bug-341-343-372-462-467-470-what-tools-send.md): smaller faults of the front
 - [bug-346-unknown-host-names.md](bug-346-unknown-host-names.md): a bucket's name in an unknown host name was overlooked
 - [bug-367-links-of-version-2.md](bug-367-links-of-version-2.md): boto3's links gave more than they were made for
 - [bug-461-uploads-on-a-thin-line.md](bug-461-uploads-on-a-thin-line.md): large uploads never arrived over a thin line
