@@ -5,6 +5,7 @@ import random
 import secrets
 import threading
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
@@ -170,4 +171,63 @@ def test_a_returning_node_keeps_the_writes_for_which_it_has_voted(new_cluster, s
         eventually(lambda: gent.status().get("safety") == "safe" and not gent.status()["moving_partitions"], 240)
     assert 404 not in at_first, (
         f"of {len(saved)} uploads {at_first}, and in the end {gent.wrong_reads(saved)}. {gent.headline()}"
+    )
+
+
+def narrow_the_downlink(node, mbit):
+    """What other nodes send to it passes a queue of 300 ms."""
+    run(*"tc qdisc add dev lo root handle 1: htb".split())
+    run(*f"tc class add dev lo parent 1: classid 1:1 htb rate {mbit}mbit quantum 1514".split())
+    run(*f"tc qdisc add dev lo parent 1:1 tbf rate {mbit}mbit burst 8k latency 300ms".split())
+    matches = f"match ip protocol 17 0xff match ip dport {node.port + 2} 0xffff"
+    run(*f"tc filter add dev lo parent 1: protocol ip u32 {matches} flowid 1:1".split())
+
+
+@slow
+@with_control
+@pytest.mark.parametrize("trouble", ["a_site_goes_away", "a_disk_refills"])
+def test_a_node_that_returns_over_a_thin_line_takes_no_quorum_away(new_cluster, trouble, control, writers=40):
+    """Porto has had stand-ins, and returns over 20 Mbit/s while members upload. Either gent is cut off just as porto
+    asks for its places, or gent is refilling a new disk and no node is away. In the control porto stays off."""
+    cluster = new_cluster(zones=FOUR_SITES, delays_ms=(20, 40, 30, 20), tuning='stand_in_after = "60s"')
+    lyon, gent, porto, _ = cluster.nodes
+    done(answered(lambda: lyon.s3("PUT", "/busy", headers={"x-cobble-shards": "16"})))
+    upload = lambda _=None: lyon.s3("PUT", f"/busy/{os.urandom(8).hex()}", os.urandom(16_000)).status
+    notes = {f"/busy/note{number}": b"note" for number in range(30)}
+    each(lambda path: done(answered(lambda: lyon.s3("PUT", path, notes[path]))), notes)
+    each(upload, range(2000), 100)
+    time.sleep(12)  # Until porto has them all.
+    kill_and_await_stand_ins(porto, lyon)
+    each(upload, range(800), 100)
+    if trouble == "a_disk_refills":
+        kill(gent)
+        gent.wipe("meta", "blocks")
+        add_setting(gent, "site_receive_mbit = 1")  # So that 24 MB take minutes.
+        gent.start()
+    narrow_the_downlink(porto, 20)
+    control or porto.start()
+    time.sleep(15)
+    need(not lyon.wrong_reads(notes), "reads to succeed with the stand-ins")
+
+    stop, uploads, failed, last = threading.Event(), [], Counter(), 0
+
+    def keep_uploading():
+        while not stop.wait(0.3):
+            uploads.append(upload())
+
+    with ThreadPoolExecutor(writers) as pool, ExitStack() as cleanup:
+        cleanup.callback(stop.set)
+        for _ in range(writers):
+            pool.submit(keep_uploading)
+        eventually(lambda: lyon.status()["moving_partitions"], 20 if control else 150)
+        if trouble == "a_site_goes_away":
+            cleanup.enter_context(site_cut_off(cluster, "gent"))
+        began = time.monotonic()
+        while (sent := round(time.monotonic() - began)) < 50:
+            wrong = lyon.wrong_reads(notes)
+            failed, last = failed + Counter(wrong), sent if wrong else last
+            time.sleep(1)
+        headline = lyon.headline()
+    assert not failed, (
+        f"reads got {dict(failed)}, the last after {last} s, and uploads {dict(Counter(uploads))}. {headline}"
     )

@@ -26,7 +26,7 @@ use crate::{Cluster, Result};
 const THINNEST_LINE: f64 = 2.5e6;
 /// A node asks for its places once it has been well for this part of the delay, so that one that keeps crashing does not.
 const PROBATION_DIVISOR: u32 = 3;
-/// It catches up again and again until a pass is this short, since the last one holds up its vote.
+/// It catches up again and again until a pass is this short, since it has to prune what changes after the last.
 const SHORT_PASS: Duration = Duration::from_secs(3);
 const MAX_PASSES: usize = 4;
 
@@ -81,19 +81,19 @@ impl Cluster {
         self.propose_version(base, next).await
     }
 
-    /// The partitions that this node should take back now. While another replica is away, a stand-in that has joined
-    /// is the safer of the two.
-    fn due_back(&self, layout: &Layout) -> BTreeSet<PartitionId> {
-        let is_due = |placement: &Placement| {
-            let is_there = |&node: &NodeId| self.is_up(node) || placement.stands_in_for(node) == Some(self.id());
-            let is_calm = placement.replicas.iter().all(is_there) || !rule("return_waits_for_the_other_replicas");
-            placement.is_absent(self.id()) && (is_calm || placement.owners().contains(&self.id()))
-        };
-        layout.partitions().filter(|(_, placement)| is_due(placement)).map(|(partition, _)| partition).collect()
+    /// Those of these partitions that this node should take back now. While another replica is away or refilling, a stand-in
+    /// that has joined is the safer of the two.
+    async fn due_back(&self, partitions: BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
+        if rule("return_waits_for_the_other_replicas") {
+            self.table.with_quorum_of_others(&partitions).await
+        } else {
+            partitions
+        }
     }
 
-    async fn take_back(self: &Arc<Self>, mut partitions: BTreeSet<PartitionId>, must_catch_up: bool) -> Result<()> {
-        for _ in (0..MAX_PASSES).filter(|_| must_catch_up && rule("returning_node_keeps_its_entries")) {
+    async fn catch_up_and_take_back(self: &Arc<Self>, partitions: BTreeSet<PartitionId>) -> Result<()> {
+        let mut partitions = self.due_back(partitions).await;
+        for _ in 0..MAX_PASSES {
             let began = Instant::now();
             partitions = self.table.catch_up_for_return(&partitions).await;
             if began.elapsed() < SHORT_PASS {
@@ -101,7 +101,11 @@ impl Cluster {
             }
         }
         let base = self.layout().unwrap_or_default();
-        let Some(next) = base.hand_back(self.id(), &(&partitions & &self.due_back(&base))) else { return Ok(()) };
+        self.take_back(base, &self.due_back(partitions).await).await
+    }
+
+    async fn take_back(self: &Arc<Self>, base: Arc<Layout>, partitions: &BTreeSet<PartitionId>) -> Result<()> {
+        let Some(next) = base.hand_back(self.id(), partitions) else { return Ok(()) };
         tracing::info!("taking back partitions in which others have stood in for this node");
         reached("return_is_proposed");
         self.propose_version(base, next).await
@@ -126,11 +130,12 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         }
         // Where its stand-in has not joined yet, the node has never stopped voting, and the move is just called off.
         let is_owner = |&it: &PartitionId| layout.placement(it).is_some_and(|it| it.owners().contains(&cluster.id()));
-        let (unmoved, moved): (BTreeSet<_>, BTreeSet<_>) = cluster.due_back(&layout).into_iter().partition(is_owner);
+        let absences = layout.partitions().filter(|(_, it)| it.is_absent(cluster.id())).map(|(partition, _)| partition);
+        let (unmoved, moved): (BTreeSet<_>, BTreeSet<_>) = absences.partition(is_owner);
         let outcome = if !unmoved.is_empty() {
-            cluster.take_back(unmoved, false).await
+            cluster.take_back(layout, &unmoved).await
         } else if !moved.is_empty() && well_since.elapsed() >= probation {
-            cluster.take_back(moved, true).await
+            cluster.catch_up_and_take_back(moved).await
         } else {
             continue;
         };

@@ -60,8 +60,6 @@ const FAST_WRITES_SETTLE: Duration = Duration::from_secs(4);
 pub(crate) struct Joins {
     running: Mutex<BTreeSet<(PartitionId, Epoch)>>,
     finished: Mutex<BTreeMap<PartitionId, Instant>>,
-    /// The partitions that this node has brought up to date for its [return](super::returning).
-    pub(super) caught_up: Mutex<BTreeSet<PartitionId>>,
 }
 
 impl State {
@@ -204,7 +202,7 @@ async fn join_group(
         let has_choice = state.partition(*partition).may_be_whole && state.forced_sources(*partition).is_none();
         !(has_choice && sources.iter().any(|(_, status)| status.is_damaged) && rule("copy_inherits_no_damage"))
     });
-    mirror_once_more(table, &mut joins).await;
+    prune_before_returning(table, &mut joins).await;
     let joins = join_all(joins.into_iter().map(|join| with_seals(table, join))).await.into_iter().flatten().collect();
     let mut by_sources = BTreeMap::<Vec<NodeId>, Vec<Join>>::new();
     for join in prepare(table, joins).await? {
@@ -219,17 +217,21 @@ async fn join_group(
     Ok(())
 }
 
-/// A partition whose mirror breaks off waits for the next attempt, so that it need not start from nothing.
-async fn mirror_once_more(table: &Arc<Table>, joins: &mut Vec<Join>) {
-    let (state, caught_up) = (table.replica.state(), table.joins.caught_up.lock().clone());
+async fn prune_before_returning(table: &Arc<Table>, joins: &mut Vec<Join>) {
+    let state = table.replica.state();
+    let partitions = joins.iter().map(|join| join.partition_epoch.partition);
+    let held = BTreeSet::from_iter(
+        partitions.filter(|&it| table.replica.holds_any(it) && rule("returning_node_keeps_its_entries")),
+    );
     let returns = |Join { partition_epoch, sources, .. }: &Join| {
-        caught_up.contains(&partition_epoch.partition) && state.may_mirror(*partition_epoch) && are_two_sound(sources)
+        held.contains(&partition_epoch.partition) && state.may_mirror(*partition_epoch) && are_two_sound(sources)
     };
     let returning = joins.iter().filter(|join| returns(join)).map(|join| (join.partition_epoch, &join.sources[..]));
-    let mirrored = table.mirror(returning.collect()).await;
+    let entering = table.prune(returning.collect()).await;
     joins.retain_mut(|join| {
-        join.has_mirrored = mirrored.contains(&join.partition_epoch.partition);
-        join.has_mirrored || !returns(join)
+        let is_pruned = entering.get(&join.partition_epoch.partition);
+        join.has_mirrored = is_pruned == Some(&true);
+        is_pruned.is_some() || !returns(join)
     });
 }
 
@@ -333,7 +335,6 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
             // lost something it may be the last copy of a write, so the learner then keeps it, and joins as an old disk
             // does.
             let has_old_entries = enters && !join.has_mirrored && owner.replica.holds_any(partition);
-            owner.joins.caught_up.lock().remove(&partition);
             let has_loss = !are_two_sound(&join.sources) || !txn.state().partition(partition).accepted_loss.is_empty();
             let keeps_them = has_old_entries && has_loss && rule("learner_erases_only_what_two_hold");
             if has_old_entries && !keeps_them {

@@ -5,15 +5,18 @@
 //!
 //! What it kept may have been deleted and purged since, or be a failed write that nobody else has. So it **mirrors** one
 //! owner: it takes whatever differs, even if older, and drops whatever that one lacks. It does so before it asks for its
-//! place, when no quorum waits for it, and once more, for the last seconds' changes, before it votes.
+//! place, when no quorum waits for it. Before it votes it only **prunes**: it drops what has changed since, and fetches
+//! nothing, so that takes a few trips however busy its line is. Should a quorum wait all the same, it starts from nothing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
-use cobble_model::{NodeId, PartitionId, Stamp, Watermarks, mutation::rule};
+use cobble_model::{NodeId, PartitionId, Placement, Stamp, Watermarks, mutation::rule};
 use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 
 use super::join::find_sources;
 use crate::{
@@ -25,6 +28,13 @@ use crate::{
     },
     replica::{State, Txn, calls::PartitionEpoch},
 };
+
+/// How long a node prunes before it asks whether a quorum waits for it, and how long it waits for the answer. Both
+/// together are well within the time for which a request retries.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// A partition, and the peers that can be its sources.
+type Sourced<'a> = (PartitionEpoch, &'a [(NodeId, ReplicaStatus)]);
 
 impl State {
     /// Whether nobody relies on what this node holds of the partition, and all of it can be read.
@@ -44,34 +54,82 @@ impl Table {
     /// Brings these partitions, in which this node is absent, up to date. Returns those for which that is done, and the
     /// damaged ones. Nothing mends those while it is absent, so it has to enter them with nothing.
     pub async fn catch_up_for_return(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
-        let (state, mut by_owners) = (self.replica.state(), BTreeMap::<Vec<NodeId>, Vec<PartitionEpoch>>::new());
-        for (partition, placement) in partitions.iter().filter_map(|&it| Some((it, state.placement(it)?))) {
-            // Under any other placement its join mirrors the partition, and two mirrors would undo each other.
-            if !placement.is_absent(state.id) && rule("only_an_absent_node_catches_up") {
-                continue;
-            }
-            let present = placement.owners().into_iter().filter(|&node| !self.peers.is_away(node));
-            by_owners.entry(present.collect()).or_default().push(PartitionEpoch { partition, since: placement.since });
-        }
-        let found = join_all(by_owners.iter().map(|(owners, some)| find_sources(self, owners.clone(), some))).await;
-        let sources = by_owners.values().flatten().copied().zip(found.iter().flatten().map(Vec::as_slice));
-        let mirrored = self.mirror(sources.collect()).await;
-        self.joins.caught_up.lock().extend(&mirrored);
+        let state = self.replica.state();
+        let owners = |placement: &Placement| {
+            // Under any other placement its join prunes the partition, which a mirror would undo.
+            let is_absent = placement.is_absent(state.id) || !rule("only_an_absent_node_catches_up");
+            placement.owners().into_iter().filter(|&node| is_absent && !self.peers.is_away(node)).collect()
+        };
+        let found = self.sources_among(partitions, owners, Duration::MAX).await;
+        let mirrored = self.mirror(found.iter().map(|(it, sources)| (*it, &sources[..])).collect(), Mode::Mirror).await;
         let damaged =
             partitions.iter().copied().filter(|&it| !state.is_unharmed(it) && rule("damaged_node_returns_too"));
         damaged.chain(mirrored).collect()
     }
 
-    /// Mirrors the first source of each partition. It drops nothing unless two sound ones have the whole history.
-    pub(super) async fn mirror(
+    /// Those of these partitions that have a quorum without this node and its stand-in: both other replicas say that they
+    /// count.
+    pub async fn with_quorum_of_others(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
+        let others = |placement: &Placement| {
+            let is_other = |&node: &NodeId| placement.stands_in_for(node).unwrap_or(node) != self.peers.id();
+            placement.replicas.into_iter().filter(is_other).collect()
+        };
+        let found = self.sources_among(partitions, others, PATIENCE).await;
+        found.iter().filter(|(_, sources)| are_two_sound(sources)).map(|(it, _)| it.partition).collect()
+    }
+
+    /// Leaves out the partitions whose `candidates` take longer than `limit`.
+    async fn sources_among(
         self: &Arc<Self>,
-        partitions: Vec<(PartitionEpoch, &[(NodeId, ReplicaStatus)])>,
-    ) -> BTreeSet<PartitionId> {
+        partitions: &BTreeSet<PartitionId>,
+        candidates: impl Fn(&Placement) -> Vec<NodeId>,
+        limit: Duration,
+    ) -> Vec<(PartitionEpoch, Vec<(NodeId, ReplicaStatus)>)> {
+        let (state, mut groups) = (self.replica.state(), BTreeMap::<Vec<NodeId>, Vec<PartitionEpoch>>::new());
+        for (partition, placement) in partitions.iter().filter_map(|&it| Some((it, state.placement(it)?))) {
+            groups.entry(candidates(placement)).or_default().push(PartitionEpoch { partition, since: placement.since });
+        }
+        let ask = |(nodes, some): (Vec<NodeId>, Vec<PartitionEpoch>)| async move {
+            let found = timeout(limit, find_sources(self, nodes, &some)).await.unwrap_or_default();
+            some.into_iter().zip(found)
+        };
+        join_all(groups.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// Prunes partitions to which this node is returning. Returns those that it is to enter now, and whether each was pruned.
+    /// The others wait for the next attempt, so that they need not start from nothing.
+    pub(super) async fn prune(self: &Arc<Self>, partitions: Vec<Sourced<'_>>) -> BTreeMap<PartitionId, bool> {
+        let all = BTreeSet::from_iter(partitions.iter().map(|(it, _)| it.partition));
+        let until_awaited = async {
+            loop {
+                sleep(PATIENCE).await;
+                let awaited = self.awaiting_this_node(&all).await;
+                if !awaited.is_empty() {
+                    return awaited;
+                }
+            }
+        };
+        let mode = if rule("returning_node_fetches_after_it_votes") { Mode::Prune } else { Mode::Mirror };
+        let (pruned, awaited) = tokio::select! {
+            biased;
+            pruned = self.mirror(partitions, mode) => (pruned.clone(), self.awaiting_this_node(&(&all - &pruned)).await),
+            awaited = until_awaited => (BTreeSet::new(), awaited),
+        };
+        pruned.union(&awaited).map(|partition| (*partition, pruned.contains(partition))).collect()
+    }
+
+    async fn awaiting_this_node(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
+        let awaiting = partitions - &self.with_quorum_of_others(partitions).await;
+        awaiting.into_iter().filter(|_| rule("awaited_node_votes_at_once")).collect()
+    }
+
+    /// Pulls from the first source of each partition. It drops nothing unless two sound ones have the whole history.
+    async fn mirror(self: &Arc<Self>, partitions: Vec<Sourced<'_>>, mode: Mode) -> BTreeSet<PartitionId> {
         let mut by_source = BTreeMap::<NodeId, Vec<PartitionEpoch>>::new();
         for (partition_epoch, sources) in partitions.into_iter().filter(|(_, sources)| are_two_sound(sources)) {
             by_source.entry(sources[0].0).or_default().push(partition_epoch);
         }
-        let mirrors = by_source.into_iter().map(|(source, some)| self.mirror_source(source, some));
+        let mirrors = by_source.into_iter().map(|(source, some)| self.mirror_source(source, some, mode));
         join_all(mirrors).await.into_iter().flatten().flatten().collect()
     }
 
@@ -79,6 +137,7 @@ impl Table {
         self: &Arc<Self>,
         source: NodeId,
         mut some: Vec<PartitionEpoch>,
+        mode: Mode,
     ) -> Option<Vec<PartitionId>> {
         let now = Stamp { time: self.peers.now().micros(), writer: 0 };
         let begin = move |txn: &mut Txn| {
@@ -91,7 +150,7 @@ impl Table {
             some
         };
         let some = self.replica.update(Vec::new(), begin).await.ok()?;
-        let mode = if rule("returning_node_mirrors_an_owner") { Mode::Mirror } else { Mode::Merge };
+        let mode = if rule("returning_node_mirrors_an_owner") { mode } else { Mode::Merge };
         let orders =
             Vec::from_iter(some.into_iter().map(|it| PullOrder { partition_epoch: it, mode, announces: false }));
         let pulls = tokio::select! {

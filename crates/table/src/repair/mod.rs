@@ -9,6 +9,7 @@
 //! - Finished pulls raise the [`watermarks`], below which tombstones are purged.
 
 pub(crate) mod anti_entropy;
+mod apply;
 mod backlog;
 pub(crate) mod calls;
 mod gaps;

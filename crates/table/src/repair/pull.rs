@@ -14,17 +14,16 @@ use std::{
 use cobble_host::DiskError;
 use cobble_model::{
     Entry, Key, NodeId, Stamp, Watermark,
-    damage::ALL_NAMES,
-    mutation::{Limit, reached, rule},
+    mutation::{Limit, rule},
     tree::{Fingerprint, Item, Span},
-    watermarks::{join_drops, takes_pulled},
+    watermarks::join_drops,
 };
 use cobble_peers::rpc::{Failure, Refusal};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 
 use super::{
-    ENTRIES_PER_CHANGE, PAGE_BYTES,
+    PAGE_BYTES,
     calls::{
         Compressed, Descend, EntryPage, Fetch, Outline, ReplicaStatus, ReportBadTree, SnapshotSpan, SourceDamage,
         SourceView,
@@ -34,10 +33,9 @@ use super::{
 use crate::{
     Table,
     replica::{
-        State, Txn, View,
+        State, View,
         calls::PartitionEpoch,
         index::{self, Entries},
-        room,
     },
 };
 
@@ -79,6 +77,15 @@ pub(crate) enum Mode {
     Join { earlier_resolved_watermark: Watermark },
     /// Takes whatever differs, and drops whatever the source lacks. It is for a node that does not vote.
     Mirror,
+    /// Drops whatever the source lacks, with a few of its neighbours, and takes nothing. It is for such a node too.
+    Prune,
+}
+
+impl Mode {
+    /// Whether it undoes whatever is newer than the source's snapshot.
+    fn is_undoing(self) -> bool {
+        matches!(self, Self::Mirror | Self::Prune)
+    }
 }
 
 /// The placement and the source's incarnation, which must still hold whenever a pull changes something.
@@ -104,10 +111,9 @@ impl Terms {
         if hold { Ok(()) } else { Err(PullError::Overtaken) }
     }
 
-    /// The same for a pull in this mode. A mirror undoes whatever is newer than its snapshot, so it must change nothing
-    /// once the node may have voted.
-    fn check_for(&self, mode: Mode, state: &State) -> Result<(), PullError> {
-        let is_late = matches!(mode, Mode::Mirror) && !state.may_mirror(self.partition_epoch);
+    /// The same for a pull in this mode. One that undoes must change nothing once the node may have voted.
+    pub(super) fn check_for(&self, mode: Mode, state: &State) -> Result<(), PullError> {
+        let is_late = mode.is_undoing() && !state.may_mirror(self.partition_epoch);
         if is_late && rule("mirror_ends_when_the_node_votes") { Err(PullError::Overtaken) } else { self.check(state) }
     }
 }
@@ -226,12 +232,13 @@ impl Pull {
 
     /// Once this succeeds, the replica has every entry of the source's snapshot, or something newer.
     pub(super) async fn run(&self) -> Result<(), PullError> {
-        if matches!(self.mode, Mode::Mirror) && !self.damage.names.is_empty() {
+        if self.mode.is_undoing() && !self.damage.names.is_empty() {
             return Err(PullError::Overtaken);
         }
         let (mut span_queue, mut steps) = (SpanQueue::default(), FuturesUnordered::new());
         let mut found = self.compare(&self.outline).await?;
         loop {
+            found.retain(|part| part.mine.count > 0 || !matches!(self.mode, Mode::Prune));
             found.into_iter().for_each(|part| span_queue.add(part));
             self.table.repair.backlog.lacks(self.terms.partition_epoch.partition, span_queue.missing);
             while let Some(part) = span_queue.begin_next() {
@@ -259,10 +266,16 @@ impl Pull {
             self.drop_extras(span, |_, _| true).await?;
             return Ok(Vec::new());
         }
+        if matches!(self.mode, Mode::Prune) {
+            let parts = if mine.count > FEW_ITEMS.count() { self.descend(span).await? } else { Vec::new() };
+            if parts.len() > 1 {
+                return self.compare(&parts).await;
+            }
+            return self.drop_extras(span, |_, _| true).await.map(|()| Vec::new());
+        }
         let worth_naming = (theirs.count.saturating_sub(mine.count) / 2).clamp(FEW_ITEMS.count(), MANY_ITEMS.count());
         if mine.count > worth_naming || theirs.count > MAX_STREAM.count() {
-            let parts = self.table.peers.call(self.terms.source, &Descend(self.place(span))).await?;
-            let parts = parts.within(span).ok_or(PullError::Inconsistent)?;
+            let parts = self.descend(span).await?;
             if parts.len() > 1 {
                 let differing = self.compare(&parts).await?;
                 if !(are_gaps_everywhere(&differing, theirs, mine) && rule("scattered_gaps_are_one_fetch")) {
@@ -272,6 +285,11 @@ impl Pull {
         }
         self.fetch(span, theirs).await?;
         Ok(Vec::new())
+    }
+
+    async fn descend(&self, span: Span) -> Result<Vec<(Span, Fingerprint)>, PullError> {
+        let parts = self.table.peers.call(self.terms.source, &Descend(self.place(span))).await?;
+        parts.within(span).ok_or(PullError::Inconsistent)
     }
 
     async fn fetch(&self, span: Span, theirs: Fingerprint) -> Result<(), PullError> {
@@ -340,7 +358,7 @@ impl Pull {
         if matches!(self.mode, Mode::Merge) && rule("only_a_joiner_drops") {
             return Ok(());
         }
-        if matches!(self.mode, Mode::Mirror) {
+        if self.mode.is_undoing() {
             let entries = Entries::new(terms.partition_epoch.partition, span);
             return self.table.remove_entries(entries, is_extra, allowed).await.map(drop);
         }
@@ -361,92 +379,6 @@ impl Pull {
         let entries =
             Entries::new(terms.partition_epoch.partition, Span { last: span.last.min(resolved.time), ..span });
         self.table.remove_entries(entries, doomed, allowed).await.map(drop)
-    }
-}
-
-impl Table {
-    /// In a join, it returns the versions that were [outranked](Surplus::outranked).
-    pub(super) async fn take_pulled(
-        self: &Arc<Self>,
-        terms: Terms,
-        mode: Mode,
-        mut entries: Vec<(Key, Entry)>,
-    ) -> Result<Vec<(Key, Stamp)>, PullError> {
-        let (mut outranked, state) = (Vec::new(), self.replica.state());
-        entries.retain(|(key, _)| !state.hides(key));
-        drop(state);
-        let has_dropped = if matches!(mode, Mode::Merge) {
-            self.drop_what_does_not_fit(&mut entries).await?
-        } else {
-            // A replica that is joining is of no use until it has everything, so only the disk itself stops it.
-            let room = self.room().beyond_capacity();
-            entries.extract_if(.., |(key, entry)| room::admit(room, key, entry).is_err()).count() > 0
-        };
-        let outcome = if has_dropped { Err(Refusal::DiskFull.into()) } else { Ok(()) };
-        while !entries.is_empty() {
-            let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE.get()));
-            let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
-            let table = self.clone();
-            let change =
-                move |txn: &mut Txn| terms.check_for(mode, txn.state()).map(|()| take(&table, txn, mode, some));
-            let mut refused = self.update_in_background(keys, change).await??;
-            self.repair.backlog.pulled(terms.partition_epoch.partition, count);
-            self.repair.late.pulled(terms.partition_epoch.partition, count);
-            if matches!(mode, Mode::Join { .. }) {
-                outranked.append(&mut refused);
-            } else if let Some((key, stamp)) = refused.pop() {
-                self.settle_dispute(&key, stamp).await;
-            }
-        }
-        outcome.map(|()| outranked)
-    }
-
-    /// Decides who is right when a peer sent a live version that this replica's resolved watermark calls dead. Usually
-    /// a purge overtook it. But if a read that begins only now still finds it, the other two agree on it, and it is
-    /// this replica that has lost it.
-    pub(super) async fn settle_dispute(self: &Arc<Self>, key: &Key, stamp: Stamp) {
-        let found = Box::pin(self.read(key)).await;
-        if found.is_ok_and(|found| found.entry.is_some_and(|entry| entry.stamp == stamp)) {
-            // It has left no trace, so nothing says what else is gone.
-            let partition = key.partition;
-            let _ =
-                self.replica.update(Vec::new(), move |txn| txn.open_damaged_ranges(partition, &ALL_NAMES.into())).await;
-            self.resyncing.rebuild(partition);
-        }
-    }
-
-    /// Removes those of `entries` that are `doomed` and not replaced meanwhile, as long as `allowed`. Returns how many.
-    pub(super) async fn remove_entries(
-        &self,
-        mut entries: Entries,
-        doomed: impl Fn(&Key, &Entry) -> bool,
-        allowed: impl Fn(&State) -> Result<(), PullError> + Copy + Send + 'static,
-    ) -> Result<u64, PullError> {
-        let mut removed = 0;
-        while entries.bookmark().is_some() {
-            let page = entries.page(&*self.replica.store.background(), PAGE_BYTES.get()).await?.into_iter();
-            if let Some((key, _)) = entries.unreadable.drain(..).find(|(key, _)| !self.has_lost_body(key)) {
-                return Ok(self.doubt_if_damaged(key.partition, Err(DiskError::BadValue(key.name)))?);
-            }
-            let is_doomed = |(key, entry): &(Key, Entry)| doomed(key, entry) && !self.replica.state().hides(key);
-            let found: Vec<_> = page.filter(is_doomed).map(|(key, entry)| (key, entry.stamp)).collect();
-            if found.is_empty() {
-                continue;
-            }
-            removed += found.len() as u64;
-            let keys = found.iter().map(|(key, _)| key.clone()).collect();
-            let remove = move |txn: &mut Txn| {
-                allowed(txn.state())?;
-                for (key, stamp) in found {
-                    if txn.held(&key).is_some_and(|held| held.stamp == stamp) {
-                        txn.replace(&key, None);
-                    }
-                }
-                Ok::<_, PullError>(())
-            };
-            self.update_in_background(keys, remove).await??;
-        }
-        Ok(removed)
     }
 }
 
@@ -473,33 +405,4 @@ fn unpack(partition_epoch: PartitionEpoch, packed: &Compressed<EntryPage>) -> Op
     let items = entries.iter().map(|(key, entry)| index::item(key, entry.stamp, entry.head()));
     let sum = items.map(|item| item.fingerprint()).sum();
     Some((entries, sum))
-}
-
-/// Returns the live versions that this replica's own resolved watermark calls dead, or in a join those that were
-/// outranked.
-fn take(table: &Table, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Vec<(Key, Stamp)> {
-    let mut refused = Vec::new();
-    for (key, entry) in entries {
-        if !rule("pull_everything") && entry.stamp > txn.state().partition(key.partition).watermarks.closed {
-            continue;
-        }
-        let held = txn.held(&key).map(|held| held.stamp);
-        let resolved = match mode {
-            Mode::Join { earlier_resolved_watermark } if key.kind().is_collected() => earlier_resolved_watermark,
-            _ => txn.state().partition(key.partition).resolved_watermark_for(&key),
-        };
-        if matches!(mode, Mode::Mirror) && held > Some(entry.stamp) {
-            txn.replace(&key, None);
-            txn.replace(&key, Some(&entry));
-        } else if takes_pulled(resolved, held, entry.stamp) || txn.is_restored_by(&key, &entry) {
-            table.expect_copy(txn, &key, entry.stamp);
-            txn.replace(&key, Some(&entry));
-        } else if held.is_none() && !key.kind().is_mortal(entry.version()) && matches!(mode, Mode::Merge) {
-            reached("pulled_entry_is_dead");
-            refused.push((key, entry.stamp));
-        } else if held >= Some(entry.stamp) && matches!(mode, Mode::Join { .. }) {
-            refused.push((key, entry.stamp));
-        }
-    }
-    refused
 }

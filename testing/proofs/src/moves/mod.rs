@@ -60,7 +60,7 @@ enum Version {
 enum FastWriteState {
     #[default]
     Counts,
-    /// Added by a move, with the entries that it had kept. It does not vote before it has mirrored an owner.
+    /// Added by a move, with the entries that it had kept. It does not vote before it has pruned them.
     Returning,
     /// Added by a move. It votes, but takes no write yet.
     AwaitsClosedWatermark,
@@ -109,8 +109,6 @@ struct Node {
     pulled_resolved_watermark: bool,
     /// Whether it has heard that a disk was lost.
     knows_loss: bool,
-    /// Whether it has mirrored an owner since it last voted.
-    has_caught_up: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -137,18 +135,52 @@ struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    Agree { view: u8 },
-    Adopt { node: usize, view: u8 },
-    Start { version: Version, view: u8 },
-    Deliver { node: usize },
-    DeliverLatePut { node: usize },
+    Agree {
+        view: u8,
+    },
+    Adopt {
+        node: usize,
+        view: u8,
+    },
+    Start {
+        version: Version,
+        view: u8,
+    },
+    Deliver {
+        node: usize,
+    },
+    DeliverLatePut {
+        node: usize,
+    },
     ReadThePut,
-    ClosedWatermark { node: usize },
-    TakeClosedWatermark { node: usize, source: usize },
-    Pull { node: usize, source: usize },
-    Mirror { node: usize, source: usize },
-    Purge { node: usize },
-    LoseDisk { node: usize, view: u8 },
+    ClosedWatermark {
+        node: usize,
+    },
+    TakeClosedWatermark {
+        node: usize,
+        source: usize,
+    },
+    Pull {
+        node: usize,
+        source: usize,
+    },
+    Mirror {
+        node: usize,
+        source: usize,
+    },
+    /// Keeps at most what the source holds too. A node that is awaited keeps nothing.
+    Prune {
+        node: usize,
+        source: usize,
+        keeps: bool,
+    },
+    Purge {
+        node: usize,
+    },
+    LoseDisk {
+        node: usize,
+        view: u8,
+    },
 }
 
 /// A placement that may come to be agreed. The views form a tree, since a change may come before or after a finish.
@@ -287,7 +319,7 @@ impl Moves {
                 // It keeps its rows for an accepted loss, but shows only those that a source has too.
                 *node = Node { status: FastWriteState::Forgot, holds: Version::Nothing, resolved: false, ..*node };
             }
-        } else if is_learner(view) && node.has_caught_up {
+        } else if is_learner(view) && self.returning.has(index) {
             node.status = FastWriteState::Returning;
         } else if is_learner(view) {
             state.has_erased |= is_redirected && node.holds != Version::Nothing;
@@ -371,11 +403,13 @@ impl Moves {
         }
         for source in self.owners(me.view).nodes().filter(|&source| source != node) {
             if self.serves(state, source, me.view) {
+                let is_returning = is_known_node(&me.view) && me.status == FastWriteState::Returning;
+                actions.extend(is_returning.then_some(Action::Prune { node, source, keeps: false }));
                 actions.extend(match me.status {
                     _ if !is_known_node(&me.view) => {
                         self.returning.has(node).then_some(Action::Mirror { node, source })
                     }
-                    FastWriteState::Returning => Some(Action::Mirror { node, source }),
+                    FastWriteState::Returning => Some(Action::Prune { node, source, keeps: true }),
                     FastWriteState::AwaitsClosedWatermark => Some(Action::TakeClosedWatermark { node, source }),
                     _ => Some(Action::Pull { node, source }),
                 });
@@ -441,10 +475,13 @@ impl Model for Moves {
             Action::Mirror { node, source } => {
                 let (from, node) = (state.nodes[source], &mut state.nodes[node]);
                 node.holds = if self.obeys(Rule::MirrorDrops) { from.holds } else { from.holds.max(node.holds) };
-                node.has_caught_up = node.status != FastWriteState::Returning;
-                if !node.has_caught_up {
-                    (node.status, node.closed) = (FastWriteState::Catching, from.closed);
+            }
+            Action::Prune { node, source, keeps } => {
+                let (from, node) = (state.nodes[source], &mut state.nodes[node]);
+                if !keeps || (node.holds != from.holds && self.obeys(Rule::MirrorDrops)) {
+                    node.holds = Version::Nothing;
                 }
+                (node.status, node.closed) = (FastWriteState::Catching, from.closed);
             }
             Action::Purge { node } => state.nodes[node].holds = Version::Nothing,
             Action::LoseDisk { node, view } => {

@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use cobble_host::priority::Urgency;
-use cobble_model::NodeId;
+use cobble_model::{Key, NodeId, mutation::rule};
 use cobble_peers::{
     DiskWork, bulk,
+    quorum::CallState,
     rpc::{Failure, Refusal},
 };
+use futures::future::OptionFuture;
 use tokio::time::Instant;
 
 use super::QuorumRound;
-use crate::replica::calls::{At, QuorumRequest, Voted};
+use crate::replica::calls::{Ask, At, QuorumRequest, Voted};
 
 impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
     /// `detour` is the most that relaying may add to its time.
@@ -24,15 +26,26 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
         let late_at = now + usual + leeway + detour + table.peers.lines.allowance(table.peers.id(), node);
 
         let (call, priority) = (table.peers.call(node, &request), Urgency::current().priority);
+        // Bodies that are sent again and again would fill the line over which the replica is catching up.
+        let is_probed = Q::DISK == Some(DiskWork::Sync)
+            && *self.calls.state(node) == CallState::Failed(Refusal::NotCounting.into())
+            && rule("refused_body_waits_for_a_vote");
+        let probe = is_probed.then(|| {
+            let name = Key::loss_mark(request.0.partition).name;
+            Box::pin(table.peers.call(node, &At(request.0, Ask { name })))
+        });
         let reply = async move {
-            let reply = call.await;
+            let reply = match OptionFuture::from(probe).await {
+                Some(Err(refusal @ Failure::Refused(Refusal::NotCounting))) => Err(refusal),
+                _ => call.await,
+            };
             if let Ok(Voted { position: Some(position), .. }) = reply {
                 table.witness.hear(node, position);
             }
             match reply {
                 Ok(_) | Err(Failure::Unreachable | Failure::Refused(Refusal::Busy | Refusal::DiskBusy)) if is_bulk => {}
                 Ok(Voted { disk, position, .. }) => {
-                    let is_timed = Q::QUICK && detour.is_zero();
+                    let is_timed = Q::QUICK && detour.is_zero() && !is_probed;
                     table.peers.health.answered(node, is_timed.then(|| now.elapsed().saturating_sub(disk.spent())));
                     let sought = if position.is_none() { disk.spent() } else { Duration::ZERO };
                     table.peers.health.note_disk(node, DiskWork::Seek, disk.wait().max(sought));

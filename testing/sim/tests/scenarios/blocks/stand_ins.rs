@@ -29,7 +29,7 @@ fn site_of(w: &World, node: NodeId) -> Vec<NodeId> {
     w.nodes().into_iter().filter(|&other| w.site_of(other) == w.site_of(node)).collect()
 }
 
-fn bytes_of(w: &World, call: &str) -> u64 {
+pub(super) fn bytes_of(w: &World, call: &str) -> u64 {
     w.net().traffic(|_, _, name| name == call).bytes
 }
 
