@@ -2,8 +2,7 @@
 //!
 //! Invariant: a replica frees a block only if it has every reference that was ever acknowledged to it, and none of them
 //! is live. One that it has not heard of yet was acknowledged by two others, who hold the bytes. A node that has left a
-//! partition frees nothing until the layout no longer lists it as a holder, and by itself only what it has handed
-//! over. The rest are [strays](super::strays).
+//! partition frees nothing until the layout no longer lists it as a holder, and then each block as a [stray](super::strays).
 
 use std::{sync::Arc, time::Duration};
 
@@ -81,16 +80,9 @@ impl Blocks {
             findings.look_again_in(RETRY_PAUSE);
             return Ok(findings);
         }
-        if duty.erases && !held.is_empty() {
-            let is_handed_over = self.is_all_handed_over(partition).await;
-            match is_handed_over {
-                Some(true) => {}
-                Some(false) => self.strays.note(partition),
-                None => findings.look_again_in(RETRY_PAUSE),
-            }
-            if is_handed_over != Some(true) {
-                return Ok(findings);
-            }
+        if duty.erases && !held.is_empty() && mutation::rule("strays_go_only_on_proof") {
+            self.strays.note(partition);
+            return Ok(findings);
         }
         held.sort_unstable();
         let mut needed = vec![false; held.len()];
@@ -155,13 +147,8 @@ impl Blocks {
 
     /// Frees these blocks. Returns whether nothing is left to try again.
     async fn free_all(self: &Arc<Self>, partition: PartitionId, duty: Duty, hashes: Vec<BlockHash>) -> bool {
-        if duty.erases {
-            // A node whose rows were lost or rolled back may have picked up a layout from before it became a holder.
-            // It is sound again only once it has the latest.
-            if !self.table.replica.state().is_sound() {
-                return false;
-            }
-        } else if duty.knows_all_references.is_none() || matches!(self.doubts_own_references(partition).await, Ok(true))
+        if duty.resyncs
+            && (duty.knows_all_references.is_none() || matches!(self.doubts_own_references(partition).await, Ok(true)))
         {
             return true;
         }

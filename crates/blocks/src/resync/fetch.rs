@@ -128,7 +128,6 @@ impl AuditTrigger {
         let surprises = blocks.disk.surprises();
         if std::mem::replace(&mut self.surprises, surprises) != surprises {
             (self.state, self.duties) = Default::default();
-            blocks.strays.forget_handovers();
         }
         let seen = self.state.replace(state.clone());
         if seen.as_ref().is_none_or(|seen| !Arc::ptr_eq(seen, &state)) {
@@ -138,11 +137,6 @@ impl AuditTrigger {
                 let duty = blocks.duty(partition);
                 let before =
                     if duty.erases { self.duties.remove(&partition) } else { self.duties.insert(partition, duty) };
-                if let Some(before) = before {
-                    blocks.strays.note_handover(partition, before.is_draining && duty.erases);
-                } else if !duty.erases {
-                    blocks.strays.note_handover(partition, false);
-                }
                 let is_news =
                     if duty.erases { has_blocks && (before.is_some() || seen.is_none()) } else { before != Some(duty) };
                 if is_news {

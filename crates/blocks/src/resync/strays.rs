@@ -1,19 +1,22 @@
-//! **Strays**: blocks of partitions that this node does not hold, and was not seen to hand over. They come with the disks
-//! of a node that has died, with a backup, or with a restart in the middle of a move.
+//! **Strays**: blocks of partitions that this node does not hold. A move leaves them behind, or they come with a backup or
+//! with the disks of a node that has died. That the layout has dismissed the node proves nothing: the replicas may have
+//! given a block up for lost while this node or its disk was away.
 //!
-//! Invariant: a stray is freed only if all three replicas have it, or a quorum has no reference to it and no open
-//! [mark](super::marks). A node that has yet to get its first partitions frees none, since they may be the very
-//! blocks that it is about to need.
+//! Invariant: a stray is freed only if all owners have it, but for a stand-in that does without old blocks, or a quorum has
+//! no reference to it and no open [mark](super::marks). A node that has yet to get its first partitions frees none, since
+//! they may be the very blocks that it is about to need.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
-use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, NodeId, PartitionId, mutation::rule, reference::Reference};
+use cobble_model::{
+    BLOCK_SIZE, BlockHash, BlockRef, NodeId, PartitionId, Placement, mutation::rule, reference::Reference,
+};
 use cobble_peers::Result;
-use futures::{StreamExt, future::try_join_all, stream};
+use futures::{FutureExt, StreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep},
 };
 
 use super::{audit::RETRY_PAUSE, marks::is_open};
@@ -26,13 +29,11 @@ use crate::{
 const AT_ONCE: usize = 8;
 /// Each question costs the replicas a seek. So after a round that left some strays, it rests this many times as long.
 const REST_FACTOR: u32 = 4;
-/// How long an audit waits for a quorum. Nothing is fetched meanwhile.
-const ASKING_TIME: Duration = Duration::from_secs(5);
+/// Partitions that are dealt with at once, so that small ones share their round trips.
+const PARTITIONS_AT_ONCE: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Strays {
-    /// The partitions that this node drained until the layout dismissed it, which is proof enough.
-    handed_over: Mutex<BTreeSet<PartitionId>>,
     /// The partitions with strays.
     waiting: Mutex<BTreeSet<PartitionId>>,
     /// The same, with those that are being looked at.
@@ -41,20 +42,6 @@ pub(crate) struct Strays {
 }
 
 impl Strays {
-    pub(super) fn note_handover(&self, partition: PartitionId, is_done: bool) {
-        let mut handed_over = self.handed_over.lock();
-        _ = if is_done { handed_over.insert(partition) } else { handed_over.remove(&partition) };
-    }
-
-    /// For when blocks have appeared that nobody could be given.
-    pub(super) fn forget_handovers(&self) {
-        self.handed_over.lock().clear();
-    }
-
-    pub(super) fn was_handed_over(&self, partition: PartitionId) -> bool {
-        self.handed_over.lock().contains(&partition) || !rule("strays_go_only_on_proof")
-    }
-
     pub(super) fn note(&self, partition: PartitionId) {
         self.waiting.lock().insert(partition);
         self.known.lock().insert(partition);
@@ -74,8 +61,11 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
         let mut freed = 0;
         while !strays.waiting.lock().is_empty() {
             let (began, partitions) = (Instant::now(), std::mem::take(&mut *strays.waiting.lock()));
-            for partition in partitions {
-                if blocks.clear_strays(partition, &mut freed).await {
+            let clear = |partition| blocks.clear_strays(partition).map(move |outcome| (partition, outcome));
+            let mut outcomes = stream::iter(partitions).map(clear).buffer_unordered(PARTITIONS_AT_ONCE);
+            while let Some((partition, (count, is_clear))) = outcomes.next().await {
+                freed += count;
+                if is_clear {
                     strays.known.lock().remove(&partition);
                 } else {
                     strays.waiting.lock().insert(partition);
@@ -94,59 +84,54 @@ impl Blocks {
         self.strays.known.lock().clone()
     }
 
-    /// Whether the replicas have taken all that is needed. They take only what has a reference, so a move proves nothing
-    /// in a partition that has ever lost some. `None` if that cannot be found out now.
-    pub(super) async fn is_all_handed_over(&self, partition: PartitionId) -> Option<bool> {
-        let was_handed_over = self.strays.was_handed_over(partition);
-        if !was_handed_over || !rule("move_proves_nothing_after_a_loss") {
-            return Some(was_handed_over);
-        }
-        Some(!self.owes_mark(partition) && timeout(ASKING_TIME, self.mark(partition)).await.ok()?.ok()?.is_none())
-    }
-
-    /// The partition's replicas, if they are worth asking now.
-    fn replicas_to_ask(&self, partition: PartitionId) -> Option<[NodeId; 3]> {
+    /// The partition's placement, if its owners are worth asking now.
+    fn placement_to_ask(&self, partition: PartitionId) -> Option<Placement> {
         let layout = self.table.layout().filter(|_| self.table.replica.state().is_sound())?;
         let mut known = layout.nodes.iter().chain(layout.retired.iter().map(|retired| &retired.node));
         let is_newcomer = !known.any(|node| node.id == self.peers.id()) && rule("newcomer_keeps_strays");
-        let placement = layout.placement(partition).filter(|it| it.old.is_none() && it.draining.is_empty())?;
-        Some(placement.replicas).filter(|all| !is_newcomer && all.iter().all(|&node| self.peers.is_up(node)))
+        let are_up = |placement: &&Placement| placement.owners().iter().all(|&node| self.peers.is_up(node));
+        layout.placement(partition).filter(are_up).filter(|_| !is_newcomer).cloned()
     }
 
-    /// Returns whether the partition has no strays left.
-    async fn clear_strays(self: &Arc<Self>, partition: PartitionId, freed: &mut usize) -> bool {
+    /// Returns how many strays it has freed, and whether the partition has none left.
+    async fn clear_strays(self: &Arc<Self>, partition: PartitionId) -> (usize, bool) {
         let duty = self.duty(partition);
         if !duty.erases {
-            return true;
+            return (0, true);
         }
-        let Some(replicas) = self.replicas_to_ask(partition) else { return false };
-        let Ok(hashes) = self.disk.list(partition).await else { return false };
-        let mut left = hashes.len();
+        let Some(placement) = self.placement_to_ask(partition) else { return (0, false) };
+        let Ok(hashes) = self.disk.list(partition).await else { return (0, false) };
+        // In a move, other holders may still have the block, or owe a mark.
+        let (replicas, is_settled, mut freed) = (placement.owners(), !placement.is_moving(), 0);
         for hashes in hashes.chunks(MAX_BATCH.get()) {
             // The length only sizes transfers.
             let call =
                 &HasBlocks(hashes.iter().map(|&hash| BlockRef { hash, partition, len: BLOCK_SIZE as u32 }).collect());
             let asked = replicas.map(|node| self.while_answering(node, self.peers.call(node, call)));
-            let Ok(answers) = try_join_all(asked).await else { return false };
+            let Ok(answers) = try_join_all(asked).await else { break };
             // A replica says that it lacks a block only once it owes no mark, so the mark is asked for after that.
-            let Ok(mark) = self.mark(partition).await else { return false };
-            let has_all_references = self.can_mark() && !(is_open(mark) && rule("open_mark_keeps_strays"));
-            let answers = &answers;
+            let has_all_references = answers.iter().flatten().any(|&has| has != Some(true))
+                && self.can_mark()
+                && self.mark(partition).await.is_ok_and(|mark| !(is_open(mark) && rule("open_mark_keeps_strays")));
+            let (answers, placement) = (&answers, &placement);
             let clear = |index: usize| async move {
                 let hash = hashes[index];
-                let all_say = |has| answers.iter().all(|answer| answer.get(index) == Some(&Some(has)));
+                let all_lack = answers.iter().all(|answer| answer.get(index) == Some(&Some(false)));
                 let all_can_tell = answers.iter().all(|answer| matches!(answer.get(index), Some(Some(_))));
-                let is_spare = all_say(true)
-                    || self.is_unneeded(partition, hash, all_say(false)).await.unwrap_or(false)
+                let is_served = |(&node, answer): (&NodeId, &Vec<_>)| {
+                    answer.get(index) == Some(&Some(true)) || placement.defers_blocks(node)
+                };
+                let is_spare = replicas.iter().zip(answers).all(is_served)
+                    || is_settled
+                        && self.is_unneeded(partition, hash, all_lack).await.unwrap_or(false)
                         && all_can_tell
                         && has_all_references;
                 is_spare && self.free(partition, duty, hash).await
             };
             let cleared = stream::iter(0..hashes.len()).map(clear).buffer_unordered(AT_ONCE);
-            let count = cleared.fold(0, |count, is_freed| async move { count + usize::from(is_freed) }).await;
-            (left, *freed) = (left - count, *freed + count);
+            freed += cleared.fold(0, |count, is_freed| async move { count + usize::from(is_freed) }).await;
         }
-        left == 0
+        (freed, freed == hashes.len())
     }
 
     /// Whether a quorum has no reference to the block. If it has one and this `is_last_copy`, the replicas are given it.

@@ -19,7 +19,6 @@ pub(crate) struct Duty {
     /// It is a replica that counts, under this settled placement.
     pub knows_all_references: Option<Epoch>,
     pub has_draining_replicas: bool,
-    pub is_draining: bool,
     /// It is not even a draining replica.
     pub erases: bool,
     pub incarnation: u32,
@@ -46,7 +45,6 @@ impl Blocks {
             knows_all_references: (counts || resyncs && !mutation::rule("joiner_frees_nothing"))
                 .then_some(placement.since),
             has_draining_replicas: resyncs && placement.has_leavers(),
-            is_draining,
             erases: !must_keep && !is_draining && !placement.voters().any(|node| node == self.peers.id()),
             incarnation: state.partition(partition).incarnation(self.peers.id()),
             keeps_all: must_keep && (!resyncs || state.whole_partition_epoch(partition).is_some()),

@@ -1,6 +1,6 @@
-//! A new node that finds the blocks of a dead one on its disks.
+//! Blocks on a node that is not their replica: one that has left them, or a new one that has a dead node's disks.
 
-use cobble_sim::needs_rule;
+use cobble_sim::{Calls, needs_rule};
 
 use super::*;
 
@@ -107,4 +107,50 @@ fn an_heir_in_a_large_cluster_keeps_all_that_it_found_even_if_the_dead_node_was_
             })
         }
     });
+}
+
+#[test]
+fn a_node_that_was_dismissed_while_its_disk_was_away_hands_on_the_last_copies() {
+    needs_rule("strays_go_only_on_proof", || {
+        Setup::default().run(async |w| {
+            let [a, b, leaver] = [0, 1, 2].map(|site| w.site(site)[0]);
+            let stored = store(w, a, "k", noise(w, 20, SMALL)).await;
+            stored.settles(w).await;
+            let disk = w.disk(leaver).image().blocks;
+            for node in [a, b, leaver] {
+                w.disk(node).tamper(|image| image.blocks.clear());
+            }
+            w.add_node(2).await;
+            let search = w.net().hold(Calls::named("HasBlocks").to(leaver));
+            w.remove(a, &[leaver]).await.unwrap();
+            w.entries_have_moved().await;
+            let dismissal = w.net().lose(Calls::named("AskProgress"));
+            search.release();
+            w.wait(90).await;
+
+            // It last knew itself to be draining, and then hears that it is out.
+            w.crash(leaver);
+            dismissal.release();
+            w.settle().await;
+            w.disk(leaver).tamper(|image| image.blocks = disk);
+            w.restart(leaver).await;
+            stored.settles(w).await;
+            stored.assert_readable(w, a).await;
+            assert!(w.is_safe_to_stop(a, leaver).await);
+        })
+    });
+}
+
+#[test]
+fn strays_are_freed_while_another_node_is_absent() {
+    Setup { partitions: 1, ..stand_ins::prompt(3) }.run(async |w| {
+        let [away, b, _] = w.replicas("k");
+        store(w, b, "k", noise(w, 5, SMALL)).await.settles(w).await;
+        w.crash(away);
+        stand_ins::is_relieved(w, away).await;
+        let outsider = w.nodes_except(&Vec::from_iter(w.layout().placements[0].holders()))[0];
+        w.disk(outsider).tamper(|image| image.blocks = w.disk(b).image().blocks);
+        w.restart(outsider).await;
+        w.until("they are freed", async || blocks_on(w, outsider) == 0).await;
+    })
 }

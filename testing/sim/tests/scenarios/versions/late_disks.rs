@@ -159,7 +159,7 @@ fn nor_a_replica_that_got_the_partition_after_the_loss() {
 
 #[test]
 fn nor_one_that_has_handed_the_partition_over() {
-    needs_rule("move_proves_nothing_after_a_loss", || {
+    needs_rule("strays_go_only_on_proof", || {
         before_the_list_is_back(async |s, disk| {
             s.mount(s.other_replica(), &disk).await;
             s.move_away_from(s.other_replica()).await;
