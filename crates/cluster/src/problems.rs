@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_model::{NodeId, safety::Problems};
+use cobble_model::{NodeId, PartitionId, safety::Problems};
 
 use crate::Cluster;
 
@@ -36,9 +36,10 @@ impl Cluster {
         });
         // Without a single entry, it has no reference that an audit has yet to look at.
         lacking.retain(|&partition, _| self.table.replica.tree(partition).is_none_or(|tree| tree.root().count > 0));
-        // A learner cannot tell what it lacks until it has pulled the references.
-        let unjoined = state.own_partitions().filter(|&(partition, _)| !state.has_joined(partition));
-        lacking.extend(unjoined.map(|(partition, _)| (partition, Vec::new())));
+        // A replica cannot tell what it lacks until it has pulled the references.
+        let is_unaware =
+            |&it: &PartitionId| !state.has_joined(it) || self.table.may_lack_references_since(it).is_some();
+        lacking.extend(state.own_partitions().map(|(it, _)| it).filter(is_unaware).map(|it| (it, Vec::new())));
         let has_hung = self.blocks.block_disk_time() > HUNG;
         lacking.extend(state.own_partitions().filter(|_| has_hung).map(|(partition, _)| (partition, Vec::new())));
         Problems {

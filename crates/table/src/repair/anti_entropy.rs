@@ -197,7 +197,7 @@ async fn compare(table: Arc<Table>, from: NodeId, Compare(theirs): Compare) -> R
             // Comparing in the other direction would show nothing new, but after an outage it has the log position
             // checked.
             (peer.owed, peer.sent) = (peer.owed && peer.may_have_gaps, theirs);
-            own.iter().for_each(|own| table.repair.caught_up(own.partition, Instant::now()));
+            own.iter().for_each(|own| table.caught_up(own.partition, Instant::now()));
         }
         (peer.received, peer.differs) = (theirs, differs);
         peer.may_have_gaps
@@ -360,7 +360,7 @@ async fn pull_differing(
         };
         let order = PullOrder { partition_epoch, mode: Mode::Merge, announces: false };
         if theirs.digest == own.digest {
-            table.repair.caught_up(partition, Instant::now());
+            table.caught_up(partition, Instant::now());
         }
         if watermarks_wait_for(table, &state, partition, peer)
             || (theirs.digest != own.digest && theirs.weight >= own.weight)

@@ -20,13 +20,17 @@ pub(crate) mod source;
 mod span_queue;
 mod watermarks;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use cobble_model::{Key, NodeId, PartitionId, mutation::Limit};
+use cobble_model::{
+    Epoch, Key, NodeId, PartitionId,
+    mutation::{Limit, rule},
+};
 use cobble_peers::{
     lines::MAX_PAGE,
     rpc::{Refusal, Router},
 };
+use parking_lot::Mutex;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep},
@@ -66,6 +70,8 @@ pub(crate) struct Repair {
 
     pub(crate) backlog: backlog::RepairBacklog,
     late: late::LateEntries,
+    /// The latest placement with a stand-in under which each partition has caught up.
+    beside_stand_ins: Mutex<BTreeMap<PartitionId, Epoch>>,
     writer_turns: Semaphore,
     unpacked_bytes: Semaphore,
     page_turns: Semaphore,
@@ -82,16 +88,11 @@ impl Repair {
             fills: Default::default(),
             backlog: Default::default(),
             late: Default::default(),
+            beside_stand_ins: Default::default(),
             writer_turns: Semaphore::new(WAITING_ENTRIES),
             unpacked_bytes: Semaphore::new(UNPACKED_BYTES),
             page_turns: Semaphore::new(PAGES_AT_WORK),
         }
-    }
-
-    /// This replica has all that a peer had `at` that moment.
-    fn caught_up(&self, partition: PartitionId, at: Instant) {
-        self.backlog.caught_up(partition);
-        self.late.caught_up(partition, at);
     }
 }
 
@@ -102,6 +103,24 @@ pub(crate) fn routes(router: &mut Router<Table>) {
 }
 
 impl Table {
+    /// This replica has all that a peer had `at` that moment.
+    fn caught_up(&self, partition: PartitionId, at: Instant) {
+        self.repair.backlog.caught_up(partition);
+        self.repair.late.caught_up(partition, at);
+        if let Some(since) = self.may_lack_references_since(partition) {
+            self.observer.partition_refilled(partition);
+            self.repair.beside_stand_ins.lock().insert(partition, since);
+        }
+    }
+
+    /// The epoch of the partition's placement, if that has a stand-in and this replica has not caught up under it. The absent
+    /// node may have had the second copy of a block of which this one has never heard.
+    pub fn may_lack_references_since(&self, partition: PartitionId) -> Option<Epoch> {
+        let since = self.replica.state().placement(partition).filter(|it| !it.stand_ins.is_empty())?.since;
+        let has_caught_up = self.repair.beside_stand_ins.lock().get(&partition) == Some(&since);
+        (!has_caught_up && rule("replica_beside_a_stand_in_doubts_its_blocks")).then_some(since)
+    }
+
     /// Changes the replica without crowding members' writes out of the writer's queue.
     pub async fn update_in_background<R: Send + 'static>(
         &self,

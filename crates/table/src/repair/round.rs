@@ -115,7 +115,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
         outcome
             .inspect_err(|error| tracing::debug!(?source, partition = partition.0, "a pull broke off: {error}"))
             .ok()?;
-        table.repair.caught_up(partition, began);
+        table.caught_up(partition, began);
         Some(pull)
     });
     let walks: Vec<_> = walks.collect();

@@ -215,3 +215,27 @@ fn a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery() {
         })
     });
 }
+
+#[test]
+fn beside_a_stand_in_and_a_replica_that_is_behind_the_third_site_is_needed() {
+    needs_rule("replica_beside_a_stand_in_doubts_its_blocks", || {
+        Setup { partitions: 1, ..stand_ins::prompt(3) }.run(async |w| {
+            let [dead, behind, last] = w.replicas("k");
+            let is_needed = || assess(&w.layout(), &survey(w)).needed.contains(&w.site_of(last));
+            w.crash(behind);
+            let stored = store(w, last, "k", noise(w, 5, SMALL)).await;
+            w.wait(20).await;
+            w.crash(dead);
+            let entries = ["Fetch", "Fill"].map(|name| w.net().hold(Calls::named(name).from(behind)));
+            w.restart(behind).await;
+            stand_ins::is_relieved(w, dead).await;
+            w.wait(30).await;
+            assert!(is_needed());
+
+            drop(entries);
+            w.until("the site can be lost", async || !is_needed()).await;
+            w.crash(last);
+            stored.assert_readable(w, behind).await;
+        })
+    });
+}
