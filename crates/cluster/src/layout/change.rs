@@ -43,7 +43,7 @@ struct WantedNodes {
 cobble_model::record!(const WISH: WantedNodes = "staged change");
 
 #[derive(Serialize, Deserialize)]
-struct AskUsage;
+pub(super) struct AskUsage;
 
 impl Call for AskUsage {
     const ID: u8 = 36;
@@ -97,10 +97,15 @@ impl Cluster {
         if self.layout().is_some() {
             self.latest_layout().await?;
         }
-        self.apply_without(&[]).await
+        self.apply(&[], false).await
     }
 
+    /// For an accepted loss. Its nodes are shut out by now, so it goes on although others of the layout are silent.
     pub(super) async fn apply_without(self: &Arc<Self>, struck: &[NodeId]) -> Result<u32> {
+        self.apply(struck, true).await
+    }
+
+    async fn apply(self: &Arc<Self>, struck: &[NodeId], is_rescue: bool) -> Result<u32> {
         let mut announced = None;
         for _ in 0..MAX_REPLANS {
             let base = self.layout().unwrap_or_default();
@@ -108,9 +113,8 @@ impl Cluster {
             if plan.is_empty() {
                 return Ok(base.version);
             }
-            self.check_keeps_quorums(&plan).await?;
             let wanted = (plan.layout.nodes.clone(), plan.layout.fail_together.clone());
-            let step = self.appoint_voters(plan.layout).await?;
+            let step = self.version_step(&base, plan.layout, |node| is_rescue && base.node(node).is_some()).await?;
             // Where voters are struck off, most sites may be gone.
             if struck.is_empty() && announced.replace(wanted.clone()).as_ref() != Some(&wanted) {
                 self.announce_sites(&base, &step.take_from(&base)).await?;
@@ -130,30 +134,6 @@ impl Cluster {
         Err(Error::Refused("the layout keeps changing under this command; try again".into()))
     }
 
-    /// A moving partition needs two of its new replicas too. So a node that has joined, and is gone, must not become the
-    /// second that is silent.
-    async fn check_keeps_quorums(self: &Arc<Self>, plan: &Plan) -> Result<()> {
-        let culprit = |silent: &BTreeSet<NodeId>| {
-            let moving = plan.layout.placements.iter().filter(|it| it.old.is_some());
-            let mut lost = moving.filter(|it| it.replicas.iter().filter(|node| silent.contains(node)).count() > 1);
-            lost.find_map(|it| plan.added.iter().find(|new| it.replicas.contains(&new.id) && silent.contains(&new.id)))
-        };
-        let is_doubtful = |node: &NodeId| !self.is_up(*node) || plan.added.iter().any(|new| new.id == *node);
-        let mut silent: BTreeSet<_> = plan.layout.nodes.iter().map(|it| it.id).filter(is_doubtful).collect();
-        if culprit(&silent).is_some() {
-            // One that has only just joined may not count as up yet, and one that has only just gone still does.
-            for (node, _) in self.poll(silent.clone(), &AskUsage).await {
-                silent.remove(&node);
-            }
-        }
-        let Some(LayoutNode { id, site, .. }) = culprit(&silent) else { return Ok(()) };
-        Err(Error::Refused(format!(
-            "the new node {id} in {} does not answer, and adding it now would stop some requests. Start it, or leave it \
-             out with `cobble layout remove`",
-            site.0
-        )))
-    }
-
     /// Whether a replica of one of these partitions says that it is full.
     pub async fn has_full_replica(self: &Arc<Self>, partitions: &[PartitionId]) -> bool {
         let layout = self.layout().unwrap_or_default();
@@ -166,10 +146,20 @@ impl Cluster {
     pub async fn stored_bytes_per_partition(self: &Arc<Self>) -> u64 {
         let layout = self.layout().unwrap_or_default();
         let holders: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.holders()).collect();
-        let sample = holders.into_iter().filter(|&node| self.is_up(node)).take(USAGE_SAMPLE);
-        let used = BTreeMap::from_iter(self.poll(sample, &AskUsage).await);
+        // A stand-in holds only part of a partition, so its use says little.
+        let stand_ins = BTreeSet::from_iter(layout.placements.iter().flat_map(|it| &it.stand_ins).map(|it| it.node));
+        let absent = layout.absent_nodes();
+        let up = holders.into_iter().filter(|node| self.is_up(*node) && !absent.contains_key(node));
+        let (mixed, plain): (Vec<NodeId>, Vec<NodeId>) = up.partition(|node| stand_ins.contains(node));
+        let sample = if layout.placements.iter().flat_map(|it| it.owners()).any(|node| plain.contains(&node)) {
+            plain
+        } else {
+            mixed
+        };
+        let used = BTreeMap::from_iter(self.poll(sample.into_iter().take(USAGE_SAMPLE), &AskUsage).await);
         // What the new replicas of a moving partition still lack, its old ones have.
-        let owners = layout.placements.iter().flat_map(|placement| placement.owners());
+        let owners =
+            layout.placements.iter().flat_map(|it| it.owners().into_iter().filter(|&node| !it.defers_blocks(node)));
         let replicas = owners.filter(|node| used.contains_key(node)).count() as u64;
         used.into_values().fold(0, u64::saturating_add).checked_div(replicas).unwrap_or(0)
     }

@@ -20,6 +20,7 @@ mod relief;
 mod replace;
 mod resize;
 mod upgrade;
+mod version;
 mod voter;
 
 use std::{sync::Arc, time::Duration};

@@ -60,7 +60,9 @@ async fn progress(
             // Only the old replicas may have what it needs to resync.
             _ if cluster.table.is_damaged(partition) && mutation::rule("move_waits_for_resyncing") => {}
             (Some(_), Some(_)) if !cluster.table.has_just_joined(partition) => progress.joined.extend([partition]),
-            (Some(_), None) if cluster.blocks_complete(partition) => progress.filled.extend([partition]),
+            (Some(_), None) if cluster.blocks_complete(partition) || placement.defers_blocks(cluster.id()) => {
+                progress.filled.extend([partition])
+            }
             _ => {}
         }
     }

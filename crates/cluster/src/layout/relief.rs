@@ -11,7 +11,7 @@ use std::{
 };
 
 use cobble_model::{
-    Format, Layout, NodeId, PartitionId, Placement,
+    Format, Layout, NodeId, PartitionId,
     layout::Offer,
     mutation::{reached, rule},
 };
@@ -48,7 +48,9 @@ impl Call for AskRoom {
 pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskRoom| async move {
         let room = cluster.room();
-        let is_well = room.takes_objects() && !cluster.host.store.is_failing();
+        let is_well = room.takes_objects()
+            && !cluster.host.store.is_failing()
+            && (!cluster.is_absent() || cluster.has_recovered().await);
         let free = room.rows.free.min(cluster.ceiling.load(Relaxed).saturating_sub(room.used()));
         // The other half is for its own partitions, so that standing in fills no disk.
         Ok(EntryRoom { used: room.rows.used, free: if is_well { free / 2 } else { 0 } })
@@ -65,14 +67,42 @@ impl Cluster {
         silent
     }
 
-    pub(super) async fn relieve(self: &Arc<Self>, base: Arc<Layout>, silent: Vec<NodeId>) -> Result<()> {
-        let absent = base.absent_nodes();
-        let is_asked = |node: &NodeId| self.is_up(*node) && !silent.contains(node) && !absent.contains_key(node);
-        let rooms = BTreeMap::from_iter(self.poll(base.nodes.iter().map(|it| it.id).filter(is_asked), &AskRoom).await);
-        let held = base.placements.iter().flat_map(Placement::owners).filter(|node| rooms.contains_key(node)).count();
+    fn is_absent(&self) -> bool {
+        self.layout().is_some_and(|layout| layout.placements.iter().any(|it| it.is_absent(self.id())))
+    }
+
+    /// Whether this node could vote again. One whose disk hangs answers calls all the same.
+    async fn has_recovered(&self) -> bool {
+        self.table.replica.state().is_sound()
+            && self.room().rows.free > 0
+            && timeout(POLL_LIMIT, replace::until_disks_work(self, replace::tick(self).min(POLL_LIMIT))).await.is_ok()
+    }
+
+    /// Those of these absent nodes that could not take a place now.
+    pub(super) async fn unwell_among(self: &Arc<Self>, mut absent: Vec<NodeId>) -> Vec<NodeId> {
+        // This node asks for its own places only once it has recovered.
+        absent.retain(|&node| node != self.id());
+        let rooms = BTreeMap::from_iter(self.poll(absent.clone(), &AskRoom).await);
+        absent.retain(|node| rooms.get(node).is_none_or(|room| room.free == 0));
+        absent
+    }
+
+    /// What the nodes offer to stand in for the `silent` ones, and how many bytes a partition's entries take.
+    pub(super) async fn offers(self: &Arc<Self>, layout: &Layout, silent: &[NodeId]) -> (BTreeMap<NodeId, Offer>, u64) {
+        let is_asked = |node: &NodeId| self.is_up(*node) && !silent.contains(node);
+        let rooms =
+            BTreeMap::from_iter(self.poll(layout.nodes.iter().map(|it| it.id).filter(is_asked), &AskRoom).await);
+        let keepers =
+            layout.placements.iter().flat_map(|it| it.owners().into_iter().chain(it.draining.iter().copied()));
+        let held = keepers.filter(|node| rooms.contains_key(node)).count();
         let entry_bytes = rooms.values().map(|room| room.used).fold(0, u64::saturating_add) / held.max(1) as u64;
         let line = |node| self.peers.rate_to(node).map_or(0.0, |(rate, _)| rate).max(THINNEST_LINE) as u64 / 2;
         let offers = rooms.iter().map(|(&node, room)| (node, Offer { room: room.free, line: line(node) })).collect();
+        (offers, entry_bytes)
+    }
+
+    pub(super) async fn relieve(self: &Arc<Self>, base: Arc<Layout>, silent: Vec<NodeId>) -> Result<()> {
+        let (offers, entry_bytes) = self.offers(&base, &silent).await;
         let Some(next) = base.relieve(&silent, &offers, entry_bytes) else {
             return Err(crate::Error::Refused("no other node has room for its entries".into()));
         };
@@ -119,11 +149,9 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     loop {
         sleep(tick).await;
         let layout = cluster.layout().unwrap_or_default();
-        let is_well = layout.placements.iter().any(|it| it.is_absent(cluster.id()))
-            && cluster.table.replica.state().is_sound()
+        let is_well = cluster.is_absent()
             && layout.voters(&[]).is_quorum(|node| cluster.is_up(node))
-            && cluster.room().rows.free > 0
-            && timeout(POLL_LIMIT, replace::until_disks_work(&cluster, tick)).await.is_ok();
+            && cluster.has_recovered().await;
         if !is_well {
             well_since = Instant::now();
             continue;

@@ -276,11 +276,4 @@ impl Cluster {
         }
         self.propose_version(base, planned).await
     }
-
-    /// Another step may be decided instead.
-    pub(super) async fn propose_version(self: &Arc<Self>, base: Arc<Layout>, next: Layout) -> Result<()> {
-        let step = self.appoint_voters(next).await?;
-        self.announce_sites(&base, &step.take_from(&base)).await?;
-        self.election(base, &[]).decide(Some(step)).await
-    }
 }

@@ -32,7 +32,8 @@ pub fn reclaim(last: &Layout, trusted: &[LayoutNode], partitions: u16, epoch: Ep
     let mut layout = Layout { version, epoch, placements: (0..partitions).map(place).collect(), ..Layout::default() };
 
     let mut held = layout.replicas_held();
-    trusted.keys().for_each(|&node| _ = held.entry(node).or_default());
+    // Stand-ins have become regular replicas. Those for whom they stood in stay listed, so that the next version is planned anew.
+    trusted.keys().chain(last.absent_nodes().keys()).for_each(|&node| _ = held.entry(node).or_default());
     let describe = |(id, replicas): (NodeId, u32)| {
         let unknown = || LayoutNode { id, site: Site::from("unknown"), capacity: u64::MAX };
         let node = trusted.get(&id).copied().or(last.node(id)).cloned().unwrap_or_else(unknown);
@@ -70,7 +71,7 @@ mod tests {
     use proptest::{prelude::*, sample::subsequence};
 
     use super::*;
-    use crate::layout::plan;
+    use crate::layout::{Offer, plan};
 
     fn node(number: u8) -> LayoutNode {
         LayoutNode { id: NodeId([10 + number; 32]), site: Site::from(&*(number / 2).to_string()), capacity: 100 }
@@ -78,6 +79,16 @@ mod tests {
 
     fn trio() -> impl Strategy<Value = [NodeId; 3]> {
         subsequence(vec![0, 1, 2, 3, 4, 5], 3).prop_map(|sites| [0, 1, 2].map(|index| node(2 * sites[index]).id))
+    }
+
+    #[test]
+    fn the_next_version_spreads_what_a_stand_in_held_for_a_stolen_node() {
+        let mut nodes = [0, 1, 2, 4, 6].map(node);
+        nodes[1].capacity = 10;
+        let offers = [(nodes[1].id, Offer { room: u64::MAX, line: u64::MAX })].into();
+        let last = plan(None, &nodes, 64, 0).unwrap().layout.relieve(&[nodes[0].id], &offers, 0).unwrap();
+        let first = reclaim(&last, &nodes[1..], 64, Epoch::first_of(1));
+        assert!(plan(Some(&first), &nodes[1..], 64, 0).unwrap().layout.replicas_held()[&nodes[1].id] < 10);
     }
 
     proptest! {

@@ -13,7 +13,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 
 use super::{Epoch, Layout, LayoutNode, Placement, site_pair};
-use crate::{NodeId, PartitionId, Site};
+use crate::{NodeId, PartitionId, Site, mutation::rule};
 
 /// The absent node's own site takes as many partitions as its line can bring in this time. Others share the rest.
 const LONGEST_FILL: Duration = Duration::from_secs(20 * 60);
@@ -52,10 +52,9 @@ impl Placement {
         self.draining.iter().any(|&node| !self.is_absent(node))
     }
 
-    /// Whether the node may do without the blocks from before it stood in: two regular replicas have them, and nobody
-    /// waits to hand them over.
+    /// Whether the node may do without the blocks from before it stood in: two regular replicas are to hold them.
     pub fn defers_blocks(&self, node: NodeId) -> bool {
-        matches!(self.stand_ins[..], [only] if only.node == node) && !self.has_leavers()
+        matches!(self.stand_ins[..], [only] if only.node == node)
     }
 
     /// Moves to `regulars`, with as many of `stand_ins` as still have a place. `site` knows the nodes of the layout.
@@ -89,17 +88,24 @@ impl Layout {
 
     /// The next version, in which stand-ins have taken the places of the `silent` nodes. `None` if none could be found.
     pub fn relieve(&self, silent: &[NodeId], offers: &BTreeMap<NodeId, Offer>, entry_bytes: u64) -> Option<Self> {
-        let (mut next, mut taken) = (self.next_version(), Taken::default());
-        let sites = self.sites_of_nodes();
+        let mut next = self.next_version();
+        next.add_stand_ins(silent, offers, entry_bytes);
+        (next.placements != self.placements).then_some(next)
+    }
+
+    /// Gives the places of the `silent` nodes to stand-ins, as far as there are any, in a version that is not agreed yet.
+    pub fn add_stand_ins(&mut self, silent: &[NodeId], offers: &BTreeMap<NodeId, Offer>, entry_bytes: u64) {
+        let (sites, returning, mut taken) = (sites_of(&self.nodes), self.absent_nodes(), Taken::default());
         let site = |node| sites.get(&node).copied();
-        for placement in &mut next.placements {
+        let offer = |node: NodeId| offers.get(&node).filter(|offer| offer.room > 0 && !silent.contains(&node));
+        for placement in &mut self.placements {
             for gone in placement.replicas.into_iter().filter(|node| silent.contains(node)) {
                 let absent = placement.stands_in_for(gone).unwrap_or(gone);
                 let others = placement.replicas.into_iter().chain(placement.regulars());
                 let others: BTreeSet<&Site> =
                     others.filter(|&it| it != gone && it != absent).filter_map(site).collect();
                 let rank = |node: &LayoutNode| {
-                    let Offer { room, line } = offers.get(&node.id).filter(|_| !silent.contains(&node.id))?;
+                    let Offer { room, line } = offer(node.id)?;
                     let [by_node, by_site] = taken.with_one_more(node);
                     let seconds = (by_site * u128::from(entry_bytes)).div_ceil(u128::from(*line).max(1));
                     let stays_home = site(absent) == Some(&node.site) && seconds <= LONGEST_FILL.as_secs().into();
@@ -108,22 +114,33 @@ impl Layout {
                     // An owner has all the entries. It is the stand-in of a node that fell silent halfway back.
                     let is_new = !placement.owners().contains(&node.id);
                     let load = (by_node << u64::BITS) / u128::from(node.capacity.max(1));
-                    fits.then_some((is_new, shares_fate, !stays_home, seconds, load))
+                    fits.then_some((is_new, returning.contains_key(&node.id), shares_fate, !stays_home, seconds, load))
                 };
                 let ranked = self.nodes.iter().filter_map(|node| Some((rank(node)?, node)));
-                let Some((_, best)) = ranked.min_by_key(|(rank, _)| *rank) else { continue };
-                taken.add(best);
-                let mut stand_ins = Vec::from_iter(placement.stand_ins.iter().copied().filter(|it| it.node != gone));
-                stand_ins.push(StandIn { node: best.id, absent });
-                placement.move_with(placement.regulars(), &stand_ins, site, next.epoch);
+                let best = ranked.min_by_key(|(rank, _)| *rank).inspect(|(_, best)| taken.add(best));
+                // With no site to spare, an absent node that is back takes its place again, which frees its stand-in.
+                let is_freed = |it: &&StandIn| {
+                    let is_apart =
+                        placement.regulars().iter().all(|&other| other == absent || site(other) != site(it.node));
+                    let can_serve = offers.contains_key(&it.node) && !silent.contains(&it.node);
+                    is_apart
+                        && can_serve
+                        && offer(it.absent).is_some()
+                        && rule("stand_in_moves_over_for_a_returned_node")
+                };
+                let freed = || placement.stand_ins.iter().find(is_freed).map(|it| it.node);
+                let Some(node) = best.map(|(_, best)| best.id).or_else(freed) else { continue };
+                let mut stand_ins = placement.stand_ins.clone();
+                stand_ins.retain(|it| it.node != gone && it.node != node);
+                stand_ins.push(StandIn { node, absent });
+                placement.move_with(placement.regulars(), &stand_ins, site, self.epoch);
             }
         }
-        (next.placements != self.placements).then_some(next)
     }
 
     /// The next version, in which `node` has its places in these partitions again.
     pub fn hand_back(&self, node: NodeId, partitions: &BTreeSet<PartitionId>) -> Option<Self> {
-        let (mut next, sites) = (self.next_version(), self.sites_of_nodes());
+        let (mut next, sites) = (self.next_version(), sites_of(&self.nodes));
         for (partition, placement) in (0..=u16::MAX).map(PartitionId).zip(&mut next.placements) {
             if partitions.contains(&partition) {
                 let others = Vec::from_iter(placement.stand_ins.iter().copied().filter(|it| it.absent != node));
@@ -136,10 +153,10 @@ impl Layout {
     pub(super) fn next_version(&self) -> Self {
         Self { version: self.version + 1, epoch: self.epoch.next(), ..self.clone() }
     }
+}
 
-    fn sites_of_nodes(&self) -> BTreeMap<NodeId, &Site> {
-        self.nodes.iter().map(|node| (node.id, &node.site)).collect()
-    }
+fn sites_of(nodes: &[LayoutNode]) -> BTreeMap<NodeId, &Site> {
+    nodes.iter().map(|node| (node.id, &node.site)).collect()
 }
 
 /// The partitions that one version has given to each stand-in, and to each site.

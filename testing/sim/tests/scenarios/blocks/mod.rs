@@ -1,5 +1,6 @@
 //! Bodies that live in blocks: placing and reading them, resyncing them, freeing them, and moving them.
 
+mod changes_beside_stand_ins;
 mod crowding;
 mod freeing;
 mod full_replicas;
