@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from harness import Node, eventually, need
+from harness import Cluster, Node, eventually, need
 from steps import kill
 
 
@@ -15,10 +15,28 @@ def row_of(node: Node, seen_from: Node) -> dict[str, Any]:
     return next((row for row in seen_from.status().get("nodes", []) if row["id"] == own), {})
 
 
-def kill_and_await_stand_ins(node: Node, seen_from: Node) -> None:
+def join(cluster: Cluster, zone: str, capacity: str = "100GB", delay_ms: int = 0, tuning: str = "") -> Node:
+    node = Node(cluster, zone, delay_ms)
+    need(node.init("--capacity", capacity, "--join", cluster.invite()), "`init` to work")
+    with (node.dir / "cobble.toml").open("a") as settings:
+        print(f"\n[tuning]\n{tuning}", file=settings)
+    node.start()
+    need(eventually(lambda: row_of(node, cluster.nodes[0]).get("up"), 60), f"{zone} to join")
+    return node
+
+
+def await_absence(node: Node, seen_from: Node) -> None:
+    need(eventually(lambda: row_of(node, seen_from).get("up") is False, 30), f"{node.zone} to be missed")
+
+
+def await_stand_ins(node: Node, seen_from: Node) -> None:
     def have_joined() -> bool:
         row = row_of(node, seen_from)
         return row["partitions_with_stand_ins"] == row["partitions"] and not seen_from.status()["moving_partitions"]
 
-    kill(node)
     need(eventually(have_joined, 150), "stand-ins")
+
+
+def kill_and_await_stand_ins(node: Node, seen_from: Node) -> None:
+    kill(node)
+    await_stand_ins(node, seen_from)

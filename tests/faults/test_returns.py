@@ -10,9 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import pytest
-from absences import id_of, kill_and_await_stand_ins
+from absences import await_stand_ins, id_of, kill_and_await_stand_ins, row_of
 from harness import Node, each, eventually, finish, need, slow, with_control
-from steps import FOUR_SITES, add_setting, answered, cut_off, done, kill, run
+from steps import FOUR_SITES, MB, add_setting, answered, cut_off, done, kill, run
 
 
 @contextmanager
@@ -231,3 +231,50 @@ def test_a_node_that_returns_over_a_thin_line_takes_no_quorum_away(new_cluster, 
     assert not failed, (
         f"reads got {dict(failed)}, the last after {last} s, and uploads {dict(Counter(uploads))}. {headline}"
     )
+
+
+@with_control
+def test_a_node_that_returns_beside_a_dead_one_is_used_again(new_cluster, control):
+    """Graz is off and has stand-ins. Porto dies for good, and graz returns. Three sound sites run, so all must get
+    three copies. Then gent is lost. In the control graz has its places back just before porto dies."""
+    cluster = new_cluster(zones=FOUR_SITES, tuning='stand_in_after = "6s"')
+    lyon, gent, porto, graz = cluster.nodes
+    objects = lyon.store("note", 200, 1000)
+    kill(graz)
+    await_stand_ins(graz, lyon)
+    if control:
+        graz.start()
+        is_back = lambda: not row_of(graz, lyon)["partitions_with_stand_ins"] and not lyon.status()["moving_partitions"]
+        need(eventually(is_back, 60), "graz to return")
+    kill(porto)
+    time.sleep(5)
+    control or graz.start()
+    eventually(lambda: lyon.status()["partitions"]["whole"] == 16 and not lyon.status()["moving_partitions"], 75)
+    stand_ins = {node.zone: row_of(node, lyon)["partitions_with_stand_ins"] for node in (porto, graz)}
+    partitions = lyon.status()["partitions"]
+    kill(gent)
+    time.sleep(5)
+    wrong = lyon.wrong_reads(objects)
+    assert not wrong, f"reads got {wrong}. Before, partitions were {partitions}, with stand-ins for {stand_ins}"
+
+
+@slow
+@with_control
+def test_a_node_that_restarts_amid_its_return_copies_only_what_it_missed(new_cluster, control):
+    """Graz has missed nothing. It is restarted just after it has asked for its places, but not in the control."""
+    cluster = new_cluster(zones=FOUR_SITES, delays_ms=(10, 10, 10, 100), tuning='stand_in_after = "10s"')
+    lyon, _, _, graz = cluster.nodes
+    done(answered(lambda: lyon.s3("PUT", "/notes", headers={"x-cobble-shards": "16"})))
+    each(lambda at: done(answered(lambda: lyon.s3("PUT", f"/notes/{at}", os.urandom(16_000)))), range(1500), 64)
+    time.sleep(12)
+    kill(graz)
+    await_stand_ins(graz, lyon)
+    before, deadline = cluster.traffic()[0], time.monotonic() + 40
+    graz.start()
+    while row_of(graz, lyon)["partitions_with_stand_ins"]:
+        need(time.sleep(0.02) or time.monotonic() < deadline, "graz to ask for its places")
+    if not control:
+        kill(graz)
+        graz.start()
+    need(eventually(lambda: not lyon.status()["moving_partitions"], 70), "graz to return")
+    assert (sent := (cluster.traffic()[0] - before) // MB) < 6, f"{sent} MB were sent"
