@@ -2,27 +2,14 @@
 
 from typing import Any
 
-from harness import Cluster, Node, eventually, need
+from harness import Node, eventually, need
+from losses import id_of
 from steps import kill
-
-
-def id_of(node: Node) -> str:
-    return str(need(node.cli("id"), "a node's id")).strip()
 
 
 def row_of(node: Node, seen_from: Node) -> dict[str, Any]:
     own = id_of(node)
     return next((row for row in seen_from.status().get("nodes", []) if row["id"] == own), {})
-
-
-def join(cluster: Cluster, zone: str, capacity: str = "100GB", delay_ms: int = 0, tuning: str = "") -> Node:
-    node = Node(cluster, zone, delay_ms)
-    need(node.init("--capacity", capacity, "--join", cluster.invite()), "`init` to work")
-    with (node.dir / "cobble.toml").open("a") as settings:
-        print(f"\n[tuning]\n{tuning}", file=settings)
-    node.start()
-    need(eventually(lambda: row_of(node, cluster.nodes[0]).get("up"), 60), f"{zone} to join")
-    return node
 
 
 def await_absence(node: Node, seen_from: Node) -> None:

@@ -6,7 +6,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from absences import await_absence, await_stand_ins, id_of, join, kill_and_await_stand_ins, row_of
+from absences import await_absence, await_stand_ins, kill_and_await_stand_ins, row_of
+from losses import id_of, join
 from harness import each, eventually, need, slow, with_control
 from steps import FOUR_SITES, failures, kill, move, stage
 

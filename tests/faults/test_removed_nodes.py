@@ -4,7 +4,8 @@ import time
 from contextlib import contextmanager
 
 import pytest
-from absences import await_stand_ins, id_of, join, row_of
+from absences import await_stand_ins, row_of
+from losses import id_of, join
 from harness import eventually, need, slow, with_control
 from injector import hold_the_same
 from losses import accept_loss

@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
 import pytest
-from absences import await_stand_ins, id_of, kill_and_await_stand_ins, row_of
+from absences import await_stand_ins, kill_and_await_stand_ins, row_of
+from losses import id_of
 from harness import Node, each, eventually, finish, need, slow, with_control
 from steps import FOUR_SITES, MB, add_setting, answered, cut_off, done, kill, run
 

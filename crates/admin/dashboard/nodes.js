@@ -1,6 +1,6 @@
 // The nodes and the layout: inviting, removing and expelling, and reviewing a change before it is applied.
 
-import { Refused, get, path, post } from "./api.js";
+import { get, path, post } from "./api.js";
 import { ask, button, choice, field, refresh, secret } from "./controls.js";
 import { ago, badge, byId, bytes, count, counted, duration, fill, make, prose, short, sum, table } from "./draw.js";
 
@@ -93,13 +93,6 @@ function describe({ version, usable_capacity, nodes, change, refusal }, { moving
   return make("div.stack", make("p", present), next);
 }
 
-/** What an operator agrees to. The estimates of bytes and time drift, and are left out. */
-const essence = (change) => JSON.stringify(change && [
-  change.version,
-  change.fail_together?.pairs,
-  [change.added, change.removed, change.resized].map((nodes) => nodes.map(({ id, zone, capacity }) => [id, zone, capacity])),
-]);
-
 async function review() {
   const [{ change, partitions }, status] = await Promise.all([get("layout"), get("status")]).catch(() => [{}]);
   if (!change) return refresh();
@@ -123,12 +116,7 @@ async function review() {
         between.slice(0, LINKS_SHOWN).map(({ from, to, replicas, bytes: size }) => [`into ${to}, in place of ${from}`, count(replicas), bytes(size)])),
     ],
     verb: "Apply",
-    act: async () => {
-      if (essence((await get("layout")).change) !== essence(change)) {
-        throw new Refused("The plan has changed since you opened this, so nothing was applied. Cancel, and review it again.");
-      }
-      await post("layout/apply");
-    },
+    act: () => post(`layout/apply?shown=${change.id}`),
   });
 }
 

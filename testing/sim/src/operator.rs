@@ -8,7 +8,7 @@ use crate::{Failure, World};
 impl World {
     /// `cobble layout apply` on this node.
     pub fn apply_layout(&self, node: NodeId) -> impl Future<Output = Result<u32, Failure>> + use<> {
-        self.on(node, |cluster| async move { cluster.apply_layout().await })
+        self.on(node, |cluster| async move { cluster.apply_layout(None).await })
     }
 
     /// `cobble layout remove` or `restore`, on the node `through`.

@@ -76,6 +76,9 @@ pub struct LayoutNode {
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Change {
+    /// Give it to `apply` as `shown`, so that no other change is applied in its place.
+    #[serde(default)]
+    pub id: Option<String>,
     pub version: u32,
     pub added: Vec<LayoutNode>,
     pub removed: Vec<LayoutNode>,

@@ -76,6 +76,7 @@ pub(super) fn describe(plan: &Plan, partition_bytes: u64, line_mbit: u32) -> Cha
         bytes: partition_bytes.saturating_mul(transfer.replicas.into()),
     };
     Change {
+        id: Some(plan.id()),
         version: plan.layout.version,
         added: with_shares(&plan.added, &plan.layout),
         removed: with_shares(&plan.removed, &plan.layout),
@@ -114,9 +115,15 @@ fn with_shares(nodes: &[cobble_model::LayoutNode], layout: &Layout) -> Vec<Layou
     nodes
 }
 
+#[derive(Deserialize, IntoParams)]
+struct Agreed {
+    /// The `id` of the change that was agreed to. Any other is then refused.
+    shown: Option<String>,
+}
+
 /// Agrees on one new version, without waiting for the move
-#[utoipa::path(post, path = "/layout/apply", responses((status = OK, body = Applied)))]
-async fn apply(State(admin): State<Arc<Admin>>) -> Noted<Applied> {
+#[utoipa::path(post, path = "/layout/apply", params(Agreed), responses((status = OK, body = Applied)))]
+async fn apply(State(admin): State<Arc<Admin>>, Query(agreed): Query<Agreed>) -> Noted<Applied> {
     let is_up = |site: &Site| admin.cluster.links().iter().any(|link| link.site == *site && link.up);
     let patience = Instant::now() + TRUST_LIST_AWAITED;
     while admin.cluster.awaited_generation().is_some() {
@@ -126,7 +133,7 @@ async fn apply(State(admin): State<Arc<Admin>>) -> Noted<Applied> {
         }
         sleep(Duration::from_millis(100)).await;
     }
-    match admin.cluster.apply_layout().await {
+    match admin.cluster.apply_layout(agreed.shown.as_deref()).await {
         Err(Error::NoQuorum { unreachable }) if !unreachable.is_empty() && unreachable.iter().all(is_up) => {
             let why = "which can mean a full disk or a node that has just started; see `cobble doctor`, then try again";
             Err(Refusal::new(

@@ -92,24 +92,29 @@ impl Cluster {
     }
 
     /// Makes one new version with every joined node and staged change, unless there is nothing to change. Returns the
-    /// version in force once it is agreed. The moves go on afterwards.
-    pub async fn apply_layout(self: &Arc<Self>) -> Result<u32> {
+    /// version in force once it is agreed. The moves go on afterwards. It refuses any other plan than the one that was `shown`.
+    pub async fn apply_layout(self: &Arc<Self>, shown: Option<&str>) -> Result<u32> {
         if self.layout().is_some() {
             self.latest_layout().await?;
         }
-        self.apply(&[], false).await
+        self.apply(&[], false, shown).await
     }
 
     /// For an accepted loss. Its nodes are shut out by now, so it goes on although others of the layout are silent.
     pub(super) async fn apply_without(self: &Arc<Self>, struck: &[NodeId]) -> Result<u32> {
-        self.apply(struck, true).await
+        self.apply(struck, true, None).await
     }
 
-    async fn apply(self: &Arc<Self>, struck: &[NodeId], is_rescue: bool) -> Result<u32> {
+    async fn apply(self: &Arc<Self>, struck: &[NodeId], is_rescue: bool, shown: Option<&str>) -> Result<u32> {
         let mut announced = None;
         for _ in 0..MAX_REPLANS {
             let base = self.layout().unwrap_or_default();
             let plan = self.plan_from(&base).await?;
+            if shown.is_some_and(|shown| shown != plan.id()) {
+                return Err(Error::Refused(
+                    "the plan has changed since it was shown, so nothing was applied; review it again".into(),
+                ));
+            }
             if plan.is_empty() {
                 return Ok(base.version);
             }

@@ -104,6 +104,7 @@ fn stage(client: &Client, Nodes { node_id: mut ids, site }: Nodes, action: &str,
 }
 
 fn apply(client: &Client, consent: &Consent) -> Result<()> {
+    let mut path = String::from("layout/apply");
     if !consent.yes {
         let report: LayoutReport = client.get("layout")?;
         match (&report.change, report.refusal) {
@@ -114,9 +115,10 @@ fn apply(client: &Client, consent: &Consent) -> Result<()> {
             }
         }
         consent.ask("Apply this?")?;
+        path.extend(report.change.and_then(|change| change.id).map(|id| format!("?shown={id}")));
     }
     let progress = spinner("Agreeing on the layout with the other sites");
-    let Applied { version } = client.post("layout/apply", &())?;
+    let Applied { version } = client.post(&path, &())?;
     drop(progress);
     let next =
         if version == 1 { "Make a key with `cobble key create NAME`." } else { "Follow any move with `cobble wait`." };

@@ -15,7 +15,7 @@ use super::{
     assign::{Share, assign},
     shares::shares,
 };
-use crate::{NodeId, Site};
+use crate::{NodeId, Site, format::digest_of};
 
 /// What a site's LAN is taken to carry, in bytes a second: gigabit Ethernet, or one spinning disk.
 const LAN_SPEED: u64 = 100_000_000;
@@ -179,6 +179,11 @@ impl Plan {
     /// Whether the layout in force is already the one that is wanted.
     pub fn is_empty(&self) -> bool {
         self.added.is_empty() && self.removed.is_empty() && self.resized.is_empty() && !self.regroups_sites
+    }
+
+    /// A digest of what an operator agrees to. It leaves out the placements, which change while partitions move.
+    pub fn id(&self) -> String {
+        format!("{:016x}", digest_of(&(&self.layout.nodes, &self.removed, &self.layout.fail_together)))
     }
 
     /// How many replicas move.
