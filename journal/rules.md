@@ -333,7 +333,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Two copies do not vouch for each other | `two_copies_wait_for_an_operator` | `two_restored_folders_do_not_vouch_for_each_other` |
 | A copied folder takes on no damage | `copy_inherits_no_damage` | `a_folder_that_is_moved_beside_a_damaged_replica_needs_no_command` |
 | It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
-| Nor one on a disk that comes later | `lost_references_are_rebuilt`, `open_mark_keeps_blocks`, `open_mark_keeps_strays`, `move_proves_nothing_after_a_loss`, `lost_reference_is_no_release`, `lack_of_a_reference_needs_marks` | those of `versions/late_disks.rs` |
+| Nor one on a disk that comes later | `lost_references_are_rebuilt`, `open_mark_keeps_blocks`, `open_mark_keeps_strays`, `strays_go_only_on_proof`, `lost_reference_is_no_release`, `lack_of_a_reference_needs_marks` | those of `versions/late_disks.rs` |
 | It deletes a revived version whatever date that shows | `revived_version_is_known_by_its_commit` | `nor_an_upload_in_parts_whose_date_is_ambiguous` |
 | What it brings back has its blocks | `release_waits_for_the_third` | `the_version_that_an_accepted_loss_brings_back_still_has_its_blocks` |
 
@@ -384,6 +384,9 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A returning node keeps its entries | `returning_node_keeps_its_entries` | `a_node_that_returns_copies_little_more_than_it_missed` |
 | But only those that an owner has | `returning_node_mirrors_an_owner` | `what_was_deleted_and_purged_meanwhile_and_a_failed_write_do_not_come_back_with_it` |
 | It drops nothing once it votes | `mirror_ends_when_the_node_votes`, `only_an_absent_node_catches_up` | `a_node_that_gets_its_places_back_while_it_catches_up_keeps_the_writes_for_which_it_votes` |
+| No quorum waits for it | `returning_node_fetches_after_it_votes`, `awaited_node_votes_at_once`, `refused_body_waits_for_a_vote` | those of `blocks/returns.rs` |
+| A change beside stand-ins keeps every quorum | `absent_node_gets_stand_ins_in_new_places`, `version_keeps_every_quorum`, `stand_in_moves_over_for_a_returned_node` | those of `blocks/changes_beside_stand_ins.rs` |
+| A replica beside a stand-in vouches for no block before it has caught up | `replica_beside_a_stand_in_doubts_its_blocks` | `beside_a_stand_in_and_a_replica_that_is_behind_the_third_site_is_needed` |
 | Damage does not keep it away | `damaged_node_returns_too` | `a_node_that_returns_with_damaged_rows_takes_its_place_back_too` |
 | An absent replica's references are collected too | `absent_replicas_third_is_walked` | `an_absent_site_holds_up_only_the_deletions_whose_entries_it_has_and_none_once_others_stand_in` |
 | A new node gets the partitions whose blocks it has | `heir_gets_what_it_found` | `an_heir_in_a_large_cluster_keeps_all_that_it_found_even_if_the_dead_node_was_replaced_first` |

@@ -3,17 +3,13 @@
 from typing import Any
 
 from harness import Node, eventually, need
-from losses import id_of
+from losses import id_of as id_of
 from steps import kill
 
 
 def row_of(node: Node, seen_from: Node) -> dict[str, Any]:
     own = id_of(node)
     return next((row for row in seen_from.status().get("nodes", []) if row["id"] == own), {})
-
-
-def await_absence(node: Node, seen_from: Node) -> None:
-    need(eventually(lambda: row_of(node, seen_from).get("up") is False, 30), f"{node.zone} to be missed")
 
 
 def await_stand_ins(node: Node, seen_from: Node) -> None:

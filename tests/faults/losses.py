@@ -16,11 +16,9 @@ def is_up(node: Node, seen_from: Node) -> bool:
     return any(row["id"] == id_of(node) and row["up"] for row in seen_from.status().get("nodes", []))
 
 
-def join(cluster: Cluster, zone: str, capacity: str = "100GB", delay_ms: int = 0, tuning: str = "") -> Node:
+def join(cluster: Cluster, zone: str, capacity: str = "100GB", delay_ms: int = 0) -> Node:
     node = Node(cluster, zone, delay_ms)
     need(node.init("--capacity", capacity, "--join", cluster.invite()), "`init` to work")
-    with (node.dir / "cobble.toml").open("a") as settings:
-        print(f"\n[tuning]\n{tuning}", file=settings)
     node.start()
     need(eventually(lambda: is_up(node, cluster.nodes[0]), 60), f"{zone} to join")
     return node

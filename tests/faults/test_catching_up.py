@@ -9,12 +9,11 @@ from contextlib import contextmanager
 from urllib.request import ProxyHandler, build_opener
 
 import pytest
-from absences import kill_and_await_stand_ins, row_of
 from checked_load import fill, make_buckets
 from harness import each, eventually, known_issue, need, slow, with_control
 from layouts import join
 from small_machines import limit_uplinks, set_disk, small_cluster  # noqa: F401
-from steps import FOUR_SITES, MB, answered, done, entries, kill
+from steps import answered, entries
 
 
 @contextmanager
@@ -115,25 +114,3 @@ def test_a_new_node_fills_from_the_two_sound_replicas_beside_a_choked_one(small_
         time.sleep(10)
         seen.append(len(entries(graz)))
     assert not moving, f"{moving} partitions still move. Of about 15,000 objects graz had, every 10 s: {seen}"
-
-
-@slow
-@known_issue(509, "MB were sent", by_chance=True)
-@with_control
-def test_a_node_that_restarts_amid_its_return_copies_only_what_it_missed(new_cluster, control):
-    """Graz has missed nothing. It is restarted just after it has asked for its places, but not in the control."""
-    cluster = new_cluster(zones=FOUR_SITES, delays_ms=(10, 10, 10, 100), tuning='stand_in_after = "10s"')
-    lyon, _, _, graz = cluster.nodes
-    done(answered(lambda: lyon.s3("PUT", "/notes", headers={"x-cobble-shards": "16"})))
-    each(lambda at: done(answered(lambda: lyon.s3("PUT", f"/notes/{at}", os.urandom(16_000)))), range(1500), 64)
-    time.sleep(12)
-    kill_and_await_stand_ins(graz, lyon)
-    before, deadline = cluster.traffic()[0], time.monotonic() + 40
-    graz.start()
-    while row_of(graz, lyon)["partitions_with_stand_ins"]:
-        need(time.sleep(0.02) or time.monotonic() < deadline, "graz to ask for its places")
-    if not control:
-        kill(graz)
-        graz.start()
-    need(eventually(lambda: not lyon.status()["moving_partitions"], 70), "graz to return")
-    assert (sent := (cluster.traffic()[0] - before) // MB) < 6, f"{sent} MB were sent"

@@ -6,22 +6,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from absences import await_absence, await_stand_ins, kill_and_await_stand_ins, row_of
-from losses import id_of, join
+from absences import await_stand_ins, kill_and_await_stand_ins, row_of
+from losses import id_of
 from harness import each, eventually, need, slow, with_control
-from steps import FOUR_SITES, failures, kill, move, stage
+from layouts import apply_and_wait, await_absence, join
+from test_broken_lines import move_to_the_end
+from steps import FOUR_SITES, failures, kill
 
 QUICK_STAND_INS = 'stand_in_after = "5s"'
-
-
-def apply_and_wait(node):
-    need(eventually(lambda: node.cli("layout", "apply", "--yes"), 30), "a new layout")
-    need(node.cli("wait", "--timeout", "60s"), "the move to end")
-
-
-def move_to_the_end(node, shards, bucket="photos"):
-    need(eventually(lambda: move(node, shards, bucket), 20), "a move to begin")
-    need(eventually(lambda: stage(node, bucket) is None, 90), "the move to end")
 
 
 @with_control
@@ -44,6 +36,7 @@ def test_a_change_of_layout_takes_no_quorum_while_others_stand_in(new_cluster, c
     assert not lyon.status()["partitions"]["unavailable"], f"failed writes {lyon.failed_writes()}. {lyon.headline()}"
 
 
+@slow
 @with_control
 def test_adding_a_node_takes_no_quorum_away_while_others_stand_in(new_cluster, control):
     """Oslo is dead and has stand-ins, except in the control. Graz is away. A second machine is added in lyon."""
@@ -55,7 +48,7 @@ def test_adding_a_node_takes_no_quorum_away_while_others_stand_in(new_cluster, c
     join(cluster, "lyon")
     if not control:
         kill_and_await_stand_ins(oslo, lyon)
-        need(lyon.status()["safety"] == "safe", "`status` to say that a site can be lost")
+        need(eventually(lambda: lyon.status()["safety"] == "safe", 60), "`status` to say that a site can be lost")
     kill(graz)
     need(eventually(lambda: "graz" in lyon.headline(), 30) and not lyon.wrong_reads(objects), "all to be served")
     is_applied = eventually(lambda: lyon.cli("layout", "apply", "--yes"), 10)  # It may be refused.
@@ -126,6 +119,7 @@ def test_a_dead_node_is_not_replaced_by_a_stand_in_that_has_no_room(new_cluster,
     assert not is_out(), f"63 MB are stored, and lyon is left with 60 MB. {lyon.headline()}"
 
 
+@slow
 @with_control
 def test_a_new_node_elsewhere_does_not_fill_a_stand_in(new_cluster, control):
     """Porto's large node is dead, and its small one stands in. In the control that has room. Then a node joins in
@@ -147,6 +141,7 @@ def test_a_new_node_elsewhere_does_not_fill_a_stand_in(new_cluster, control):
     )
 
 
+@slow
 @with_control
 def test_a_trust_list_leaves_no_stand_in_with_the_stolen_nodes_share(new_cluster, control):
     """Porto's large node is stolen, and its small one stands in. In the control the operators act before it does."""

@@ -5,10 +5,11 @@ from contextlib import contextmanager
 
 import pytest
 from absences import await_stand_ins, row_of
-from losses import id_of, join
+from losses import id_of
 from harness import eventually, need, slow, with_control
 from injector import hold_the_same
 from losses import accept_loss
+from layouts import join
 from steps import FOUR_SITES, add_setting, kill, run
 
 

@@ -234,6 +234,7 @@ def test_a_node_that_returns_over_a_thin_line_takes_no_quorum_away(new_cluster, 
     )
 
 
+@slow
 @with_control
 def test_a_node_that_returns_beside_a_dead_one_is_used_again(new_cluster, control):
     """Graz is off and has stand-ins. Porto dies for good, and graz returns. Three sound sites run, so all must get

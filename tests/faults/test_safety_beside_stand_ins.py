@@ -3,8 +3,9 @@
 import os
 import time
 
-from absences import await_absence, await_stand_ins, row_of
+from absences import await_stand_ins, row_of
 from harness import each, eventually, need, slow, with_control
+from layouts import await_absence
 from steps import add_setting, answered, done, kill
 
 QUICK_STAND_INS = 'stand_in_after = "5s"'
@@ -53,6 +54,7 @@ def test_a_site_that_status_can_spare_beside_a_stand_in_has_no_last_copy(new_clu
     each(lambda number: done(answered(lambda: lyon.s3("PUT", f"/notes/{number}", os.urandom(16_000)))), range(5000))
     photos = lyon.store("photo", 40, 200_000)
     kill(dead)
+    settings = (porto.dir / "cobble.toml").read_text()
     add_setting(porto, "site_receive_mbit = 5")
     porto.start()
     need(eventually(lambda: porto.s3("GET", "/notes/0").status == 200 or porto.status(), 30), "porto to start")
@@ -63,7 +65,8 @@ def test_a_site_that_status_can_spare_beside_a_stand_in_has_no_last_copy(new_clu
         await_stand_ins(dead, lyon)
     is_safe = lambda: all(node.status().get("safety") == "safe" for node in (lyon, gent, porto))
     if not eventually(lambda: is_safe() and (time.sleep(10) or is_safe()), 60):
-        return need(not control, "a whole cluster")
+        (porto.dir / "cobble.toml").write_text(settings)
+        assert eventually(is_safe, 120), lyon.headline()
     headline = lyon.cli("status")
     kill(lyon)
     time.sleep(5)

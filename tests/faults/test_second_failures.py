@@ -2,11 +2,11 @@
 
 import time
 
-from absences import id_of, kill_and_await_stand_ins, row_of
+from absences import id_of, kill_and_await_stand_ins
 from harness import Node, each, eventually, known_issue, need, slow, with_control
 from injector import Disk
 from layouts import await_absence, stand_ins_after
-from steps import FOUR_SITES, cut_off, kill, move, outcome, stage
+from steps import cut_off, kill, move, outcome, stage
 
 
 def stood_in(asked, node_id):
@@ -189,29 +189,3 @@ def test_a_dead_node_is_replaced_although_the_others_restart_every_night(new_clu
             need(eventually(lambda: node.s3("HEAD", "/photos").status == 200, 30), f"{node.zone} to restart")
 
     assert is_replaced(), f"after {(time.monotonic() - began) / day:.0f} days the dead node is still in the layout"
-
-
-@slow
-@known_issue(506, "reads got")
-@with_control
-def test_a_node_that_returns_beside_a_dead_one_is_used_again(new_cluster, control):
-    """Graz is off and has stand-ins. Porto dies for good, and graz returns. Three sound sites run, so all must get
-    three copies. Then gent is lost. In the control graz has its places back just before porto dies."""
-    cluster = new_cluster(zones=FOUR_SITES, tuning='stand_in_after = "6s"')
-    lyon, gent, porto, graz = cluster.nodes
-    objects = lyon.store("note", 200, 1000)
-    kill_and_await_stand_ins(graz, lyon)
-    if control:
-        graz.start()
-        is_back = lambda: not row_of(graz, lyon)["partitions_with_stand_ins"] and not lyon.status()["moving_partitions"]
-        need(eventually(is_back, 60), "graz to return")
-    kill(porto)
-    time.sleep(5)
-    control or graz.start()
-    eventually(lambda: lyon.status()["partitions"]["whole"] == 16 and not lyon.status()["moving_partitions"], 75)
-    stand_ins = {node.zone: row_of(node, lyon)["partitions_with_stand_ins"] for node in (porto, graz)}
-    partitions = lyon.status()["partitions"]
-    kill(gent)
-    time.sleep(5)
-    wrong = lyon.wrong_reads(objects)
-    assert not wrong, f"reads got {wrong}. Before, partitions were {partitions}, with stand-ins for {stand_ins}"

@@ -4,7 +4,8 @@ import json
 import time
 
 from harness import need, with_control
-from losses import id_of, join
+from losses import id_of
+from layouts import join
 from steps import FOUR_SITES
 from test_forced_deletions import Question
 
