@@ -15,8 +15,8 @@ use cobble_model::{
 use tokio::time::Instant;
 
 use crate::{
-    BlockBacklog, Cluster, Contact, Direction, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord, Rank,
-    Restamp, Result, Room, ShardTally, Swap, SwapOutcome, SwapProgress, Times, Upload, Written,
+    BlockBacklog, Cluster, Direction, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord, Rank, Restamp, Result,
+    Room, ShardTally, Swap, SwapOutcome, SwapProgress, Times, Upload, Written,
 };
 
 impl Cluster {
@@ -105,10 +105,6 @@ impl Cluster {
 
     pub fn node_count(&self) -> usize {
         self.peers.node_count()
-    }
-
-    pub fn contacts(&self) -> Vec<Contact> {
-        self.peers.contacts()
     }
 
     pub fn is_up(&self, node: NodeId) -> bool {

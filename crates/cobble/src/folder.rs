@@ -19,7 +19,7 @@ use cobble_net::NodeKey;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{settings::Settings, trust_list};
+use crate::{former, settings::Settings, trust_list};
 
 /// The folder that the package makes and its service runs from.
 pub const SERVICE_FOLDER: &str = "/var/lib/cobble";
@@ -105,10 +105,16 @@ impl Folder {
                 folder.display()
             );
         }
-        let key_file = self.path.join("node.key");
-        if !key_file.exists() {
-            NodeKey::generate().save(&key_file).with_context(|| format!("cannot write {}", key_file.display()))?;
+        let _alone = self.lock()?;
+        let aside = former::set_aside(&self.path);
+        if let Some(aside) = aside.with_context(|| format!("cannot write to {}", self.path.display()))? {
+            eprintln!(
+                "The key and the contacts of this folder's former node are now in {}. Delete that, unless its meta/ may yet be needed.",
+                aside.display()
+            );
         }
+        let key_file = self.path.join("node.key");
+        NodeKey::generate().save(&key_file).with_context(|| format!("cannot write {}", key_file.display()))?;
         self.ensure_admin_token()?;
         write_private(&self.settings_file(), settings)?;
         self.hand_to_owner()
@@ -186,11 +192,16 @@ impl Folder {
         Ok(Client::new(reachable(self.settings()?.admin_listen), self.admin_token()?, &operator.unwrap_or_default()))
     }
 
+    fn lock(&self) -> Result<File> {
+        let lock = File::open(&self.path)?;
+        ensure!(lock.try_lock().is_ok(), "a node already runs from {}: stop it first", self.path.display());
+        Ok(lock)
+    }
+
     /// Readies the folder for serving, and keeps other processes out for as long as the returned file is open.
     /// Also returns the format on its label.
     pub fn claim(&self, key: &NodeKey, newest: Format) -> Result<(File, Format)> {
-        let lock = File::open(&self.path)?;
-        ensure!(lock.try_lock().is_ok(), "a node already runs from {}: stop it first", self.path.display());
+        let lock = self.lock()?;
         for folder in [self.meta(), self.blocks()] {
             create_private(&folder)?;
         }

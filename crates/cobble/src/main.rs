@@ -5,6 +5,7 @@ mod commands;
 mod dev;
 mod disks;
 mod folder;
+mod former;
 mod generation;
 mod init;
 mod join;

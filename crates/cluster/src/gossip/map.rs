@@ -46,7 +46,7 @@ pub(super) type GossipRecords = Vec<(Bytes, GossipRecord)>;
 /// A record's leaf and name. Pages follow this order, and may end anywhere within a leaf.
 type RecordPlace = (u16, Bytes);
 
-fn place(name: &Bytes) -> RecordPlace {
+pub(super) fn place(name: &Bytes) -> RecordPlace {
     (short_hash(&[name]) as u16 % LEAVES, name.clone())
 }
 

@@ -47,7 +47,7 @@ use crate::{Cluster, Error, Result};
 pub use self::registers::DELETED;
 pub(crate) use self::{
     map::{GossipRecord, RecordKind},
-    pull::{compare, pull_wholly, start_pull},
+    pull::{ask, compare, pull_wholly, shares_a_record, start_pull},
 };
 
 /// How long a relay waits for the rest of its site, and a publisher beyond a site's round trip.

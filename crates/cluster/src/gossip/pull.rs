@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{
     GossipRecords, PushRecords, RecordKind,
-    map::{FANOUT, GossipPage, Map, Missing},
+    map::{FANOUT, GossipPage, Map, Missing, place},
     registers::gossiped,
     screening::AskExpulsions,
 };
@@ -66,7 +66,7 @@ fn differing(ours: impl Iterator<Item = (u16, u64)>, theirs: Vec<u64>) -> BTreeS
     ours.zip(theirs).filter(|((_, ours), theirs)| ours != theirs).map(|((index, _), _)| index).collect()
 }
 
-pub(super) async fn ask<C: Call>(cluster: &Arc<Cluster>, peer: NodeId, call: &C) -> Result<C::Reply, Failure> {
+pub(crate) async fn ask<C: Call>(cluster: &Arc<Cluster>, peer: NodeId, call: &C) -> Result<C::Reply, Failure> {
     timeout(CALL_LIMIT, cluster.peers.call(peer, call)).await.unwrap_or(Err(Failure::Unreachable))
 }
 
@@ -121,6 +121,21 @@ pub(crate) async fn pull_wholly(cluster: &Arc<Cluster>, peer: NodeId) -> Result<
         next = page.next.filter(|next| *next > from);
     }
     check(cluster, peer, lacking.into_iter().collect()).await
+}
+
+/// Whether `peer` holds any of this node's records whose names begin with `prefix`, with the same value. It takes none.
+pub(crate) async fn shares_a_record(cluster: &Arc<Cluster>, peer: NodeId, prefix: &[u8]) -> Result<bool, Failure> {
+    let own = cluster.gossip.records(prefix);
+    let leaves = own.iter().map(|(name, _)| place(name).0).collect();
+    let mut next = Some(Default::default());
+    while let Some(from) = next {
+        let page = ask(cluster, peer, &Map::everything(&leaves, Clone::clone(&from))).await?;
+        if page.records.iter().any(|record| own.contains(record)) {
+            return Ok(true);
+        }
+        next = page.next.filter(|next| *next > from);
+    }
+    Ok(false)
 }
 
 async fn take_newer(cluster: &Arc<Cluster>, peer: NodeId, sums: TreeSums) -> Result<(), Failure> {

@@ -91,7 +91,7 @@ impl Call for Admit {
     type Reply = ();
 }
 
-pub(crate) fn routes(router: &mut Router<Cluster>) {
+pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(admit);
 }
 
@@ -101,7 +101,7 @@ impl Cluster {
         self.join_problem.lock().clone().filter(|_| self.node_count() <= 1)
     }
 
-    fn note_join_problem(&self, problem: String) {
+    pub(super) fn note_join_problem(&self, problem: String) {
         if self.join_problem.lock().replace(problem.clone()).as_ref() != Some(&problem) {
             tracing::error!("cannot join the cluster: {problem}");
         }
@@ -218,7 +218,7 @@ pub(super) async fn stay_a_member(cluster: Arc<Cluster>) {
 /// the records of them all, since the first that it meets may have an empty disk too.
 async fn find_the_others(cluster: &Arc<Cluster>, own: &NodeRecord, turn: usize) {
     let (contacts, is_alone) = (cluster.peers.unmet_contacts(), cluster.node_count() <= 1);
-    let token = cluster.settings.origin.token.as_ref().filter(|_| is_alone);
+    let token = cluster.settings.origin.token.as_ref().filter(|_| is_alone && cluster.contacts().is_empty());
     match (turn.checked_rem(contacts.len()), token) {
         (Some(index), _) => gossip::start_pull(cluster, contacts[index]),
         (None, Some(token)) => match show_token(cluster, own, token).await {

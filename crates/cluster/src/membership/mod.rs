@@ -6,27 +6,30 @@
 mod admission;
 mod expulsion;
 mod trust_list;
+mod vetting;
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use cobble_peers::rpc::Router;
 
 use crate::{
     Cluster, NodeRecord, Release, Result,
     gossip::names::{EXPELLED, MEMBER, NODE_RECORD, name_of},
 };
 
+pub(crate) use self::{admission::Invited, trust_list::enter_generation, vetting::Unvetted};
 pub use self::{
     admission::Token,
     trust_list::{Draft, TrustList},
 };
-pub(crate) use self::{
-    admission::{Invited, routes},
-    trust_list::enter_generation,
-};
+
+pub(crate) fn routes(router: &mut Router<Cluster>) {
+    admission::routes(router);
+    vetting::routes(router);
+}
 
 pub(crate) fn start(cluster: &Arc<Cluster>) {
-    for contact in cluster.settings.known.iter().filter(|contact| contact.id != cluster.id()) {
-        cluster.peers.trust(contact);
-    }
+    vetting::start(cluster);
     let names = [MEMBER, EXPELLED].into_iter().flat_map(|prefix| cluster.gossip.with_prefix(prefix));
     cluster.note_nodes(&names.map(|(name, _)| name).collect::<Vec<_>>());
     cluster.peers.enrol(cluster.own_record());

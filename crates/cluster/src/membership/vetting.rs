@@ -1,0 +1,126 @@
+//! Checking that a node which is remembered only outside the store belongs to this node's cluster.
+//!
+//! Such a contact lets an empty or an old disk find its cluster. But the folder may have served another cluster before,
+//! under the same key. If the node trusted that cluster's nodes, gossip would merge the two, and the nodes of one would
+//! take the other's layout and erase their entries.
+//!
+//! Invariant: a contact that the store does not know gets no answer, and gives no gossip or layout, until it is vetted.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use cobble_model::NodeId;
+use cobble_peers::rpc::{Call, Failure, Refusal, Router};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use crate::{
+    Cluster, Contact,
+    gossip::{self, names::ADMITTED},
+};
+
+/// The pause before a contact is asked again.
+const ASK_EVERY: Duration = Duration::from_secs(1);
+
+/// The contacts that have yet to be vetted.
+pub(crate) type Unvetted = parking_lot::Mutex<BTreeMap<NodeId, Contact>>;
+
+#[derive(Serialize, Deserialize)]
+struct AskCluster;
+
+#[derive(Serialize, Deserialize)]
+struct Belonging {
+    cluster: u64,
+    has_layout: bool,
+}
+
+impl Call for AskCluster {
+    const ID: u8 = 6;
+    /// Two empty disks ask each other.
+    const OPEN: bool = true;
+    type Reply = Belonging;
+}
+
+pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, from, AskCluster| async move {
+        if !cluster.is_unvetted(from) && !cluster.peers.knows(from) {
+            return Err(Refusal::Denied("it does not know this node".into()));
+        }
+        Ok(Belonging { cluster: cluster.settings.origin.cluster, has_layout: cluster.layout().is_some() })
+    });
+}
+
+/// Trusts the contacts that the store knows, and vets the others in the background.
+pub(super) fn start(cluster: &Arc<Cluster>) {
+    let in_store = cluster.known_nodes();
+    for contact in cluster.settings.known.iter().filter(|contact| contact.id != cluster.id()) {
+        if in_store.iter().any(|node| node.id == contact.id) {
+            cluster.peers.trust(contact);
+        } else {
+            cluster.host.net.introduce(contact.id, &contact.addresses);
+            cluster.unvetted.lock().insert(contact.id, contact.clone());
+            cluster.spawn(vet(cluster.clone(), contact.clone()));
+        }
+    }
+}
+
+/// Ends once the contact is trusted or forgotten, or gossip has told of it.
+async fn vet(cluster: Arc<Cluster>, contact: Contact) {
+    let (id, mut is_foreign) = (contact.id, false);
+    let is_settled = || cluster.peers.knows(id) || cluster.is_expelled(id);
+    while !is_settled() {
+        match cluster.shares_cluster_with(id).await {
+            _ if is_settled() => break,
+            Ok(true) => {
+                cluster.peers.trust(&contact);
+                gossip::start_pull(&cluster, id);
+                break;
+            }
+            // Any sooner it may be this node's own number that is wrong, and its contacts are its only way back.
+            Ok(false) if cluster.layout().is_some() && cluster.is_caught_up() => {
+                tracing::warn!("node {id:?}, which this folder has known, is of another cluster, and is forgotten");
+                cluster.host.net.introduce(id, &[]);
+                break;
+            }
+            Ok(false) if !std::mem::replace(&mut is_foreign, true) && cluster.node_count() <= 1 => {
+                cluster.note_join_problem(FOREIGN_CONTACTS.into());
+            }
+            Ok(false) | Err(_) => {}
+        }
+        sleep(ASK_EVERY).await;
+    }
+    cluster.unvetted.lock().remove(&id);
+}
+
+const FOREIGN_CONTACTS: &str = "the nodes in its file `peers` are of another cluster than its cobble.toml names. To \
+    return to them, copy `cluster` from their cobble.toml. To leave them, empty the folder and run `cobble init` again";
+
+impl Cluster {
+    /// What to remember outside the store, so that a node with an empty disk finds its cluster again.
+    pub fn contacts(&self) -> Vec<Contact> {
+        // A contact is trusted before it leaves the unvetted ones, so in this order none is missed.
+        let mut contacts = self.unvetted.lock().clone();
+        contacts.extend(self.peers.contacts().into_iter().map(|contact| (contact.id, contact)));
+        contacts.into_values().collect()
+    }
+
+    fn is_unvetted(&self, node: NodeId) -> bool {
+        self.unvetted.lock().contains_key(&node)
+    }
+
+    async fn shares_cluster_with(self: &Arc<Self>, node: NodeId) -> Result<bool, Failure> {
+        let may_have_layout = match gossip::ask(self, node, &AskCluster).await {
+            Ok(theirs) if theirs.cluster != self.settings.origin.cluster => return Ok(false),
+            // It has answered, and so has the same trust list. That list has replaced all records of admissions.
+            Ok(_) if self.peers.generation.number > 0 => return Ok(true),
+            Ok(theirs) => theirs.has_layout,
+            Err(Failure::Refused(Refusal::UnknownCall(_))) => true,
+            Err(failure) => return Err(failure),
+        };
+        if !may_have_layout || self.layout().is_none() {
+            return Ok(true);
+        }
+        // A founder whose disk was emptied can found a second cluster under the same number. The record of an admission
+        // has its date, so no two clusters hold the same one.
+        gossip::shares_a_record(self, node, ADMITTED).await
+    }
+}
