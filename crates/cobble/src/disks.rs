@@ -46,6 +46,7 @@ impl Disks {
     /// Also takes up any drain that a restart has interrupted.
     pub fn start(folder: &Folder, settings: &Settings, blocks: Arc<BlockDisks>, rows: Arc<RocksStore>) -> Arc<Self> {
         tokio::spawn(blocks.clone().keep_clearing_first(settings.partitions));
+        tokio::spawn(blocks.clone().keep_freeing_doubles(settings.partitions));
         let disks = Arc::new(Self {
             folder: folder.clone(),
             blocks,

@@ -68,6 +68,11 @@ fn recorded(meta: &Path) -> io::Result<Option<LineageRecord>> {
     outcome
 }
 
+/// The lineage that the folder would keep. `None` if it is new, or a copy.
+pub fn kept(meta: &Path) -> io::Result<Option<u64>> {
+    Ok(recorded(meta)?.map(|record| record.lineage))
+}
+
 /// The folder's lineage, which is new if the folder may be a copy. Then `if_copied` is done first, so that a crash
 /// cannot skip it.
 pub async fn at_start(

@@ -80,7 +80,12 @@ impl RealMachine {
             .collect();
         // Only a node that has served under an older release has blocks of its own without a label.
         let has_unlabelled_blocks = !is_labelled(&folder.blocks()) && !folder.peers().is_empty();
-        let owner = Owner { cluster: settings.origin()?.cluster, node: key.id().to_string(), has_unlabelled_blocks };
+        let owner = Owner {
+            cluster: settings.origin()?.cluster,
+            node: key.id().to_string(),
+            node_folder: folder.path().into(),
+            has_unlabelled_blocks,
+        };
         let blocks = BlockDisks::open_as(&disks, Some(owner))
             .with_context(|| format!("cannot open {}: check its disk", folder.blocks().display()))?;
         let (store, blocks) = (Arc::new(store), Arc::new(blocks));

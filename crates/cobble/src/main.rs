@@ -12,6 +12,7 @@ mod join;
 mod lineage;
 mod machine;
 mod memory;
+mod meta_disk;
 mod panics;
 mod rot;
 mod runtime;

@@ -24,7 +24,7 @@ use crate::{
     generation::Generation,
     lineage,
     machine::RealMachine,
-    memory, panics, rot,
+    memory, meta_disk, panics, rot,
     runtime::{self, Nap},
     settings::{Settings, WayIn},
 };
@@ -47,6 +47,16 @@ enum Restart {
     TrustList,
     #[error("this node has new settings for joining")]
     Join,
+    #[error("this node finds another folder or none in the place of its meta/")]
+    Displaced,
+}
+
+impl Restart {
+    /// Replaces this process with a new one, and so returns only an error.
+    fn carry_out(&self) -> Result<()> {
+        tracing::warn!("{self}, and starts again");
+        Err(memory::this_command()?.exec()).context("cannot start again")
+    }
 }
 
 #[derive(clap::Args)]
@@ -77,8 +87,7 @@ impl Serve {
         let threads = self.threads.or(settings.threads);
         let outcome = runtime::run(threads, nap.clone(), self.serve(folder, settings, nap))?;
         if let Some(reason) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<Restart>()) {
-            tracing::warn!("{reason}, and starts again");
-            return Err(memory::this_command()?.exec()).context("cannot start again");
+            return reason.carry_out();
         }
         outcome.or_else(rot::start_again_after)
     }
@@ -86,7 +95,9 @@ impl Serve {
     async fn serve(&self, folder: &Folder, settings: Settings, nap: Nap) -> Result<()> {
         let stop = stop_requested(self.supervised)?.shared();
         let (key, way_in) = (folder.key()?, settings.way_in());
+        meta_disk::require(folder)?;
         let (_claim, labelled_format) = folder.claim(&key, settings.tuning.newest_format())?;
+        meta_disk::doubt_if_exchanged(folder)?;
         let s3_port = listen(settings.s3_listen, "s3_listen")?;
         let admin_port = listen(settings.admin_listen, "admin_listen")?;
 
@@ -99,6 +110,7 @@ impl Serve {
             lineage = lineage::at_start(&meta, generation.digest(), machine.doubt_contents()) => lineage?,
             () = stop.clone() => return Ok(()),
         };
+        meta_disk::note(folder, lineage);
         if let Err(error) = generation.clone().watch() {
             tracing::debug!("cannot hear of snapshots: {error}");
         }
@@ -158,6 +170,8 @@ impl Serve {
             () = until_another_trust_list(folder, trust_list) => outcome = Err(Restart::TrustList.into()),
             () = until_another_way_in(folder, way_in, &cluster) => outcome = Err(Restart::Join.into()),
             wrong = cluster.until_wrong_partitions() => outcome = Err(wrong.into()),
+            // Closing the store would write its index into the other folder.
+            () = meta_disk::until_displaced(machine.rows()) => return Restart::Displaced.carry_out(),
             error = rot::watch(&machine) => outcome = Err(error),
             () = s3.serve(s3_port, arrivals, stop.clone()) => {}
             () = stop.then(|()| tokio::time::sleep(DRAIN_TIME)) => {

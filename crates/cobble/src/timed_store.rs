@@ -69,6 +69,9 @@ impl TimedStore {
 
     /// Why the last commit failed, or else why the disk cannot be read.
     pub fn problem(&self) -> Option<String> {
+        if self.store.has_vanished_files() {
+            return Some("something has deleted its files: make room to write them again, and do not restart".into());
+        }
         let failed = self.commits.lock().last_error.clone();
         failed.or_else(|| self.dead.lock().clone()).as_ref().map(DiskError::to_string)
     }

@@ -1,6 +1,8 @@
 //! A node's real storage, behind the interfaces of [`cobble_host::disk`].
 
 mod blocks;
+mod in_place;
+mod mounts;
 mod probe;
 mod reserve;
 mod rows;
@@ -9,6 +11,7 @@ mod staged;
 mod stopwatch;
 
 pub use blocks::{BlockDisks, DiskState, Owner, is_labelled, is_one_disk};
+pub use mounts::MountNote;
 pub use probe::Probe;
 pub use reserve::Reserve;
 pub use rows::RocksStore;

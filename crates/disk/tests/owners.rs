@@ -9,8 +9,12 @@ use cobble_model::{BlockHash, PartitionId};
 
 const PARTITION: PartitionId = PartitionId(7);
 
+fn owner(folder: &Path, cluster: u64, node: &str) -> Owner {
+    Owner { cluster, node: node.into(), node_folder: folder.into(), has_unlabelled_blocks: false }
+}
+
 fn open(folder: &Path, cluster: u64, node: &str) -> Result<BlockDisks, DiskError> {
-    BlockDisks::open_as(&[folder.into()], Some(Owner { cluster, node: node.into(), has_unlabelled_blocks: false }))
+    BlockDisks::open_as(&[folder.into()], Some(owner(folder, cluster, node)))
 }
 
 async fn put(store: &BlockDisks, byte: u8) {
@@ -47,7 +51,7 @@ async fn an_operators_own_files_are_no_labels_and_stay() {
     own.iter().for_each(|name| fs::write(folder.path().join(name), "mine").unwrap());
     fs::create_dir(folder.path().join("node-2")).unwrap();
     put(&BlockDisks::open(&folders).unwrap(), 1).await;
-    let owner = Owner { cluster: 1, node: "a".into(), has_unlabelled_blocks: true };
+    let owner = Owner { has_unlabelled_blocks: true, ..owner(folder.path(), 1, "a") };
     assert_eq!(count(BlockDisks::open_as(&folders, Some(owner))).await, 1);
     assert_eq!(own.map(|name| fs::read_to_string(folder.path().join(name)).unwrap()), ["mine"; 4]);
 }
@@ -60,7 +64,7 @@ async fn blocks_without_a_label_are_taken_at_an_upgrade_or_on_an_operators_word(
         put(&BlockDisks::open(&folders).unwrap(), 1).await;
         let why = refusal(open(folder.path(), 1, "a"));
         if is_upgrade {
-            let owner = Owner { cluster: 1, node: "a".into(), has_unlabelled_blocks: true };
+            let owner = Owner { has_unlabelled_blocks: true, ..owner(folder.path(), 1, "a") };
             drop(BlockDisks::open_as(&folders, Some(owner)).unwrap());
         } else {
             fs::write(why.split("`touch ").nth(1).unwrap().trim_end_matches('`'), []).unwrap();
@@ -98,4 +102,25 @@ async fn a_folder_that_was_only_opened_again_looks_at_no_record() {
     let pack = fs::File::options().write(true).open(folder.path().join("00000001.pack")).unwrap();
     pack.write_all_at(&[0; 4096], 0).unwrap();
     assert_eq!(count(open(folder.path(), 1, "a")).await, 1);
+}
+
+#[tokio::test]
+async fn of_two_copies_on_one_node_one_is_freed_only_if_they_are_equal() {
+    let root = tempfile::tempdir().unwrap();
+    let folders = ["first", "second"].map(|name| root.path().join(name));
+    for (folder, damage) in folders.iter().zip([0, 1]) {
+        let store = open(folder, 1, "a").unwrap();
+        put(&store, 1).await;
+        store.put(PARTITION, BlockHash([2; 32]), vec![2 + damage; 1000].into()).await.unwrap();
+    }
+    let both = BlockDisks::open(&folders).unwrap();
+    both.free_doubles(8).await;
+    assert_eq!(both.get(PARTITION, BlockHash([1; 32])).await.unwrap().unwrap(), vec![1; 1000]);
+    drop(both);
+    let mut left = Vec::new();
+    for folder in &folders {
+        left.extend(open(folder, 1, "a").unwrap().list(PARTITION).await.unwrap().iter().map(|hash| hash.0[0]));
+    }
+    left.sort_unstable();
+    assert_eq!(left, [1, 2, 2]);
 }

@@ -27,7 +27,7 @@ use super::{
     owner::Owner,
     shelf::Shelf,
 };
-use crate::{Probe, Reserve, scheduler::Scheduler};
+use crate::{Probe, Reserve, mounts::NOT_MOUNTED, scheduler::Scheduler};
 
 /// Enough for concurrent writes to share their syncs, and few enough that a hung disk leaves threads for the others.
 const MAX_THREADS: usize = 32;
@@ -396,7 +396,12 @@ impl Disk {
     fn claim(&self) -> Result<(), DiskError> {
         let Some(owner) = &self.owner else { return Ok(()) };
         *self.claim.lock() = None;
-        match owner.claim(&self.path).map_err(|error| self.failed(&error))? {
+        let claimed = owner.claim(&self.path).inspect_err(|_| self.used.store(0, Relaxed));
+        let explain = |error: io::Error| match error.kind() {
+            NOT_MOUNTED => DiskError::Io(error.to_string()),
+            _ => self.failed(&error),
+        };
+        match claimed.map_err(explain)? {
             Ok(claim) => *self.claim.lock() = Some(claim),
             Err(why) => {
                 if !self.has_refused.swap(true, Relaxed) {

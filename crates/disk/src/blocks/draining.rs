@@ -10,6 +10,7 @@ use cobble_model::PartitionId;
 use tokio::time::sleep;
 
 use super::{BlockDisks, disk::Disk, owner::is_labelled, start_tender};
+use crate::MountNote;
 
 /// All that a new file system holds.
 const MADE_BY_MKFS: &str = "lost+found";
@@ -88,7 +89,11 @@ impl BlockDisks {
         self.tenders.lock().retain(|(path, _)| path != folder);
         self.former_surprises.fetch_add(disk.faults.surprises() + 1, Relaxed);
         // It may have hung.
-        std::thread::spawn(move || disk.retire());
+        let owner = self.owner.clone();
+        std::thread::spawn(move || {
+            owner.inspect(|owner| MountNote::of(disk.path(), &owner.node_folder).forget());
+            disk.retire();
+        });
         Ok(())
     }
 }

@@ -4,9 +4,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
+    fs::File,
     io,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -93,8 +92,8 @@ impl Index {
 
     /// Fails if its folder has gone, or another has taken its place, as when a disk is mounted over it.
     pub fn check_in_place(&self) -> io::Result<()> {
-        let [opened, there] = [self.folder.metadata()?, fs::metadata(&self.path)?].map(|it| (it.dev(), it.ino()));
-        if opened == there { Ok(()) } else { Err(io::Error::other("another folder has taken the place of its own")) }
+        let is_in_place = crate::in_place::is_in_place(&self.folder, &self.path)?;
+        is_in_place.then_some(()).ok_or_else(|| io::Error::other("its folder has gone, or another has taken its place"))
     }
 
     pub fn place(&self, name: &Name) -> io::Result<Option<Place>> {

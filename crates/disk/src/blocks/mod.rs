@@ -7,6 +7,7 @@
 mod anchor;
 mod clearing;
 mod disk;
+mod doubles;
 mod draining;
 mod faults;
 mod index;

@@ -7,10 +7,11 @@
 use std::{
     fs::{self, File, TryLockError},
     io,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use super::pack;
+use crate::MountNote;
 
 const CLUSTER: &str = "cluster-";
 const NODE: &str = "node-";
@@ -19,6 +20,8 @@ const NODE: &str = "node-";
 pub struct Owner {
     pub cluster: u64,
     pub node: String,
+    /// Where the notes of its mounts lie.
+    pub node_folder: PathBuf,
     /// Whether blocks that name no cluster are this node's, as release 0.3 left them.
     pub has_unlabelled_blocks: bool,
 }
@@ -43,6 +46,11 @@ impl Owner {
     /// Labels the folder, and keeps other nodes out for as long as the returned file is open. The inner error says why
     /// the folder must be left alone.
     pub(super) fn claim(&self, folder: &Path) -> io::Result<Result<File, String>> {
+        let mount = MountNote::of(folder, &self.node_folder);
+        // A folder with a label is no bare mount point: its blocks were moved there.
+        if !is_labelled(folder) {
+            mount.check()?;
+        }
         fs::create_dir_all(folder)?;
         let (lock, path) = (File::open(folder)?, folder.display());
         if matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {
@@ -85,6 +93,7 @@ impl Owner {
             // Blocks that are there can still be read, but none may be the first in a folder with the wrong label.
             relabel().or_else(|error| if packs.is_empty() { Err(error) } else { Ok(()) })?;
         }
+        mount.renew();
         Ok(Ok(lock))
     }
 }

@@ -31,6 +31,7 @@ use super::{
     cache::ValueCache,
     engine_error, file_error,
     files::Files,
+    home::Home,
     index::{CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, room_to_rewrite, tables, unlogged},
     is_large,
     log::{Log, Spare},
@@ -94,6 +95,7 @@ pub struct Engine {
     halted: AtomicBool,
     /// It has refused to resume, although the disk takes writes.
     pub is_stuck: AtomicBool,
+    pub has_vanished_files: AtomicBool,
     /// As RocksDB was last told, if that is known.
     pub is_tight: Mutex<Option<bool>>,
     rotten: AtomicBool,
@@ -102,6 +104,7 @@ pub struct Engine {
 
 impl Engine {
     pub fn open(dir: &Path, upkeep: SyncSender<Task>) -> Result<Self, DiskError> {
+        let home = Home::open(dir).map_err(file_error)?;
         let (index_folder, index_cache) = (dir.join("index"), Cache::new_lru_cache(SMALLEST_INDEX_CACHE as usize));
         let room_to_start = dir.join("room-to-start");
         let opened = match OpenedIndex::open(&index_folder, &index_cache) {
@@ -118,7 +121,7 @@ impl Engine {
         });
         // Under a new salt no record is valid.
         let mut checkpoint = found.unwrap_or_else(|| Checkpoint { salt: rand::random(), last: (0, 0) });
-        let files = Files::open(&dir.join("values"), checkpoint.last.0).map_err(file_error)?;
+        let files = Files::open(home, &dir.join("values"), checkpoint.last.0).map_err(file_error)?;
         let has_lost_all = found.is_none() && !files.current().is_empty();
         let receipts = marks::read_receipts(dir, checkpoint.salt);
         let Replay { commits, has_gap } =
@@ -154,6 +157,7 @@ impl Engine {
             size: 0.into(),
             halted: false.into(),
             is_stuck: false.into(),
+            has_vanished_files: false.into(),
             is_tight: Some(true).into(),
             rotten: salvage_has_failed.into(),
             salvage_has_failed,
@@ -320,6 +324,7 @@ impl Engine {
     }
 
     pub fn flush_index(&self) -> Result<(), DiskError> {
+        self.files.home.check().map_err(file_error)?;
         self.resume()?;
         // RocksDB would otherwise wait for a compaction, which a full disk may never allow.
         let mut options = FlushOptions::default();

@@ -26,6 +26,7 @@ use rustix::{
     io::Errno,
 };
 
+use super::home::Home;
 use crate::scheduler::{CHUNK, Scheduler};
 
 pub const PAGE: usize = 4096;
@@ -142,6 +143,7 @@ fn name(number: u32, kind: Kind) -> String {
 pub type FileSet = Arc<BTreeMap<u32, Arc<ValueFile>>>;
 
 pub struct Files {
+    pub home: Home,
     pub folder: PathBuf,
     /// With the highest number that a file has had. No number is used twice, so no address ever names two values.
     set: Mutex<(FileSet, u32)>,
@@ -161,11 +163,9 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn open(folder: &Path, highest_used: u32) -> io::Result<Self> {
-        if !folder.exists() {
-            fs::create_dir(folder)?;
-            sync_folder(&folder.join(".."))?;
-        }
+    pub fn open(home: Home, folder: &Path, highest_used: u32) -> io::Result<Self> {
+        home.check()?;
+        make_folder(folder)?;
         let (mut set, mut highest, mut lost_log) = (BTreeMap::new(), highest_used, None);
         for path in fs::read_dir(folder)? {
             let path = path?.path();
@@ -187,6 +187,7 @@ impl Files {
             }
         }
         Ok(Self {
+            home,
             folder: folder.into(),
             set: (Arc::new(set), highest).into(),
             deleted: Mutex::default(),
@@ -204,6 +205,7 @@ impl Files {
 
     /// Adds a file that survives a power cut: an empty one, or the one that is now at `from`.
     pub fn add(&self, kind: Kind, from: Option<&Path>) -> io::Result<Arc<ValueFile>> {
+        self.home.check()?;
         let number = {
             let highest = &mut self.set.lock().1;
             *highest += 1;
@@ -213,10 +215,18 @@ impl Files {
         from.map_or(Ok(()), |from| fs::rename(from, &path))?;
         let file = open(&path).and_then(|file| sync_folder(&self.folder).map(|()| file));
         let logged = (kind == Kind::Log).then(AtomicU64::default);
-        let file =
-            Arc::new(ValueFile { number, kind, logged, file: file.inspect_err(|_| _ = fs::remove_file(&path))? });
-        Arc::make_mut(&mut self.set.lock().0).insert(number, file.clone());
-        Ok(file)
+        Ok(self.insert(ValueFile { number, kind, logged, file: file.inspect_err(|_| _ = fs::remove_file(&path))? }))
+    }
+
+    /// It replaces any file of the same number.
+    pub fn insert(&self, file: ValueFile) -> Arc<ValueFile> {
+        let file = Arc::new(file);
+        Arc::make_mut(&mut self.set.lock().0).insert(file.number, file.clone());
+        file
+    }
+
+    pub fn path_of(&self, file: &ValueFile) -> PathBuf {
+        self.folder.join(file.name())
     }
 
     /// A file that a power cut brings back holds no live value, and is deleted again.
@@ -225,7 +235,7 @@ impl Files {
         self.deleted.lock().retain(|file| file.strong_count() > 0);
         self.deleted.lock().extend(removed.as_ref().map(Arc::downgrade));
         self.suspects.lock().remove(&file.number);
-        if let Err(error) = fs::remove_file(self.folder.join(file.name())) {
+        if let Err(error) = self.home.check().and_then(|()| fs::remove_file(self.path_of(file))) {
             tracing::warn!("cannot delete {} in {}: {error}", file.name(), self.folder.display());
         }
     }
@@ -343,7 +353,15 @@ pub fn is_about_the_process(error: &io::Error) -> bool {
     matches!(errno, Some(E::ACCESS | E::PERM | E::MFILE | E::NFILE | E::NOMEM | E::ROFS | E::NOSPC | E::DQUOT))
 }
 
-fn open(path: &Path) -> io::Result<File> {
+pub fn make_folder(folder: &Path) -> io::Result<()> {
+    if !folder.exists() {
+        fs::create_dir(folder)?;
+        sync_folder(&folder.join(".."))?;
+    }
+    Ok(())
+}
+
+pub fn open(path: &Path) -> io::Result<File> {
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     // Whoever wants more than one value asks for it, so reading ahead would only fill the page cache.
     let _ = fadvise(&file, 0, None, Advice::Random);

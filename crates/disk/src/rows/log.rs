@@ -25,6 +25,7 @@ use super::{
     files::{Files, Kind, LARGEST_FILE, ValueFile, drop_from_page_cache, write_behind},
     record::{Checkpoint, Record},
     tasks::{Job, Task},
+    vanished,
 };
 use crate::scheduler::{CHUNK, Scheduler};
 
@@ -81,7 +82,23 @@ impl Log {
         active.file.logged.iter().for_each(|logged| _ = logged.fetch_add(record.size_of_values(), Relaxed));
         active.end += record.bytes.len() as u64;
         active.keys.extend(record.values.iter().map(|(key, ..)| key.clone()));
+        self.keep_named(files, record.commit.at.0).inspect_err(|_| self.seal(files))?;
+        // A mount may have come just before the log was made, which then lies in the other folder.
+        files.home.check()?;
         Ok(record)
+    }
+
+    /// Writes the file of this number again if it has [vanished]. It need not be the active one.
+    pub fn keep_named(&mut self, files: &Files, number: u32) -> io::Result<()> {
+        if let Some(file) = files.current().get(&number)
+            && vanished::has_vanished(files, file)?
+        {
+            let copy = vanished::write_again(files, file)?;
+            if let Some(active) = self.active.as_mut().filter(|active| active.file.number == number) {
+                active.file = copy;
+            }
+        }
+        Ok(())
     }
 
     /// The checkpoint of an index that holds the record.

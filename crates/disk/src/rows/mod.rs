@@ -9,6 +9,7 @@ mod cache;
 mod compaction;
 mod engine;
 mod files;
+mod home;
 mod index;
 mod log;
 mod lookups;
@@ -27,6 +28,7 @@ mod tasks;
 mod tests;
 mod tight;
 mod upkeep;
+mod vanished;
 mod view;
 
 use std::{
@@ -98,6 +100,16 @@ impl RocksStore {
     /// Whether an error that has passed still stops all commits, until the store is opened again.
     pub fn is_stuck(&self) -> bool {
         self.engine.is_stuck.load(Relaxed)
+    }
+
+    /// Whether its folder has gone, or another has taken its place. No commit succeeds from then on.
+    pub fn is_displaced(&self) -> bool {
+        self.engine.files.home.is_displaced()
+    }
+
+    /// Whether something has deleted files that it has yet to write again. A restart would lose their rows.
+    pub fn has_vanished_files(&self) -> bool {
+        self.engine.has_vanished_files.load(Relaxed)
     }
 
     /// Whether it was opened with a damaged index, for lack of room or on a disk that fails.

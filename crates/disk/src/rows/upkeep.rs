@@ -23,7 +23,7 @@ use super::{
     file_error,
     patrol::Patrol,
     tasks::{Job, Task},
-    tight,
+    tight, vanished,
 };
 
 const TICK: Duration = Duration::from_secs(1);
@@ -94,6 +94,7 @@ impl Worker {
     fn run(mut self, tasks: &Receiver<Task>) {
         let (mut task, mut patrol) = (None, Patrol::default());
         while self.go_on().is_ok() {
+            let named = vanished::tend(&self.engine);
             self.engine.room.measure();
             let merged = tight::tend(&self.engine);
             let (prepared, parity) = (self.prepare_log(), self.engine.update_parity());
@@ -101,6 +102,7 @@ impl Worker {
             self.notice_if_stuck();
             let repeated = self.engine.repeat_last_commit();
             let outcomes = [
+                named,
                 merged,
                 prepared,
                 parity,
@@ -119,7 +121,12 @@ impl Worker {
     }
 
     fn go_on(&self) -> io::Result<()> {
-        if self.stop.load(Relaxed) { Err(io::Error::other("the store is closing")) } else { Ok(()) }
+        if self.stop.load(Relaxed) {
+            return Err(io::Error::other("the store is closing"));
+        }
+        // An error of the disk may pass, and must not end this thread.
+        let home = &self.engine.files.home;
+        home.check().or_else(|error| if home.is_displaced() { Err(error) } else { Ok(()) })
     }
 
     /// Notices an index that takes no more writes. RocksDB recovers from a full disk only once a whole write buffer

@@ -1,0 +1,135 @@
+"""A disk that is not mounted is never made anew somewhere else, and one that comes late is taken up again."""
+
+import shutil
+import subprocess
+from contextlib import ExitStack
+
+import pytest
+from harness import eventually, need
+from injector import findings, hold_the_same
+from steps import kill, run
+from test_dead_disks import packed
+
+
+@pytest.fixture
+def mount(new_cluster):
+    """Mounts a folder, which stands for a disk. It needs `new_cluster` so as to unmount before that deletes."""
+    with ExitStack() as cleanup:
+
+        def mount(disk, point):
+            disk.mkdir(0o700, exist_ok=True)
+            point.mkdir(0o700, exist_ok=True)
+            run("mount", "--bind", disk, point)
+            cleanup.callback(subprocess.run, ["umount", "--lazy", "--quiet", point])
+
+        yield mount
+
+
+def give_meta_a_disk(node, mount, leaves_it_beneath=False):
+    node.stop()
+    meta, disk = node.dir / "meta", node.cluster.root / "ssd"
+    (shutil.copytree if leaves_it_beneath else shutil.move)(meta, disk)
+    mount(disk, meta)
+    node.start()
+    need(eventually(node.cluster.is_whole, 90), "a start from the new disk")
+    return disk
+
+
+def refuses_to_start(node):
+    node.start()
+    eventually(lambda: node.process.poll() or node.status(), 60)
+    return node.process.poll() and "is not mounted" in node.log.read_text().splitlines()[-1]
+
+
+def test_uploads_survive_when_the_disk_of_meta_is_mounted_after_the_start(new_cluster, mount):
+    """The node has never seen that disk mounted, and so starts on the bare folder."""
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    lyon.restart()  # A store that has been opened only once has a manifest of the same name as a new one.
+    lyon.stop()
+    ssd = (lyon.dir / "meta").rename(cluster.root / "ssd")
+    lyon.start()
+    need(eventually(cluster.is_whole, 90), "the bare folder to be refilled")
+    objects = lyon.store("early", 20, 5000)
+    mount(ssd, lyon.dir / "meta")
+    eventually(lambda: "starts again" in lyon.log.read_text(), 20)
+    assert eventually(cluster.is_whole, 90), lyon.headline()
+    porto.stop()
+    objects |= lyon.store("photo", 50, 5000)
+    kill(gent)
+    lyon.stop()
+    lyon.start()
+    porto.start()
+    assert eventually(lambda: not porto.wrong_reads(objects), 40), porto.headline()
+    assert "this folder was copied" in lyon.log.read_text(), "it took the disk for the one that it had used last"
+
+
+def test_no_upload_is_acknowledged_into_a_meta_that_a_mount_has_just_hidden(new_cluster, mount):
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    porto.stop()
+    gent.store("before", 5, 1000)
+    mount(cluster.root / "ssd", lyon.dir / "meta")
+    assert gent.s3("PUT", "/photos/after", b"x").status != 200
+
+
+@pytest.mark.parametrize("leaves_it_beneath", [False, True], ids=["bare", "over_the_old_one"])
+def test_a_start_without_the_disk_of_meta_does_not_outdate_that_disk(new_cluster, mount, leaves_it_beneath):
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    ssd = give_meta_a_disk(lyon, mount, leaves_it_beneath)
+    objects = lyon.store("photo", 20, 5000)
+    kill(gent)
+    lyon.stop()
+    run("umount", lyon.dir / "meta")
+    assert refuses_to_start(lyon)
+    assert leaves_it_beneath or not any((lyon.dir / "meta").iterdir())
+    mount(ssd, lyon.dir / "meta")
+    lyon.start()
+    assert eventually(lambda: not porto.wrong_reads(objects), 60), porto.headline()
+
+
+@pytest.mark.parametrize("way", ["new_disk", "copied_back", "note_deleted"])
+def test_the_disk_of_meta_can_be_replaced_or_given_up(new_cluster, mount, way):
+    cluster = new_cluster()
+    lyon = cluster.nodes[0]
+    objects, ssd = lyon.store("photo", 20, 5000), give_meta_a_disk(lyon, mount)
+    lyon.stop()
+    run("umount", lyon.dir / "meta")
+    if way == "new_disk":
+        mount(cluster.root / "new", lyon.dir / "meta")
+    elif way == "copied_back":
+        shutil.copytree(ssd, lyon.dir / "meta", dirs_exist_ok=True)
+    else:
+        assert refuses_to_start(lyon)
+        run("rm", lyon.log.read_text().split("or delete ")[-1].split(" to use")[0])
+    lyon.start()
+    assert eventually(cluster.is_whole, 90), lyon.headline()
+    assert not lyon.wrong_reads(objects)
+
+
+@pytest.mark.parametrize("inside", ["cobble", "."], ids=["in_a_folder", "at_its_top"])
+def test_a_data_disk_that_is_not_mounted_is_named_and_leaves_no_second_copies(new_cluster, mount, inside):
+    cluster = new_cluster(partitions=64)
+    lyon, gent, porto = cluster.nodes
+    mount(disk := cluster.root / "disk", point := cluster.root / "second")
+    (folder := point / inside).mkdir(exist_ok=True)
+    need(porto.cli("disk", "add", folder), "a second disk")
+    objects = lyon.store("large", 30, 1_000_000)
+    need(eventually(lambda: hold_the_same(cluster.nodes) and packed(folder), 60), "blocks on it")
+    porto.stop()
+    run("umount", point)
+    porto.start()
+
+    def is_named():
+        return any(str(folder) in it["problem"] and "not mounted" in it["problem"] for it in findings(lyon))
+
+    assert eventually(is_named, 60)
+    assert eventually(lambda: hold_the_same(cluster.nodes), 90), "the other disk does not take its blocks"
+    assert not list(point.rglob("*.pack"))
+    mount(disk, point)
+    assert eventually(lambda: not is_named(), 90), "the disk is not taken up again"
+    assert eventually(lambda: packed(folder) + packed(porto.dir / "blocks") < 31e6, 90)
+    assert eventually(lambda: hold_the_same(cluster.nodes), 60)
+    kill(gent)
+    assert eventually(lambda: not porto.wrong_reads(objects), 30)
