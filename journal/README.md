@@ -289,3 +289,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-332-507-safety-beside-stand-ins.md](bug-332-507-safety-beside-stand-ins.md): `status` could spare a site that had the last copy of blocks
 - [bug-348-403-404-versions-of-the-layout.md](bug-348-403-404-versions-of-the-layout.md): changes of the layout took quorums away, filled stand-ins, or differed from what was shown
 - [bug-417-506-509-returns.md](bug-417-506-509-returns.md): a node's return was worse than its absence
+- [bug-317-412-used-folders.md](bug-317-412-used-folders.md): a cluster that was founded in a used folder merged with the old one
+- [bug-304-434-439-absent-disks.md](bug-304-434-439-absent-disks.md): disks that were mounted late, or not at all
+- [bug-318-deleted-log.md](bug-318-deleted-log.md): a node went on acknowledging into a log that was deleted
+- [bug-320-two-replicas-in-one-site.md](bug-320-two-replicas-in-one-site.md): two replicas in one site acknowledged writes alone

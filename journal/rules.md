@@ -13,6 +13,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Must hold | Rule | Scenario |
 |---|---|---|
 | A write is on two replicas before it is acknowledged | `two_copies` | `an_acknowledged_write_survives_the_loss_of_its_gateways_site` |
+| They are in two sites, also before a layout follows a machine | `write_leaves_its_site` | `two_replicas_that_say_they_are_in_one_site_save_no_block_and_no_entry_alone` |
 | A stamp passes all that was heard, whatever the clock says | `stamp_above_what_was_heard` | `a_later_write_wins_although_every_clock_has_jumped_back` |
 | A failed write undoes no later one | `stamp_clock_never_goes_back`, `start_passes_the_reservation` | `nor_once_all_clocks_have_been_set_back`, `nor_after_a_blackout_of_the_other_sites_that_leaves_their_clocks_slow` |
 | Its stamp has witnesses before it leaves | `stamp_is_covered`, `fast_write_is_covered` | `nor_when_its_gateway_alone_has_seen_most_clocks_ahead` |

@@ -14,9 +14,14 @@ pub fn is_quorum(placement: &Placement, voted: impl Fn(NodeId) -> bool) -> bool 
     }
 }
 
-/// The candidates to add to `have` so as to form a quorum, preferring earlier ones and taking none that is not needed.
-pub fn complete(placement: &Placement, have: &[NodeId], candidates: &[NodeId]) -> Option<Vec<NodeId>> {
-    let enough = |added: &[NodeId]| is_quorum(placement, |node| have.contains(&node) || added.contains(&node));
+/// The candidates to add to `have` so that together they `suffice`, preferring earlier ones and taking none that is not
+/// needed.
+pub fn complete(
+    suffice: impl Fn(&dyn Fn(NodeId) -> bool) -> bool,
+    have: &[NodeId],
+    candidates: &[NodeId],
+) -> Option<Vec<NodeId>> {
+    let enough = |added: &[NodeId]| suffice(&|node| have.contains(&node) || added.contains(&node));
     let mut added = candidates.to_vec();
     if !enough(&added) {
         return None;
@@ -73,7 +78,7 @@ mod tests {
             new in trio(), old in prop::option::of(trio()), order in Just(nodes()).prop_shuffle(),
         ) {
             let placement = placement(new, old);
-            let chosen = complete(&placement, &[], &order).unwrap();
+            let chosen = complete(|voted| is_quorum(&placement, voted), &[], &order).unwrap();
             prop_assert!(is_quorum(&placement, |node| chosen.contains(&node)));
             for spare in &chosen {
                 prop_assert!(!is_quorum(&placement, |node| node != *spare && chosen.contains(&node)));

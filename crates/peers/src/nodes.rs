@@ -116,6 +116,14 @@ impl Peers {
         self.membership.roll.read().membership.get(&node).map(|record| record.site.clone())
     }
 
+    /// The sites of those of these nodes whose records are known, or nothing if no two are in one site.
+    pub fn sites_unless_all_differ(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, Site)> {
+        let roll = self.membership.roll.read();
+        let known: Vec<_> = nodes.filter_map(|node| roll.membership.get(&node)).collect();
+        let all_differ = (1..known.len()).all(|at| known[..at].iter().all(|other| other.site != known[at].site));
+        if all_differ { Vec::new() } else { known.iter().map(|node| (node.id, node.site.clone())).collect() }
+    }
+
     /// Whether the node seems to run a release that knows this format, which need not be in force yet.
     pub fn seems_to_know(&self, node: NodeId, format: Format) -> bool {
         let said = || Some(self.membership.roll.read().membership.get(&node)?.release.as_ref()?.newest_format);

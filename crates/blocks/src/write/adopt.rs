@@ -11,7 +11,6 @@ use cobble_model::{
     BlockRef, NodeId,
     block::Fitness,
     mutation::{self, Limit},
-    quorum::is_quorum,
     reference::Claim,
 };
 use cobble_peers::{
@@ -85,7 +84,7 @@ impl Blocks {
             BlockHome::Same | BlockHome::SameEvenIfLost => vec![block.partition],
             BlockHome::AnyCandidate => {
                 let votes = self.table.no_votes::<()>(block.partition)?;
-                let may_stay = is_quorum(votes.placement(), |node| self.fitness(node) != Fitness::Unfit);
+                let may_stay = votes.would_save(|node| self.fitness(node) != Fitness::Unfit);
                 let others = self.rank_candidates(block.hash, block.len as usize, &Default::default());
                 may_stay.then_some(block.partition).into_iter().chain(others).collect()
             }
@@ -114,7 +113,7 @@ impl Blocks {
         let mut by_node = BTreeMap::<NodeId, Vec<usize>>::new();
         for (index, votes) in votes.iter().enumerate() {
             // Placing the block again would need a node that seems down just as much.
-            let needs_all = !is_quorum(votes.placement(), |node| self.peers.is_up(node));
+            let needs_all = !votes.would_save(|node| self.peers.is_up(node));
             let asked = votes.placement().voters().filter(|&node| needs_all || self.peers.is_up(node));
             asked.for_each(|node| by_node.entry(node).or_default().push(index));
         }
@@ -139,7 +138,7 @@ impl Blocks {
         let mut adoption = Adoption { blocks: self, votes, hedged };
         gather(&mut adoption).await?;
         adoption.hedged.leave_running(());
-        Ok(adoption.votes.iter().map(Votes::is_quorum).collect())
+        Ok(adoption.votes.iter().map(|votes| votes.is_saved_by(|_| true)).collect())
     }
 }
 
@@ -157,9 +156,9 @@ impl Adoption<'_> {
         let state = |node| self.hedged.calls.state(node);
         let has_voted = |node| votes.votes.iter().any(|vote| vote.node == node);
         let is_prompt = |node| matches!(state(node), CallState::Awaited | CallState::Answered);
-        let needs_laggards = !is_quorum(votes.placement(), is_prompt);
+        let needs_laggards = !votes.would_save(is_prompt);
         let is_awaited = |node| *state(node) == CallState::Awaited || (needs_laggards && state(node).is_lagging());
-        !votes.is_quorum() && is_quorum(votes.placement(), |node| has_voted(node) || is_awaited(node))
+        !votes.is_saved_by(|_| true) && votes.would_save(|node| has_voted(node) || is_awaited(node))
     }
 }
 

@@ -9,11 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{
-    BLOCK_SIZE, BlockRef, NodeId, PartitionId,
-    block::Fitness,
-    mutation,
-    quorum::{complete, is_quorum},
-    reference::Claim,
+    BLOCK_SIZE, BlockRef, NodeId, PartitionId, block::Fitness, mutation, quorum::complete, reference::Claim,
 };
 use cobble_peers::{
     Direction, Error, Result,
@@ -131,7 +127,7 @@ impl Round for Attempt<'_, '_> {
         if !self.send_with_entry() {
             self.send_to_enough();
         }
-        if !is_quorum(self.votes.placement(), |node| !self.troubled.contains(&node))
+        if !self.votes.would_save(|node| !self.troubled.contains(&node))
             && !self.is_named_by_an_entry()
             && let Some(instead) = self.alternative()
         {
@@ -196,7 +192,11 @@ impl Attempt<'_, '_> {
     }
 
     fn has_enough(&self) -> bool {
-        if mutation::rule("block_in_two_sites") { self.votes.is_quorum() } else { !self.votes.votes.is_empty() }
+        if mutation::rule("block_in_two_sites") {
+            self.votes.is_saved_by(|_| true)
+        } else {
+            !self.votes.votes.is_empty()
+        }
     }
 
     fn unasked(&self) -> impl Iterator<Item = NodeId> {
@@ -225,8 +225,9 @@ impl Attempt<'_, '_> {
         let voter_in = |site| placement.voters().find(|&node| blocks.peers.site_of(node) == site);
         let pair = voter_in(Some(blocks.peers.site().clone())).zip(voter_in(blocks.peers.site_of(to)));
         // The third replica will be the only way on, and the entry's stamp must not grow old in a queue.
-        let is_smooth = |&(_, carrier): &(NodeId, NodeId)| {
-            placement.old.is_none()
+        let is_smooth = |&(own, carrier): &(NodeId, NodeId)| {
+            own != carrier
+                && placement.old.is_none()
                 && placement.voters().all(|node| blocks.fitness(node) == Fitness::Fit)
                 && !blocks.peers.lines.was_full()
                 && !blocks.has_blocks_queued_for(carrier)
@@ -265,7 +266,7 @@ impl Attempt<'_, '_> {
         let far = self.unasked().filter(|node| !near.contains(node));
         let unasked = blocks.soonest_first(far, Direction::Out, self.stored.len());
         let reliable: Vec<_> = unasked.iter().copied().filter(is_reliable).collect();
-        for node in complete(self.votes.placement(), &relied_on, &reliable).unwrap_or(unasked) {
+        for node in complete(|holds| self.votes.would_save(holds), &relied_on, &reliable).unwrap_or(unasked) {
             self.send(node, Duration::ZERO, None);
         }
     }
@@ -304,27 +305,27 @@ impl Attempt<'_, '_> {
 
     /// The best candidate that needs no node which has given trouble. Trouble only grows, so this cannot go in circles.
     fn alternative(&self) -> Option<PartitionId> {
-        let layout = self.blocks.table.layout()?;
         let is_sound = |node| !self.troubled.contains(&node) && self.blocks.fitness(node) != Fitness::Unfit;
-        let has_quorum =
-            |&partition: &PartitionId| layout.placement(partition).is_some_and(|it| is_quorum(it, is_sound));
+        let has_quorum = |&partition: &PartitionId| {
+            self.blocks.table.no_votes::<()>(partition).is_ok_and(|it| it.would_save(is_sound))
+        };
         self.candidates.iter().copied().find(has_quorum)
     }
 
     fn retry_if_needed(&mut self) -> Result<()> {
-        let placement = self.votes.placement();
         let is_promising = |node| !matches!(self.state(node), CallState::Failed(_) | CallState::InDoubt);
         let lags = |node| match self.state(node) {
             CallState::Awaited => self.lagged_before.contains(&node),
             state => *state == CallState::Late,
         };
-        if is_quorum(placement, |node| {
-            is_promising(node) && !(lags(node) && mutation::rule("retry_beside_a_slow_replica"))
-        }) {
+        if self
+            .votes
+            .would_save(|node| is_promising(node) && !(lags(node) && mutation::rule("retry_beside_a_slow_replica")))
+        {
             return Ok(());
         }
         // A busy replica is left alone for as long as a slow one may do.
-        let has_no_other_hope = !is_quorum(placement, is_promising);
+        let has_no_other_hope = !self.votes.would_save(is_promising);
         // Neither the time that the block took to travel counts, nor this node's own pauses.
         let failing_for = |node: &NodeId| {
             let first = self.first_failures.get(node).filter(|_| mutation::rule("retries_count_from_the_failure"));
@@ -342,7 +343,7 @@ impl Attempt<'_, '_> {
         };
         let (again, hopeless): (Vec<_>, Vec<_>) =
             self.nodes(|state| matches!(state, CallState::Failed(_))).into_iter().partition(may_retry);
-        if !is_quorum(placement, |node| !hopeless.contains(&node)) {
+        if !self.votes.would_save(|node| !hopeless.contains(&node)) {
             return Err(self.shortfall());
         }
         again.into_iter().for_each(|node| self.send(node, RETRY_PAUSE, None));

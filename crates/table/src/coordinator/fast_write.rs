@@ -169,6 +169,8 @@ impl Table {
             if holders.votes.is_empty() && turns_writes_away(heard.seal) && rule("doubtful_fast_write_is_not_spread") {
                 return Err(Error::MovedMeanwhile(entry.stamp));
             }
+        }
+        if !holders.is_saved_by(|_| true) {
             Box::pin(self.store_fresh(&mut holders, key, &entry)).await?;
         }
         let written = Written { stamp: entry.stamp, seal: holders.seal() };

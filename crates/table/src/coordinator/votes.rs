@@ -2,11 +2,14 @@
 //!
 //! Invariant: a vote counts only under the placement that it was cast under, and only until its replica is
 //! known to have lost its disk.
+//!
+//! The layout puts a partition's replicas into three sites, but a machine may have been carried to another since. Two
+//! replicas in one site are still a quorum, since all nodes must agree on that. A write only waits for a further vote.
 
 use std::sync::Arc;
 
 use cobble_model::{
-    Layout, NodeId, PartitionId, Placement,
+    Layout, NodeId, PartitionId, Placement, Site,
     mutation::rule,
     quorum::{is_quorum, is_void},
 };
@@ -27,6 +30,8 @@ pub struct Vote<A> {
 pub struct Votes<A> {
     layout: Arc<Layout>,
     partition: PartitionId,
+    /// Where the voters say that they are. It is empty if no two are in one site.
+    sites: Vec<(NodeId, Site)>,
     pub votes: Vec<Vote<A>>,
     /// Every node that was sent the request, once for each time, under whatever placement.
     pub asked: Vec<NodeId>,
@@ -42,8 +47,18 @@ pub struct Votes<A> {
 
 impl<A> Votes<A> {
     pub(super) fn new(layout: Arc<Layout>, partition: PartitionId) -> Self {
-        let (votes, asked, shunned) = Default::default();
-        Self { layout, partition, votes, asked, shunned, content_of: None, were_disks_busy: false, last_resort: None }
+        let (sites, votes, asked, shunned) = Default::default();
+        Self {
+            layout,
+            partition,
+            sites,
+            votes,
+            asked,
+            shunned,
+            content_of: None,
+            were_disks_busy: false,
+            last_resort: None,
+        }
     }
 
     pub fn placement(&self) -> &Placement {
@@ -64,7 +79,26 @@ impl<A> Votes<A> {
 
     /// Whether a round that asks `Q` may end.
     pub(super) fn suffice<Q: QuorumRequest>(&self) -> bool {
-        self.is_quorum() || (Q::ID == Store::ID && !self.votes.is_empty() && !rule("two_copies"))
+        self.would_suffice::<Q>(|node| self.votes.iter().any(|vote| vote.node == node))
+            || (Q::ID == Store::ID && !self.votes.is_empty() && !rule("two_copies"))
+    }
+
+    /// Whether it could end with the votes of these nodes.
+    pub(super) fn would_suffice<Q: QuorumRequest>(&self, voted: impl Fn(NodeId) -> bool) -> bool {
+        if Q::SAVES { self.would_save(voted) } else { is_quorum(self.placement(), voted) }
+    }
+
+    /// Whether a write is saved once these nodes hold it: they are a quorum, and not all in one site.
+    pub fn would_save(&self, holds: impl Fn(NodeId) -> bool) -> bool {
+        let is_in = |node, site| self.sites.iter().any(|(id, its)| (*id, its) == (node, site));
+        let has_all = |site| self.placement().voters().all(|node| !holds(node) || is_in(node, site));
+        is_quorum(self.placement(), &holds)
+            && !(self.sites.iter().any(|(_, site)| has_all(site)) && rule("write_leaves_its_site"))
+    }
+
+    /// The same for the nodes whose votes pass `test`.
+    pub fn is_saved_by(&self, test: impl Fn(&Vote<A>) -> bool) -> bool {
+        self.would_save(|node| self.votes.iter().any(|vote| vote.node == node && test(vote)))
     }
 
     /// Whether the votes that pass `test` are a quorum by themselves.
@@ -77,7 +111,7 @@ impl<A> Votes<A> {
         let votes = self.votes.iter().filter_map(|vote| {
             Some(Vote { node: vote.node, incarnations: vote.incarnations.clone(), answer: answer(&vote.answer)? })
         });
-        Votes { votes: votes.collect(), ..Votes::new(self.layout.clone(), self.partition) }
+        Votes { votes: votes.collect(), sites: self.sites.clone(), ..Votes::new(self.layout.clone(), self.partition) }
     }
 
     /// Adds a vote, and removes and returns the voters that now turn out to have lost their disks since they voted.
@@ -97,6 +131,7 @@ impl Table {
     /// No votes yet, under the placement that this node holds.
     pub fn no_votes<A>(&self, partition: PartitionId) -> Result<Votes<A>> {
         let layout = self.layout().filter(|layout| layout.placement(partition).is_some()).ok_or(Error::NoLayout)?;
-        Ok(Votes::new(layout, partition))
+        let votes = Votes::new(layout, partition);
+        Ok(Votes { sites: self.peers.sites_unless_all_differ(votes.placement().voters()), ..votes })
     }
 }

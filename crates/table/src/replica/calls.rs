@@ -36,6 +36,8 @@ pub trait QuorumRequest: Wire {
     const DISK: Option<DiskWork> = Some(DiskWork::Sync);
     /// Whether it brings a body to the replicas that are asked first, and perhaps to no other.
     const CARRIES_CONTENT: bool = false;
+    /// Whether a write may be acknowledged on these votes, which must then come from two sites.
+    const SAVES: bool = false;
     type Answer: Wire;
 
     /// Whether, after this answer, a quorum may not be enough to go on with.
@@ -252,6 +254,7 @@ impl Source {
 
 impl QuorumRequest for Store {
     const ID: u8 = 18;
+    const SAVES: bool = true;
     type Answer = Stored;
 
     fn yields_to_a_closed_watermark(&self) -> bool {
@@ -333,6 +336,7 @@ impl FastWriteVote {
 
 impl QuorumRequest for FastWrite {
     const CARRIES_CONTENT: bool = true;
+    const SAVES: bool = true;
     const ID: u8 = 22;
     const QUICK: bool = true;
     type Answer = FastWriteVote;

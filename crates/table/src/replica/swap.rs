@@ -91,6 +91,7 @@ pub(crate) struct AcceptSwap {
 
 impl QuorumRequest for AcceptSwap {
     const ID: u8 = 43;
+    const SAVES: bool = true;
     /// The seal.
     type Answer = u64;
 

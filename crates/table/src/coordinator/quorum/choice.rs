@@ -88,7 +88,7 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
             _ => false,
         });
         let fresh = nodes(|voter, state| *state == CallState::Unasked && !voter.suspect);
-        let chosen = complete(self.votes.placement(), &relied_on, &fresh);
+        let chosen = complete(|voted| self.votes.would_suffice::<Q>(voted), &relied_on, &fresh);
         let health = &self.table.peers.health;
         let is_first = self.asked == 0;
         let has_room = |node| !Q::CARRIES_CONTENT || self.table.peers.lines.room(self.table.peers.id(), node) == 1.0;

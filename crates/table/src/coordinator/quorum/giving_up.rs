@@ -61,7 +61,7 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
             wake = wake.into_iter().chain(next).min();
         }
         let hopeful = |node| self.voters.iter().any(|voter| voter.node == node) && !hopeless.contains(&node);
-        if is_quorum(self.votes.placement(), hopeful) { Ok(wake) } else { Err(self.cause_of_failure()) }
+        if self.votes.would_suffice::<Q>(hopeful) { Ok(wake) } else { Err(self.cause_of_failure()) }
     }
 
     /// Why there is no quorum.

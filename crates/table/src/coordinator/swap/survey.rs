@@ -92,7 +92,7 @@ impl Survey {
             accepted: accepted.cloned(),
             unexplained,
             is_on_a_quorum: votes.is_quorum_of(|vote| holds(&vote.answer)),
-            is_chosen: votes.is_quorum_of(|vote| holds(&vote.answer) && vote.answer.is_readable)
+            is_chosen: votes.is_saved_by(|vote| holds(&vote.answer) && vote.answer.is_readable)
                 || !rule("refusal_needs_a_chosen_base"),
             resolved,
             seal: votes.answers().map(|answer| answer.seal).max().unwrap_or(0),

@@ -385,3 +385,24 @@ fn the_second_copy_goes_to_the_site_that_has_it_soonest() {
         })
     });
 }
+
+#[test]
+fn two_replicas_that_say_they_are_in_one_site_save_no_block_and_no_entry_alone() {
+    for is_block in [true, false] {
+        needs_rule("write_leaves_its_site", || {
+            Setup::default().run(async |w| {
+                let [gateway, carried, far] = w.replicas("k");
+                let home = (0..w.setup().sites).find(|&site| w.site(site).contains(&gateway)).unwrap();
+                w.move_to_site(carried, home).await;
+                w.wait(30).await;
+                let is_saved = async || match is_block {
+                    true => Draft::begin(w, gateway, "k").put(&noise(w, 1, SMALL)).await.is_ok(),
+                    false => w.put(gateway, "k").await.is_ok(),
+                };
+                assert!(is_saved().await);
+                w.isolate(&[far]);
+                assert!(!is_saved().await);
+            })
+        });
+    }
+}
