@@ -116,7 +116,7 @@ async function review() {
         between.slice(0, LINKS_SHOWN).map(({ from, to, replicas, bytes: size }) => [`into ${to}, in place of ${from}`, count(replicas), bytes(size)])),
     ],
     verb: "Apply",
-    act: () => post(`layout/apply?shown=${change.id}`),
+    act: async () => void (await post(`layout/apply?shown=${change.id}`)),
   });
 }
 
