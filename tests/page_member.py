@@ -43,9 +43,10 @@ class Member(Browser):
         return [key["UserName"] for key in self.iam.list_access_keys()["AccessKeyMetadata"]]
 
     def parts(self) -> list[list[int]]:
+        """Without the part by which the page marks its own uploads."""
         uploads = self.s3.list_multipart_uploads(Bucket=self.bucket).get("Uploads", [])
         lists = [self.s3.list_parts(Bucket=self.bucket, Key=it["Key"], UploadId=it["UploadId"]) for it in uploads]
-        return [[part["PartNumber"] for part in it.get("Parts", [])] for it in lists]
+        return [[part["PartNumber"] for part in it.get("Parts", []) if part["PartNumber"] < 10_000] for it in lists]
 
     def sign_in(self, key: dict[str, str] | None = None) -> None:
         key = key or self.key

@@ -283,3 +283,26 @@ def test_nothing_is_sent_again_after_cancel(person, buttons):
     time.sleep(1)
     assert outage.writes_since() == []
     person.wait_for("main > [role=alert]", "before you cancelled")
+
+
+def test_a_drop_does_not_take_over_a_tools_unfinished_upload_of_the_same_bytes(cluster, person, drop):
+    content, place = os.urandom((8 << 20) + 1), {"Bucket": person.bucket, "Key": "film"}
+    upload = person.s3.create_multipart_upload(**place, ACL="public-read")["UploadId"]
+    person.s3.upload_part(**place, UploadId=upload, PartNumber=1, Body=content[:-1])
+    person.enter_bucket()
+    drop({"film": content})
+    person.wait_for(".uploads", "1 of 1")
+    assert send("HEAD", f"{cluster.nodes[0].s3_url}/{person.bucket}/film").status == 403
+    assert person.stored() == {"film": content} and person.parts() == [[1]]
+
+
+@pytest.mark.parametrize("prefix", [" ", "a&b\r"])
+def test_protecting_leaves_the_prefixes_of_other_rules_as_they_are(person, prefix):
+    own = {"ID": "mine", "Status": "Enabled", "Filter": {"Prefix": prefix}, "Expiration": {"Days": 3}}
+    person.s3.put_bucket_lifecycle_configuration(Bucket=person.bucket, LifecycleConfiguration={"Rules": [own]})
+    person.enter_bucket()
+    person.wait_for("footer", "Keep older versions")
+    person.press("Protect my backups")
+    person.confirm("Protect")
+    person.wait_for(".protection", "On.", "erased after 30 days")
+    assert person.s3.get_bucket_lifecycle_configuration(Bucket=person.bucket)["Rules"][0] == own

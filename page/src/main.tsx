@@ -1,6 +1,7 @@
 import { render } from "preact";
 import { useEffect, useReducer, useState } from "preact/hooks";
 import { Client } from "./api/http";
+import { abandonVisit } from "./api/sign-in";
 import { count, messageOf } from "./format";
 import { link, useRoute } from "./route";
 import { finishErrand, forgetSession, type Session, signOut, storedSession } from "./session";
@@ -21,6 +22,7 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
   const { view, bucket, folder = "" } = useRoute();
   const [, redraw] = useReducer<number, void>((it) => it + 1, 0);
   const [isCancelLate, setCancelLate] = useState(false);
+  const [showsDeletedIn, showDeletedIn] = useState<string>();
   const [isLeaving, setLeaving] = useState(false);
   const [{ member, queue }] = useState(() => {
     const client = new Client(session.key, {
@@ -79,7 +81,17 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
             <button onClick={() => setCancelLate(false)}>OK</button>
           </p>
         )}
-        {bucket && <Folder key={`${bucket}/${folder}`} member={member} queue={queue} bucket={bucket} folder={folder} />}
+        {bucket && (
+          <Folder
+            key={`${bucket}/${folder}`}
+            member={member}
+            queue={queue}
+            bucket={bucket}
+            folder={folder}
+            withDeleted={showsDeletedIn === bucket}
+            onShowDeleted={(is) => showDeletedIn(is ? bucket : undefined)}
+          />
+        )}
         {!bucket && !shown && <Buckets member={member} />}
         {shown === "storage" && <Storage member={member} />}
         {shown === "links" && <Links member={member} />}
@@ -128,6 +140,8 @@ for (const name of ["dragover", "drop"]) {
     (event) => (event as DragEvent).dataTransfer?.types.includes("Files") && event.preventDefault(),
   );
 }
+// Back may show the page again without loading it.
+addEventListener("pageshow", (event) => event.persisted && abandonVisit());
 void finishErrand()
   .then(() => "", messageOf)
   .then((notice) => render(<Page firstNotice={notice} />, document.getElementById("page")!));

@@ -4,6 +4,7 @@
 import { Client, isBadKey, isRefusal, type Key, Refusal } from "./api/http";
 import { accountName, createKey, deleteKey, isUnlimited, type KeyInfo, listKeys } from "./api/iam";
 import {
+  abandonVisit,
   addMethod,
   endSession,
   keyFor,
@@ -31,6 +32,7 @@ export interface Member extends Session {
 }
 
 const STORED_AS = "cobble-session";
+/** Nodes know a sign-in by this name, and let it make no keys after ten minutes. */
 const KEY_NAME = "members-page";
 /** Closed tabs leave their keys behind, and must not use up the account's 20. */
 const MOST_SESSIONS = 5;
@@ -61,8 +63,8 @@ async function trade(client: Client, keys: KeyInfo[]) {
     for (const old of others.slice(0, 1 - MOST_SESSIONS)) await deleteKey(client, old.id);
     return await createKey(client, { name: KEY_NAME, access: "full", only: [], except: [], until });
   } catch (error) {
-    // The account has no room for a key, or this one is being replaced.
-    if (isRefusal(error, 400, 403, 404, 409)) return undefined;
+    // The account has no room for a key, this one is being replaced, or too many sites are away for keys to change.
+    if (isRefusal(error, 400, 403, 404, 409, 503)) return undefined;
     throw error;
   }
 }
@@ -129,6 +131,7 @@ export async function finishErrand() {
 
 export async function signOut(session: Session) {
   forgetSession(session);
+  void abandonVisit();
   if (isTraded(session)) await deleteKey(new Client(session.key), session.key.id);
   if (session.provenBy) await endSession(new Client(session.key));
 }

@@ -29,6 +29,9 @@ const MAX_REPLY: u64 = 256 << 10;
 /// The provider's description and keys are fetched again after this, or when a token's signature does not fit them.
 const DESCRIPTION_LASTS: Duration = Duration::from_secs(60);
 
+/// The provider is told to ask for the password again if its own login is older than this.
+const MAX_LOGIN_AGE: Duration = Duration::from_secs(60);
+
 type Client =
     CoreClient<EndpointSet, EndpointNotSet, EndpointNotSet, EndpointNotSet, EndpointMaybeSet, EndpointMaybeSet>;
 type Described = Option<(Instant, ProviderSettings, CoreProviderMetadata)>;
@@ -39,6 +42,8 @@ pub struct Identity {
     pub id: [u8; 16],
     /// What they would like to be called. It may be empty.
     pub name: String,
+    /// How long ago they logged in there, if the provider says. Some pass over the request for a new login.
+    pub login_age: Option<Duration>,
 }
 
 /// One for each node.
@@ -118,6 +123,7 @@ impl Provider {
             let client = contact.client(DESCRIPTION_LASTS)?;
             let (state, nonce) = (CsrfToken::new(derived("state", &verifier)), Nonce::new(derived("nonce", &verifier)));
             let request = client.authorize_url(CoreAuthenticationFlow::AuthorizationCode, || state, || nonce);
+            let request = request.set_max_age(MAX_LOGIN_AGE);
             let challenge = PkceCodeChallenge::from_code_verifier_sha256(&verifier);
             let (url, state, _) = request.add_scope(Scope::new("profile".into())).set_pkce_challenge(challenge).url();
             let is_safe = url.scheme() == "https";
@@ -158,6 +164,8 @@ impl Provider {
             Ok(Identity {
                 id: short_hash(["provider", claims.issuer(), claims.subject()].join("\0").as_bytes()),
                 name: name.map(|name| name.to_string()).unwrap_or_default(),
+                // Both times are by the provider's clock.
+                login_age: claims.auth_time().map(|at| (claims.issue_time() - at).to_std().unwrap_or_default()),
             })
         };
         self.with_contact(settings, finish).await

@@ -37,10 +37,13 @@ export async function protection(client: Client, bucket: string): Promise<Protec
   }
 }
 
+/** A bare carriage return would be read as a line feed, and change which files a rule erases. */
+const serialize = (rule: Element) => new XMLSerializer().serializeToString(rule).replaceAll("\r", "&#13;");
+
 /** Has older versions erased after so many days, or no longer. It keeps the bucket's other rules. */
 async function setExpiry(client: Client, bucket: string, days?: number) {
   const rules = children((await setting(client, bucket, "lifecycle"))?.xml, "Rule");
-  const others = rules.filter((it) => text(it, "ID") !== RULE).map((it) => new XMLSerializer().serializeToString(it));
+  const others = rules.filter((it) => text(it, "ID") !== RULE).map(serialize);
   if (!days && others.length === rules.length) return;
   const own = [
     element("ID", RULE) + element("Status", "Enabled") + "<Filter/>",

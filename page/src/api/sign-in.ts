@@ -68,11 +68,23 @@ export async function visitProvider(errand: Errand) {
   await new Promise((resolve) => addEventListener("pageshow", resolve));
 }
 
+function takeVisit() {
+  const visit = JSON.parse(sessionStorage.getItem(VISIT) ?? "null");
+  sessionStorage.removeItem(VISIT);
+  return visit;
+}
+
+/** Forgets a visit to the provider that was not finished, and ends the key that the tab kept for it. */
+export async function abandonVisit(visit = takeVisit()) {
+  const key = visit?.errand.connectsWith;
+  // Nobody holds the key any more, so a failure does no harm.
+  if (key) await endSession(new Client(key)).catch(() => {});
+}
+
 /** If the provider has just sent this tab back. A code that this tab has not asked for is passed over. */
 export function takeProviderProof(): (Errand & { proof: Proof }) | undefined {
-  const [query, visit] = [new URLSearchParams(location.search), JSON.parse(sessionStorage.getItem(VISIT) ?? "null")];
-  if (!visit || query.get("state") !== visit.state) return undefined;
-  sessionStorage.removeItem(VISIT);
+  const [query, visit] = [new URLSearchParams(location.search), takeVisit()];
+  if (!visit || query.get("state") !== visit.state) return void abandonVisit(visit);
   history.replaceState(null, "", `/${visit.from}`);
   const Code = query.get("code");
   if (!Code) throw new Error(`The provider did not sign you in (${query.get("error")}).`);

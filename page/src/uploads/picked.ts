@@ -15,8 +15,9 @@ async function walk(entry: FileSystemEntry, found: Picked[]) {
   }
   const reader = (entry as FileSystemDirectoryEntry).createReader();
   // Each call gives the next hundred or so.
-  for (;;) {
+  for (let isEmpty = true; ; isEmpty = false) {
     const batch = await new Promise<FileSystemEntry[]>((resolve, reject) => reader.readEntries(resolve, reject));
+    if (batch.length === 0 && isEmpty) found.push({ path: `${entry.fullPath.slice(1)}/`, file: new File([], "") });
     if (batch.length === 0) return;
     for (const child of batch) await walk(child, found);
   }

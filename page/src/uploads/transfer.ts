@@ -1,7 +1,7 @@
 // Uploading one file. The browser remembers nothing: what has already arrived is found in the store, and trusted only
 // if its MD5 is that of the local bytes. So an upload resumes after a reload, and even from another device.
 import { md5 } from "@noble/hashes/legacy.js";
-import { bytesToHex, concatBytes } from "@noble/hashes/utils.js";
+import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { holding, nullVersion } from "../api/changes";
 import { type Client, isRefusal, text, unless } from "../api/http";
 import {
@@ -18,7 +18,9 @@ import {
 const MIB = 1 << 20;
 /** As the AWS CLI's, so that its uploads of the same bytes have the same ETag. */
 const PART_BYTES = 8 * MIB;
-const MOST_PARTS = 10_000;
+/** The page marks its own uploads with this part, and leaves it out when it completes them. */
+const MARK = { number: 10_000, body: "begun by the members' page" };
+const MOST_PARTS = MARK.number - 1;
 const PARTS_AT_ONCE = 2;
 /** In place of the ETag of a file that this key may not read. */
 const UNREADABLE = "*";
@@ -153,13 +155,18 @@ export class Transfer {
     await this.client.send({ method: "PUT", path: this.path, headers, body: this.file, signal, onProgress });
   }
 
-  /** Goes on with an unfinished upload only if all its parts are this file's, since it may be another program's. */
+  /**
+   * Goes on with an unfinished upload only if the page began it, and all its parts are this file's. Another program's
+   * may still be running, and has an ACL and a lock that nobody can see.
+   */
   private async resumeOrBegin(signal: AbortSignal) {
     const { client, path } = this;
     const unfinished = await unfinishedUploads(client, this.bucket, this.key, signal).catch(unless(403, 404));
     candidates: for (const { id } of unfinished?.filter((it) => it.key === this.key) ?? []) {
       const parts = await listParts(client, path, id, signal).catch(unless(403, 404));
-      if (!parts || (parts.size === 0 && id !== this.uploadId)) continue;
+      if (parts?.get(MARK.number) !== etagOf(md5(utf8ToBytes(MARK.body)))) continue;
+      parts.delete(MARK.number);
+      if (parts.size === 0 && id !== this.uploadId) continue;
       for (const [number, etag] of parts) {
         if (number > this.numbers.length || etag !== etagOf(await this.digest(number, signal))) continue candidates;
       }
@@ -167,7 +174,11 @@ export class Transfer {
     }
     await this.discard();
     const { xml } = await client.send({ method: "POST", path, query: { uploads: "" }, headers: this.type, signal });
-    return { uploadId: text(xml, "UploadId"), parts: new Map<number, string>() };
+    const uploadId = text(xml, "UploadId");
+    this.uploadId = uploadId;
+    const query = { uploadId, partNumber: `${MARK.number}` };
+    await client.send({ method: "PUT", path, query, body: MARK.body, signal });
+    return { uploadId, parts: new Map<number, string>() };
   }
 
   private async sendParts(condition: Record<string, string>, { signal, onProgress }: Attempt) {

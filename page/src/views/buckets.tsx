@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useEffect, useState } from "preact/hooks";
 import { eachOf } from "../api/http";
 import { createBucket, listBuckets } from "../api/s3";
 import { isPublic } from "../api/website";
@@ -38,7 +38,13 @@ export function Buckets({ member }: { member: Member }) {
   const places = useLoad(async () => (member.only.length ? member.only : listBuckets(member.client)), "buckets");
   const owned = member.only.length ? [] : (places.value ?? []);
   const arePublic = useLoad((signal) => eachOf(owned, (it) => isPublic(member.client.until(signal), it)), owned);
+  const [hasDropped, setDropped] = useState(false);
   const [isMaking, setMaking] = useState(false);
+  useEffect(() => {
+    const tell = () => setDropped(true);
+    addEventListener("drop", tell);
+    return () => removeEventListener("drop", tell);
+  }, []);
   function close() {
     setMaking(false);
     places.reload();
@@ -55,6 +61,7 @@ export function Buckets({ member }: { member: Member }) {
       {places.value?.length === 0 && (
         <p class="empty">A bucket is a folder at the top of the store. Make your first one.</p>
       )}
+      {hasDropped && <p role="alert">Nothing was uploaded. Open a bucket first, and drop your files there.</p>}
       <ul class="buckets">
         {places.value?.map((place, at) => (
           <li key={place}>

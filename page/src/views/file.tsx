@@ -1,7 +1,7 @@
 // One file: its picture, its download and its older versions.
 import { useState } from "preact/hooks";
 import { changed, copy, deleteEntries, planRestoration, type Restoration } from "../api/changes";
-import type { Client } from "../api/http";
+import { type Client, Refusal } from "../api/http";
 import { downloadUrl, type Entry, head, versionsOf } from "../api/s3";
 import { baseName, date, exactDate, messageOf, size } from "../format";
 import { Ask, Dialog, Pending, useClosed, useLoad } from "../ui";
@@ -58,7 +58,10 @@ function Versions({
       }
       await restore(plan, closed);
     } catch (error) {
-      setStatus({ error: messageOf(error) });
+      const isFull = error instanceof Refusal && error.code === "QuotaExceeded";
+      setStatus({
+        error: isFull ? "Your quota has no room to restore it. “Save a copy” needs none." : messageOf(error),
+      });
     }
     onChange();
   }

@@ -76,18 +76,22 @@ interface Props {
   queue: Queue;
   bucket: string;
   folder: string;
+  withDeleted: boolean;
+  onShowDeleted(withDeleted: boolean): void;
 }
 
-export function Folder({ member, queue, bucket, folder }: Props) {
+export function Folder({ member, queue, bucket, folder, withDeleted, onShowDeleted }: Props) {
   const { client } = member;
-  const [where, setWhere] = useState({ start: "", withDeleted: false, cursors: [] as Cursor[] });
-  const { start, withDeleted, cursors } = where;
+  const [where, setWhere] = useState({ start: "", cursors: [] as Cursor[] });
+  const { start, cursors } = where;
   const [wantsGrid, setWantsGrid] = useState<boolean>();
   const [selected, setSelected] = useState<string[]>([]);
   const [dialog, setDialog] = useState<ComponentChildren>();
   const [isDeleting, setDeleting] = useState(false);
   const listing = { bucket, prefix: folder + start, shallow: true, versions: withDeleted, size: PAGE_SIZE };
-  const page = useLoad((signal) => onePage(client, { ...listing, signal }, cursors.at(-1)), where, queue.rounds);
+  // A row is a file, so the next page begins after the last file's older versions.
+  const { "version-id-marker": _version, ...from } = cursors.at(-1) ?? {};
+  const page = useLoad((signal) => onePage(client, { ...listing, signal }, from), [where, withDeleted], queue.rounds);
   const setting = useLoad(() => versioning(client, bucket), bucket);
 
   const hasVersions = setting.value !== undefined && setting.value !== "never";
@@ -100,6 +104,16 @@ export function Folder({ member, queue, bucket, folder }: Props) {
     files: files.filter((it) => selected.includes(it.key)),
   };
   const isWhole = !start && cursors.length === 0;
+
+  const mayHideVersions = Boolean(isEmpty && isWhole && hasVersions && !withDeleted);
+  const hidden = useLoad(
+    async (signal) =>
+      mayHideVersions &&
+      (await onePage(client, { bucket, prefix: folder, versions: true, size: 1, signal })).entries.some(
+        (it) => it.key !== folder,
+      ),
+    mayHideVersions,
+  );
 
   function go(change: Partial<typeof where>) {
     setWhere({ ...where, cursors: [], ...change });
@@ -193,7 +207,11 @@ export function Folder({ member, queue, bucket, folder }: Props) {
             <input
               type="checkbox"
               name="deleted"
-              onChange={(event) => go({ withDeleted: event.currentTarget.checked })}
+              checked={withDeleted}
+              onChange={(event) => {
+                onShowDeleted(event.currentTarget.checked);
+                go({});
+              }}
             />
             Show deleted files
           </label>
@@ -206,6 +224,9 @@ export function Folder({ member, queue, bucket, folder }: Props) {
       <Pending of={page} />
       {isEmpty && (
         <p class="empty">{isWhole ? "Nothing here yet. Drop files or folders on this page." : "No such files."}</p>
+      )}
+      {hidden.value && (
+        <p class="quiet">There are deleted files here. Tick “Show deleted files” to restore or erase them.</p>
       )}
       {page.value && !isEmpty && (
         <Entries
@@ -222,7 +243,9 @@ export function Folder({ member, queue, bucket, folder }: Props) {
           {(setting.value === "never" || setting.value === "Suspended") && (
             <button onClick={askToKeepVersions}>Keep older versions</button>
           )}
-          {isEmpty && isWhole && <button onClick={askToDeleteBucket}>Delete this bucket</button>}
+          {isEmpty && isWhole && hidden.value === false && (
+            <button onClick={askToDeleteBucket}>Delete this bucket</button>
+          )}
         </footer>
       )}
       {dialog}

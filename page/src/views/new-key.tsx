@@ -8,7 +8,12 @@ import { CloseButton, Copyable, Dialog, Form, useLoad } from "../ui";
 
 /** No text of the member's is in these, but a bucket's name, which needs no quoting. */
 function settings({ id, secret }: Key, bucket: string, account: string) {
-  const suggested = [...(account.toLowerCase().match(/[a-z0-9]{1,20}/g) ?? []).slice(0, 2), "backups"].join("-");
+  // The start of a key's id is its account's, which keeps the name apart from a namesake's.
+  const suggested = [
+    ...(account.toLowerCase().match(/[a-z0-9]{1,20}/g) ?? []).slice(0, 2),
+    "backups",
+    id.slice(2, 8).toLowerCase(),
+  ].join("-");
   const exports = [`AWS_ACCESS_KEY_ID=${id}`, `AWS_SECRET_ACCESS_KEY=${secret}`, "AWS_DEFAULT_REGION=us-east-1"];
   const shell = (last: string) => [...exports, last].map((line) => `export ${line}`).join("\n");
   const remote = `provider=Other endpoint='${location.origin}' access_key_id=${id} secret_access_key=${secret}`;
@@ -26,7 +31,10 @@ export function SecretField({ member }: { member: Member }) {
     <label>
       The secret that you signed in with
       <input name="secret" type="password" required autocomplete="current-password" />
-      <small>The page has not kept it, and needs it to make something that lasts.</small>
+      <small>
+        The page has not kept it, and needs it to make something that lasts. If you have ended that key, first sign in
+        with another.
+      </small>
     </label>
   );
 }
@@ -37,6 +45,7 @@ export function NewKey({ member, onClose }: { member: Member; onClose(): void })
   async function make(field: (name: string) => string, signal: AbortSignal) {
     const [access, bucket] = [field("access") as Terms["access"], field("bucket")];
     if (access === "add-only" && !bucket) throw new Error("Choose the bucket that holds the backups.");
+    if (Date.parse(field("until")) <= Date.now()) throw new Error("Choose a day after today for its end.");
     // restic must be able to remove its locks.
     const except = access === "add-only" ? [`${bucket}/locks/`] : [];
     const terms = { name: field("name").trim(), access, only: bucket ? [bucket] : [], except, until: field("until") };

@@ -100,8 +100,9 @@ function OtherFiles({ site, files }: { site: string; files: Entry[] }) {
   );
 }
 
+/** A letter that no bucket's name may have becomes its number, so that two folders do not get one name. */
 const suggestedName = (bucket: string, folder: string) =>
-  `${bucket}-${folder}-site`
+  `${bucket}-${folder.replace(/[^ -~]/gu, (letter) => letter.codePointAt(0)!.toString(36))}-site`
     .toLowerCase()
     .replace(/[^a-z0-9]+/g, "-")
     .slice(0, 63)

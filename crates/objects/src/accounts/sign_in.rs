@@ -16,6 +16,8 @@ use super::{
 };
 use crate::{Error, InForce, Objects, QuotaChange, Result};
 
+/// The members' page trades a typed key for one with this name and an end, which is then its sign-in.
+const TRADED_KEY: &str = "members-page";
 const MAX_METHODS: usize = 8;
 const MAX_SIGNED_OUT: usize = 16;
 /// A passkey has this long to answer a challenge.
@@ -42,6 +44,12 @@ impl AccessKey {
     /// When the keys that it makes must end.
     pub(super) fn end_of_heirs(&self, now: Date) -> Option<Date> {
         self.expires.filter(|_| !(self.is_session() && now < self.created + FRESH_FOR))
+    }
+
+    /// Fails if the members' page got it for a typed key too long ago for it to make keys.
+    pub fn check_trade_is_recent(&self, now: Date) -> Result<()> {
+        let is_traded = self.name == TRADED_KEY && self.expires.is_some();
+        if is_traded && now >= self.created + FRESH_FOR { Err(Error::SignInAgain) } else { Ok(()) }
     }
 
     /// Fails unless it may give its account another way to sign in, which has no end.
@@ -89,19 +97,29 @@ impl Objects {
     }
 
     pub(super) async fn start_session(&self, account: &Account, credential: &[u8; 16]) -> Result<AccessKey> {
+        self.start_aged_session(account, credential, Duration::ZERO).await
+    }
+
+    /// The session counts as `age` old from its start.
+    async fn start_aged_session(&self, account: &Account, credential: &[u8; 16], age: Duration) -> Result<AccessKey> {
         if account.state != AccountState::Active {
             return Err(Error::NotSignedIn("this account is suspended; ask an operator"));
         }
         let now = self.times().await?.earlier();
-        let key = account.method(credential).and_then(|method| account.session_key(method, now, self.random()));
+        let began = Date::from_micros(now.micros().saturating_sub(age.as_micros() as u64));
+        // It must not look like one that has been signed out.
+        let began = account.web.signed_out_before.map_or(began, |before| began.max(before.min(now)));
+        let key = account.method(credential).and_then(|method| account.session_key(method, began, self.random()));
         key.ok_or(Error::NotSignedIn("this way to sign in has been removed; ask an operator for a link"))
     }
 
-    /// Signs in by an identity at the provider, if an account has it.
-    pub async fn sign_in_as(&self, identity: &[u8; 16]) -> Result<Option<AccessKey>> {
+    /// Signs in by an identity at the provider, if an account has it. The time in which it may make keys counts from the
+    /// login there, and is over if that is not known.
+    pub async fn sign_in_as(&self, identity: &[u8; 16], login_age: Option<Duration>) -> Result<Option<AccessKey>> {
         let claim = self.cluster.lookup_quietly(&claim_of(identity)).await?;
         let Some(account) = self.holder_of(identity, claim.as_ref()).await? else { return Ok(None) };
-        self.start_session(&account, identity).await.map(Some)
+        let age = login_age.map_or(FRESH_FOR, |age| age.min(FRESH_FOR));
+        self.start_aged_session(&account, identity, age).await.map(Some)
     }
 
     async fn holder_of(&self, identity: &[u8; 16], claim: Option<&Bytes>) -> Result<Option<Account>> {

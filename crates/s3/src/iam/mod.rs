@@ -235,6 +235,7 @@ impl Call<'_> {
         if new.expires.is_some_and(|expires| expires <= self.context.objects.now()) {
             return Err(invalid("Give until= a day after today."));
         }
+        self.signer.check_trade_is_recent(self.context.objects.known_times().later()).map_err(refuse)?;
         let key = self.context.objects.add_key(&self.account.id, self.manager()?, new).await.map_err(refuse)?;
         Ok(format!("<AccessKey>{}{}</AccessKey>", self.describe(&key), elements([("SecretAccessKey", &key.secret)])))
     }

@@ -69,11 +69,11 @@ impl Caller<'_> {
     pub(super) async fn sign_in(&self) -> Result<String> {
         self.context.admission.charge(self.payer, COST_OF_PROOF).await?;
         let (objects, settings) = (&self.context.objects, self.context.names.settings());
-        let Some(Identity { id, name }) = self.identity().await? else {
+        let Some(Identity { id, name, login_age }) = self.identity().await? else {
             let passkeys = Passkeys::new(objects, &settings).await?;
             return Ok(session(passkeys.finish_sign_in(self.get("Ticket")?, self.get("Answer")?).await?));
         };
-        if let Some(key) = objects.sign_in_as(&id).await? {
+        if let Some(key) = objects.sign_in_as(&id, login_age).await? {
             return Ok(session(key));
         }
         require!(

@@ -1,0 +1,44 @@
+"""Finding files in the members' page, deleted ones too."""
+
+from test_page_changes import set_versioning
+
+
+def test_deleted_files_are_pointed_to_and_stay_shown_in_the_next_folder(person):
+    set_versioning(person, "Enabled")
+    person.put({"trip/gone": b"g"})
+    person.s3.delete_object(Bucket=person.bucket, Key="trip/gone")
+    person.enter_bucket()
+    person.wait_for("main", "There are deleted files here")
+    assert "Delete this bucket" not in person.texts("button")
+    person.click("[name=deleted]")
+    person.press("trip")
+    person.shows("gone")
+
+
+def test_the_next_page_begins_after_a_files_older_versions(person):
+    set_versioning(person, "Enabled")
+    person.put(dict.fromkeys(names := [f"{number:03}" for number in range(101)], b""))
+    for _ in range(101):
+        person.put({"099": b""})
+    person.enter_bucket()
+    person.click("[name=deleted]")
+    person.shows(*names[:100])
+    person.press("Next")
+    person.shows("100")
+
+
+def test_a_search_names_the_folder_of_what_it_finds_further_down(person):
+    person.put({"report": b"new", "2025/report": b"old"})
+    person.enter_bucket()
+    person.type("[type=search]", "2025/")
+    person.select("2025/report")
+    person.press("Delete")
+    person.wait_for("dialog", "2025/report")
+
+
+def test_an_empty_folder_that_is_dropped_is_made(person, tmp_path):
+    (tmp_path / "later").mkdir()
+    person.enter_bucket()
+    person.drop(tmp_path / "later")
+    person.shows("later")
+    assert person.stored() == {"later/": b""}

@@ -1,0 +1,72 @@
+"""What a sign-in to the members' page needs, may do, and leaves behind."""
+
+import json
+import re
+from html import unescape
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+from harness import wait_for
+from page_name import call
+from selenium.webdriver import Keys
+from test_page_sharing import key_in
+from test_page_sign_in import provider, provider_process  # noqa: F401
+from wire import works
+
+
+@pytest.fixture
+def host(person, provider):  # noqa: F811
+    person.devtools("Network.clearBrowserCookies", {})
+    person.devtools("Security.setIgnoreCertificateErrors", {"ignore": True})
+    return provider
+
+
+def test_going_back_from_the_provider_ends_the_key_that_the_tab_kept_for_it(cluster, person, host):
+    person.join(person.be_invited())
+    person.press("Keys")
+    person.script("addEventListener('pagehide', () => sessionStorage.seen = sessionStorage['cobble-visit'])")
+    person.press(f"Connect {host}")
+    person.wait_for("button", "Sign-in")
+    person.driver.back()
+    person.wait_for("header", person.name)
+    spare = json.loads(person.script("return sessionStorage.seen"))["errand"]["connectsWith"]
+    s3 = cluster.s3(key={"access_key_id": spare["id"], "secret_access_key": spare["secret"]})
+    wait_for("the key to end", lambda: not works(s3.list_buckets))
+    assert person.script("return sessionStorage['cobble-visit']") is None
+    assert works(cluster.s3(key=person.session_key()).list_buckets)
+
+
+@pytest.mark.parametrize("is_heeded", [True, False])
+def test_a_sign_in_makes_keys_only_if_the_provider_tells_of_a_recent_login(cluster, person, host, is_heeded):
+    node, verifier = cluster.nodes[0], {"Verifier": "v" * 50}
+
+    def sign_in():
+        url = unescape(re.search("<Url>(.*?)<", call(node, {"Action": "BeginProviderSignIn"} | verifier)[1])[1])
+        person.devtools("Network.clearBrowserCookies", {})
+        person.visit(url if is_heeded else url.replace("max_age=", "unknown="))
+        person.type("[name=login]", person.name)
+        person.type("[name=password]", "any")
+        person.press("Sign-in")
+        person.press("Continue")
+        [code] = wait_for("the code", lambda: parse_qs(urlsplit(person.driver.current_url).query).get("code"))
+        return key_in(call(node, {"Action": "SignIn", "Code": code} | verifier)[1])
+
+    person.set(oidc_sign_up="true")
+    sign_in()  # This makes the account.
+    key = sign_in()
+    assert works(cluster.s3(key=key).list_buckets)
+    status, answer = call(node, {"Action": "CreateAccessKey"}, key)
+    assert (status, "SignInAgain" in answer) == ((200, False) if is_heeded else (403, True))
+
+
+def test_a_typed_key_signs_in_while_no_key_can_be_made(person):
+    person.visit(person.origin)
+    person.script("""const send = XMLHttpRequest.prototype.send;
+        XMLHttpRequest.prototype.send = function (body) {
+            if (String(body).includes("CreateAccessKey")) Object.defineProperty(this, "status", { value: 503 });
+            send.call(this, body);
+        }""")
+    person.type("[name=id]", person.key["access_key_id"])
+    person.type("[name=secret]", person.key["secret_access_key"] + Keys.ENTER)
+    person.wait_for("main", person.bucket)
+    assert person.script("return sessionStorage.length") == 0
