@@ -293,3 +293,5 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-304-434-439-absent-disks.md](bug-304-434-439-absent-disks.md): disks that were mounted late, or not at all
 - [bug-318-deleted-log.md](bug-318-deleted-log.md): a node went on acknowledging into a log that was deleted
 - [bug-320-two-replicas-in-one-site.md](bug-320-two-replicas-in-one-site.md): two replicas in one site acknowledged writes alone
+- [bug-366-566-sign-ins.md](bug-366-566-sign-ins.md): old sign-ins made keys, and a typed key could not sign in with sites away
+- [bug-469-580-581-smaller-faults-of-the-page.md](bug-469-580-581-smaller-faults-of-the-page.md): a drop took over a tool's upload, and the page's smaller faults

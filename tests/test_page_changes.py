@@ -304,5 +304,6 @@ def test_protecting_leaves_the_prefixes_of_other_rules_as_they_are(person, prefi
     person.wait_for("footer", "Keep older versions")
     person.press("Protect my backups")
     person.confirm("Protect")
-    person.wait_for(".protection", "On.", "erased after 30 days")
-    assert person.s3.get_bucket_lifecycle_configuration(Bucket=person.bucket)["Rules"][0] == own
+    person.wait_for(".protection", "On.")
+    first, _ = person.s3.get_bucket_lifecycle_configuration(Bucket=person.bucket)["Rules"]
+    assert first == own

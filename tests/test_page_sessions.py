@@ -6,7 +6,7 @@ from html import unescape
 from urllib.parse import parse_qs, urlsplit
 
 import pytest
-from harness import wait_for
+from harness import client_environment, run, wait_for
 from page_name import call
 from selenium.webdriver import Keys
 from test_page_sharing import key_in
@@ -70,3 +70,18 @@ def test_a_typed_key_signs_in_while_no_key_can_be_made(person):
     person.type("[name=secret]", person.key["secret_access_key"] + Keys.ENTER)
     person.wait_for("main", person.bucket)
     assert person.script("return sessionStorage.length") == 0
+
+
+@pytest.mark.known_issue(469, "the first key is gone")
+def test_the_settings_of_a_second_key_leave_rclone_the_first(cluster, person, tmp_path):
+    home, ids = {"PATH": client_environment("", person.key)["PATH"], "HOME": str(tmp_path)}, []
+    person.join(person.be_invited())
+    person.press("Keys")
+    for name in ("photos", "backups"):
+        person.press("New key")
+        person.confirm("Make key", name=name)
+        key_id, _, _, rclone, _ = person.texts("dialog pre")
+        run("bash", "-ec", rclone, env=home)
+        ids.append(key_id)
+        person.press("Close")
+    assert ids[0] in run("rclone", "config", "dump", env=home).stdout, "the first key is gone"
