@@ -5,7 +5,7 @@ Models found these on `774372d`, by reading and in Chromium.
 **580: a drop took over a tool's unfinished upload of the same bytes,** and so got its ACL, and Stop could abort it. No call shows an upload's ACL. The page now marks its uploads with a small part number 10,000, which it leaves out
 at the end, and resumes only those. A list of ids in the browser would not work from another device. It costs one request for each upload in parts, and those that 0.4 began start again.
 
-**581: Protect rewrote a carriage return in another rule's prefix** as a line feed, since the browser does not escape it in XML. The page now does. Both are tested in `tests/test_page_changes.py`.
+**581: Protect ended with an error if another rule's prefix had a carriage return,** since the browser does not escape that in XML. The page now does. Both are tested in `tests/test_page_changes.py`.
 
 **469 is a list.** These are mended, each in its view:
 

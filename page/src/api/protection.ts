@@ -37,7 +37,7 @@ export async function protection(client: Client, bucket: string): Promise<Protec
   }
 }
 
-/** A bare carriage return would be read as a line feed, and change which files a rule erases. */
+/** The store refuses a bare carriage return, which XML reads as a line feed. */
 const serialize = (rule: Element) => new XMLSerializer().serializeToString(rule).replaceAll("\r", "&#13;");
 
 /** Has older versions erased after so many days, or no longer. It keeps the bucket's other rules. */
