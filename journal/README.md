@@ -276,13 +276,10 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-302-502-503-page-destroyed-what-it-had-not-shown.md](bug-302-502-503-page-destroyed-what-it-had-not-shown.md): the page replaced and erased newer files, also after Cancel
 - [bug-334-page-said-what-was-not-so.md](bug-334-page-said-what-was-not-so.md): the page misreported protection, uploads and deletions
 - [bug-505-slow-visitors-over-http2.md](bug-505-slow-visitors-over-http2.md): over HTTP/2, a slow visitor who keeps reading is cut off (open)
-- [bug-506-return-beside-a-dead-site.md](bug-506-return-beside-a-dead-site.md): with four sites, a node that returns beside a dead one is not used again (open)
 - [bug-508-stand-ins-and-last-copies.md](bug-508-stand-ins-and-last-copies.md): a stand-in with room does not fetch blocks that have one copy left (open)
-- [bug-509-restart-amid-a-return.md](bug-509-restart-amid-a-return.md): a restart amid a return from stand-ins copies all entries again (open)
 - [bug-560-full-node-never-returns.md](bug-560-full-node-never-returns.md): a full node that has had stand-ins never returns, and frees nothing (open)
 - [bug-561-full-learner.md](bug-561-full-learner.md): while a joining node is full, no node frees a block of its partitions (open)
 - [bug-562-full-node-that-refills.md](bug-562-full-node-that-refills.md): a full node that must refill its entries never votes, and no node frees anything (open)
-- [bug-563-strays-beside-stand-ins.md](bug-563-strays-beside-stand-ins.md): beside stand-ins, a removed node does not become safe to stop (open)
 - [bug-564-drain-of-a-hung-disk.md](bug-564-drain-of-a-hung-disk.md): a plain `disk drain` of a hung disk makes `drain --force` and `disk add` hang too (open)
 - [bug-565-upgrade-beside-a-newcomer.md](bug-565-upgrade-beside-a-newcomer.md): `upgrade finish` shuts out an older node that is not yet in the layout (open)
 - [bug-316-563-leavers-blocks.md](bug-316-563-leavers-blocks.md): a removed node erased the last copies of blocks

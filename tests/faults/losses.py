@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 
-from harness import Cluster, Node, eventually, need
+from harness import Node, eventually, need
 from steps import run
 
 
@@ -14,14 +14,6 @@ def id_of(node: Node) -> str:
 
 def is_up(node: Node, seen_from: Node) -> bool:
     return any(row["id"] == id_of(node) and row["up"] for row in seen_from.status().get("nodes", []))
-
-
-def join(cluster: Cluster, zone: str, capacity: str = "100GB", delay_ms: int = 0) -> Node:
-    node = Node(cluster, zone, delay_ms)
-    need(node.init("--capacity", capacity, "--join", cluster.invite()), "`init` to work")
-    node.start()
-    need(eventually(lambda: is_up(node, cluster.nodes[0]), 60), f"{zone} to join")
-    return node
 
 
 def move_folder(node: Node) -> None:

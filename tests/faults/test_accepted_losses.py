@@ -9,7 +9,8 @@ from pathlib import Path
 
 from harness import Node, each, eventually, need
 from injector import hold_the_same
-from losses import accept_loss, id_of, is_up, join, move_folder, remove, try_to_accept
+from layouts import join
+from losses import accept_loss, id_of, is_up, move_folder, remove, try_to_accept
 from steps import FOUR_SITES, kill, move, run, stage
 
 

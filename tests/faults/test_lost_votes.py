@@ -1,7 +1,8 @@
 """With four sites, a second failure leaves too few votes on the layout, although no partition has lost two replicas."""
 
 from harness import eventually, need
-from losses import accept_loss, id_of, is_up, join, remove
+from layouts import join
+from losses import accept_loss, id_of, is_up, remove
 from steps import FOUR_SITES, doctors_findings, entries, kill
 
 

@@ -1,0 +1,111 @@
+"""Nodes that start on a new system, on a disk without inodes, or among new peers."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from absences import row_of
+from harness import eventually, known_issue, need, slow, with_control
+from injector import hold_the_same
+from layouts import apply_and_wait, join
+from losses import id_of
+from steps import FOUR_SITES
+from test_inodes import fill_up, on_a_disk_with_few_inodes
+
+
+def token_of(node):
+    return need(eventually(lambda: node.cli("invite"), 60), "an invitation").strip()
+
+
+def retire(seen_from, *nodes):
+    """As in "Shrinking"."""
+    need(seen_from.cli("layout", "remove", *map(id_of, nodes)), "the removal")
+    apply_and_wait(seen_from)
+    for node in nodes:
+        need(eventually(lambda: row_of(node, seen_from)["safe_to_stop"], 60), f"{node.zone} to be safe to stop")
+        node.stop()
+
+
+@slow
+@known_issue(412, "it is not back")
+@with_control
+def test_a_node_returns_after_the_others_were_exchanged(new_cluster, control):
+    """graz is away and is removed. The other sites get new machines, all but one in the control. Then graz returns."""
+    cluster = new_cluster(zones=FOUR_SITES)
+    *old, graz = cluster.nodes
+    objects = graz.store("note", 50, 2000)
+    graz.stop()
+    need(old[0].cli("layout", "remove", id_of(graz)), "the removal")
+    apply_and_wait(old[0])
+    new = [join(cluster, node.zone) for node in old]
+    retire(new[0], *old[control:])
+    graz.start()
+    is_back = lambda: eventually(lambda: graz.status().get("layout_version") == 3, 30)
+    assert is_back() or (graz.cli("join", token_of(new[0])) and is_back()), f"it is not back: {graz.headline()}"
+    assert eventually(lambda: not graz.wrong_reads(objects), 30)
+
+
+@slow
+@known_issue(439, "it does not serve")
+@with_control
+def test_a_node_starts_on_a_disk_without_inodes(new_cluster, control):
+    """While gent is stopped, another program uses up its disk's inodes, or in the control its bytes."""
+    cluster = new_cluster()
+    lyon, gent, _ = cluster.nodes
+    with on_a_disk_with_few_inodes(gent):
+        objects = lyon.store("note", 40, 2000) | lyon.store("photo", 10, 100_000)
+        need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
+        gent.stop()
+        (junk := gent.dir / "junk").mkdir()
+        fill_up(junk, with_bytes=control)
+        gent.start()
+        assert eventually(lambda: gent.status() and not gent.wrong_reads(objects), 20), (
+            f"it does not serve: {gent.log.read_text().splitlines()[-1]}"
+        )
+
+
+PROJECT = Path(__file__).resolve().parents[2]
+REINSTALL = """
+mount -t tmpfs layers "$LAYERS"
+for folder in etc usr var; do
+  mkdir "$LAYERS/$folder" "$LAYERS/$folder.work"
+  mount -t overlay overlay -o "lowerdir=/$folder,upperdir=$LAYERS/$folder,workdir=$LAYERS/$folder.work" /$folder
+done
+mount -t tmpfs no-systemd /run
+mkdir -p /var/lib/cobble && mount -t tmpfs its-own-disk /var/lib/cobble
+dpkg --install "$PACKAGE" >&2
+cobble init --zone lyon --capacity 1GB --listen 127.0.0.1:9002 --s3 127.0.0.1:9000 --admin 127.0.0.1:9001 >&2
+
+# A new system, which knows neither the package nor its user.
+dpkg --purge cobble >&2
+number=$(id -u cobble) && userdel cobble
+[ -n "$SAME_NUMBER" ] || useradd --system --uid "$number" --user-group --no-create-home another-service
+dpkg --install "$PACKAGE" >&2
+
+# This is what StateDirectory= does at each start.
+[ "$(stat -c %U:%G /var/lib/cobble)" = cobble:cobble ] || chown -R cobble:cobble /var/lib/cobble
+echo staged
+timeout 3 setpriv --reuid cobble --regid cobble --clear-groups cobble serve --dir /var/lib/cobble 2>&1 || true
+"""
+
+
+@slow
+@known_issue(410, "Permission denied")
+@with_control
+def test_a_node_starts_from_its_disk_after_the_system_was_installed_again(tmp_path, control):
+    """The user `cobble` gets another number than it had. In the control it gets the same."""
+    need(os.geteuid() == 0, "root")
+    build = [PROJECT / "packaging/build-deb", os.environ["COBBLE"], tmp_path]
+    package = need(subprocess.run(build, capture_output=True, text=True).stdout.strip(), "a package")
+    (layers := tmp_path / "layers").mkdir()
+    settings = {
+        "PATH": "/usr/sbin:/usr/bin:/sbin:/bin",
+        "PACKAGE": package,
+        "LAYERS": layers,
+        "SAME_NUMBER": "y" * control,
+    }
+    script = ["unshare", "--mount", "--net", "sh", "-ec", "ip link set lo up" + REINSTALL]
+    done = subprocess.run(script, env=settings, capture_output=True, text=True, timeout=120)
+    os.remove(package)
+    need("staged" in done.stdout, f"two installations, which said: {done.stderr}")
+    assert "serving" in done.stdout, done.stdout
