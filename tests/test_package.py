@@ -64,6 +64,18 @@ def test_after_init_as_root_the_unit_s_command_serves_unprivileged(package, tmp_
     assert "blocks cobble.toml meta node.key" in output
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can install a package")
+def test_a_node_starts_from_its_disk_after_a_new_system_has_given_its_user_another_number(package, tmp_path):
+    again = """
+    dpkg --purge cobble >&2
+    number=$(id -u cobble) && userdel --force cobble
+    useradd --system --uid "$number" --user-group --no-create-home another-service
+    dpkg --install "$PACKAGE" >&2
+    """
+    settings = environment(package, tmp_path, private_address())
+    assert "runs as cobble" in run("unshare", "--mount", "sh", "-ec", INSTALL + again + SERVE, env=settings).stdout
+
+
 # systemd is the first process of new namespaces, and knows no unit but ours. The machine that it sees has 1 GiB.
 BOOT = """
 mkdir /run/units && cp $unit /run/units

@@ -1,8 +1,4 @@
-"""Nodes that start on a new system, on a disk without inodes, or among new peers."""
-
-import os
-import subprocess
-from pathlib import Path
+"""Nodes that start among new peers, or on a disk without inodes."""
 
 from absences import row_of
 from harness import eventually, known_issue, need, slow, with_control
@@ -62,50 +58,3 @@ def test_a_node_starts_on_a_disk_without_inodes(new_cluster, control):
         assert eventually(lambda: gent.status() and not gent.wrong_reads(objects), 20), (
             f"it does not serve: {gent.log.read_text().splitlines()[-1]}"
         )
-
-
-PROJECT = Path(__file__).resolve().parents[2]
-REINSTALL = """
-mount -t tmpfs layers "$LAYERS"
-for folder in etc usr var; do
-  mkdir "$LAYERS/$folder" "$LAYERS/$folder.work"
-  mount -t overlay overlay -o "lowerdir=/$folder,upperdir=$LAYERS/$folder,workdir=$LAYERS/$folder.work" /$folder
-done
-mount -t tmpfs no-systemd /run
-mkdir -p /var/lib/cobble && mount -t tmpfs its-own-disk /var/lib/cobble
-dpkg --install "$PACKAGE" >&2
-cobble init --zone lyon --capacity 1GB --listen 127.0.0.1:9002 --s3 127.0.0.1:9000 --admin 127.0.0.1:9001 >&2
-
-# A new system, which knows neither the package nor its user.
-dpkg --purge cobble >&2
-number=$(id -u cobble) && userdel cobble
-[ -n "$SAME_NUMBER" ] || useradd --system --uid "$number" --user-group --no-create-home another-service
-dpkg --install "$PACKAGE" >&2
-
-# This is what StateDirectory= does at each start.
-[ "$(stat -c %U:%G /var/lib/cobble)" = cobble:cobble ] || chown -R cobble:cobble /var/lib/cobble
-echo staged
-timeout 3 setpriv --reuid cobble --regid cobble --clear-groups cobble serve --dir /var/lib/cobble 2>&1 || true
-"""
-
-
-@slow
-@known_issue(410, "Permission denied")
-@with_control
-def test_a_node_starts_from_its_disk_after_the_system_was_installed_again(tmp_path, control):
-    """The user `cobble` gets another number than it had. In the control it gets the same."""
-    need(os.geteuid() == 0, "root")
-    build = [PROJECT / "packaging/build-deb", os.environ["COBBLE"], tmp_path]
-    package = need(subprocess.run(build, capture_output=True, text=True).stdout.strip(), "a package")
-    (layers := tmp_path / "layers").mkdir()
-    settings = {
-        "PATH": "/usr/sbin:/usr/bin:/sbin:/bin",
-        "PACKAGE": package,
-        "LAYERS": layers,
-        "SAME_NUMBER": "y" * control,
-    }
-    script = ["unshare", "--mount", "--net", "sh", "-ec", "ip link set lo up" + REINSTALL]
-    done = subprocess.run(script, env=settings, capture_output=True, text=True, timeout=120)
-    os.remove(package)
-    need("staged" in done.stdout, f"two installations, which said: {done.stderr}")
-    assert "serving" in done.stdout, done.stdout

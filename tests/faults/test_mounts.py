@@ -5,7 +5,7 @@ import subprocess
 from contextlib import ExitStack
 
 import pytest
-from harness import eventually, need
+from harness import eventually, known_issue, need, slow
 from injector import findings, hold_the_same
 from steps import kill, run
 from test_dead_disks import packed
@@ -133,3 +133,20 @@ def test_a_data_disk_that_is_not_mounted_is_named_and_leaves_no_second_copies(ne
     assert eventually(lambda: hold_the_same(cluster.nodes), 60)
     kill(gent)
     assert eventually(lambda: not porto.wrong_reads(objects), 30)
+
+
+@slow
+@known_issue(439, "it counts as old")
+def test_a_start_without_a_disk_that_was_never_seen_mounted_does_not_outdate_it(new_cluster, mount):
+    lyon, gent, porto = new_cluster().nodes
+    objects = lyon.store("photo", 20, 5000)
+    kill(gent)
+    lyon.stop()
+    ssd = (lyon.dir / "meta").rename(lyon.cluster.root / "ssd")
+    lyon.start()
+    eventually(lambda: lyon.status().get("layout_version"), 20)
+    porto.wrong_reads(objects)
+    lyon.stop()
+    mount(ssd, lyon.dir / "meta")
+    lyon.start()
+    assert eventually(lambda: not porto.wrong_reads(objects), 20), "it counts as old"

@@ -10,6 +10,7 @@ mod generation;
 mod init;
 mod join;
 mod lineage;
+mod logging;
 mod machine;
 mod memory;
 mod meta_disk;

@@ -1,8 +1,6 @@
 //! `cobble serve`: wires the real disk, network and clock to the cluster, and puts S3 and the admin port in front.
 
-use std::{
-    io::IsTerminal, net::SocketAddr, num::NonZeroUsize, os::unix::process::CommandExt, sync::Arc, time::Duration,
-};
+use std::{net::SocketAddr, num::NonZeroUsize, os::unix::process::CommandExt, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use cobble_admin::{Admin, Front, Webhook};
@@ -17,7 +15,6 @@ use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
 };
-use tracing_subscriber::EnvFilter;
 
 use crate::{
     folder::Folder,
@@ -37,8 +34,6 @@ const LABEL_CHECK_EVERY: Duration = Duration::from_secs(1);
 const FOLDER_CHECK_EVERY: Duration = Duration::from_secs(1);
 /// Longer than a reboot.
 const DEFAULT_WEBHOOK_DELAY: Duration = Duration::from_secs(600);
-/// Libraries log every refused request as an error, so only the node itself speaks. `COBBLE_LOG` overrides this.
-const DEFAULT_LOG_FILTER: &str = "off,cobble=info";
 
 /// What takes effect only at a start, so that nothing from before it is under way.
 #[derive(Debug, thiserror::Error)]
@@ -75,10 +70,7 @@ impl Serve {
     pub fn run(self, folder: &Folder) -> Result<()> {
         memory::keep_lean();
         let settings = folder.settings()?;
-        let filter = EnvFilter::try_from_env("COBBLE_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
-        // A log on a full disk must not take the node down with it.
-        logs.with_ansi(std::io::stderr().is_terminal()).log_internal_errors(false).init();
+        crate::logging::start();
         panics::on_fatal(|| std::process::abort());
         // Every client connection and block is a file, and the usual soft limit is 1,024.
         rlimit::increase_nofile_limit(u64::MAX).context("cannot raise the limit on open files")?;
