@@ -293,3 +293,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-366-566-sign-ins.md](bug-366-566-sign-ins.md): old sign-ins made keys, and a typed key could not sign in with sites away
 - [bug-469-580-581-smaller-faults-of-the-page.md](bug-469-580-581-smaller-faults-of-the-page.md): a drop took over a tool's upload, and the page's smaller faults
 - [bug-410-415-new-system-and-stalled-log.md](bug-410-415-new-system-and-stalled-log.md): a node was stopped by its user's number, or by its logger
+- [bug-410-415-new-system-and-stalled-log.md](bug-410-415-new-system-and-stalled-log.md): a node was stopped by its user's number, or by its logger
