@@ -115,6 +115,14 @@ def test_publishing_again_passes_on_a_corrected_content_type(person, site):
     assert person.s3.head_object(Bucket=site, Key="index.html")["ContentType"] == "text/html"
 
 
+def test_publishing_again_asks_about_a_copy_whose_type_the_member_has_corrected(person, site):
+    page = {"Bucket": site, "Key": "index.html"}
+    person.s3.copy_object(**page, CopySource=page, MetadataDirective="REPLACE", ContentType="text/html")
+    person.press("Publish")
+    person.wait_for("dialog", "holds 1 file")
+    assert person.s3.head_object(**page)["ContentType"] == "text/html"
+
+
 @pytest.mark.parametrize("obstacle", ["no policy", "a block"])
 def test_a_website_that_refuses_visitors_is_not_called_published(person, obstacle):
     bucket = {"Bucket": person.bucket}

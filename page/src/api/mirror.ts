@@ -12,8 +12,15 @@ const HEADERS = "content-type content-encoding content-language content-disposit
 
 const hash = (words: string) => bytesToHex(sha256(utf8ToBytes(words)));
 const folderMark = (bucket: string, folder: string) => hash(`${bucket}/${folder}`);
-/** It names the file, since tags come along when a member moves one. */
-const fileMark = (site: string, name: string) => hash(`${site}/${name}`);
+
+/** All that a visitor gets of a file. */
+async function contentOf(client: Client, bucket: string, file: Entry) {
+  const answer = await head(client, bucket, file).catch(unless(400, 403));
+  return JSON.stringify([file.etag, ...HEADERS.map((name) => answer?.header(name))]);
+}
+
+/** It covers the name and the content, since tags come along when a member moves a file or changes its headers. */
+const fileMark = (site: string, name: string, content: string) => hash(`${site}/${name}\n${content}`);
 
 /** `path` is a bucket or a file. */
 async function markOf(client: Client, path: string) {
@@ -67,13 +74,16 @@ export async function publishFolder(client: Client, { bucket, folder, site, choi
   await eachOf([...held.values()], async (file) => {
     const source = wanted.get(file.key);
     if (source?.etag !== file.etag) return;
-    const [a, b] = await Promise.all([head(client, bucket, source), head(client, site, file)]);
-    if (HEADERS.every((name) => a.header(name) === b.header(name))) leave(file);
+    const [a, b] = await Promise.all([contentOf(client, bucket, source), contentOf(client, site, file)]);
+    if (a === b) leave(file);
   });
 
   const stale = [...held.values()];
-  const marks = await eachOf(stale, ({ key }) => markOf(client, `${site}/${key}`));
-  const others = stale.filter(({ key }, at) => marks[at] !== fileMark(site, key));
+  const areCopies = await eachOf(stale, async (file) => {
+    const [mark, content] = await Promise.all([markOf(client, `${site}/${file.key}`), contentOf(client, site, file)]);
+    return mark === fileMark(site, file.key, content);
+  });
+  const others = stale.filter((_, at) => !areCopies[at]);
   const shown = new Map(choice?.files.map((it) => [it.key, it]));
   const wasShown = (file: Entry, then = shown.get(file.key)) => then && isSame(then, file);
   if (!others.every((it) => wasShown(it))) return others;
@@ -84,7 +94,8 @@ export async function publishFolder(client: Client, { bucket, folder, site, choi
   await deleteEntries(client, site, withdrawn);
   let left = wanted.size;
   await eachOf([...wanted], async ([key, source]) => {
-    const headers = { "x-amz-tagging-directive": "REPLACE", "x-amz-tagging": `${TAG}=${fileMark(site, key)}` };
+    const mark = fileMark(site, key, await contentOf(client, bucket, source));
+    const headers = { "x-amz-tagging-directive": "REPLACE", "x-amz-tagging": `${TAG}=${mark}` };
     await copy(client, bucket, source, { bucket: site, key, replaces: held.get(key)?.etag, headers });
     onProgress(--left);
   });
