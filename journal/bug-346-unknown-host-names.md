@@ -9,7 +9,9 @@ Now (`s3/src/http/names.rs`) a bucket before a site's name is served. These get 
 
 - any other name of the zone that no setting lists;
 - an unlisted name outside the zone that begins with one of the signer's own buckets;
-- a request for `/` with a parameter that only a listing of objects has.
+- under any unlisted name, a request for `/` with a parameter that only a listing of objects has.
+
+The last rule first held for every host. A model that tested the fix found that it refused ListBuckets with `max-keys` at an address, which can hide no bucket.
 
 Refusing every unlisted name would stop all clusters that have no domain. Counting everybody's buckets would let one member make an endpoint useless, by a bucket of its name.
 So another member's bucket before an unlisted name is still overlooked, which is known issue 540.

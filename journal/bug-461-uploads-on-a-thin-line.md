@@ -33,6 +33,8 @@ Each is one run, at 20 Mbit/s by `tc`, with round trips of 60 ms, on a busy mach
 | 4 × restic, 360 | 714 | 383 | 178 s |
 | rclone with a timeout of 15 s, 120 | 647 | 190 | 84 s |
 
+The last two columns are from before the own copy of every whole block came last. With that, and 60 s for rclone, each case sent 1.06 to 1.12 times its size.
+
 I first took all the excess for retries. With the queue everything arrived and still sent 1.5 to 2 times its size, and the counters of calls showed causes 3 and 4.
 Making the own copy last only behind other blocks left three blocks of each abandoned upload to be fetched.
 

@@ -40,6 +40,12 @@ def test_a_bucket_before_any_other_name_is_refused_and_the_name_itself_addresses
         assert b"<Name>letters<" in under(lyon, endpoint, "GET", "/?prefix=l").body, endpoint
 
 
+def test_buckets_are_listed_whatever_the_parameters_where_the_host_can_hide_none(lyon):
+    for host in "127.0.0.1", "localhost", "example.org", "s3.example.org", "lyon.site.example.org":
+        for path in "/?max-keys=1000", "/?delimiter=%2F":
+            assert b"<Name>letters<" in under(lyon, host, "GET", path).body, (host, path)
+
+
 @known_issue(540, "it has replaced an object of another bucket")
 def test_a_friends_bucket_before_an_unlisted_name_is_not_overlooked(lyon):
     lyon.cluster.new_member("friends")

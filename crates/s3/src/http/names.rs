@@ -77,16 +77,17 @@ pub(super) fn check_is_understood(
     if addressed_by_host(sent, &settings).is_some() {
         return Ok(());
     }
+    let lists_objects = request.uri.path() == "/" && OF_A_LISTING.iter().any(|name| query.has(name));
     let is_unknown = |host: String| match bucket_in_host(&host, settings.domain.as_slice()) {
         Some(front) => !matches!(front.split_once('.'), Some((_, "site" | "ns"))),
+        None if lists_objects => true,
         // Others' buckets do not count, or one member could make a name useless to all.
         None => host.match_indices('.').any(|(end, _)| {
             context.objects.known_bucket(&host[..end]).is_some_and(|bucket| Some(bucket.owner.as_str()) == signer)
         }),
     };
-    let lists_no_bucket = request.uri.path() == "/" && OF_A_LISTING.iter().any(|name| query.has(name));
     require!(
-        !lists_no_bucket && (is_listed(sent, &settings) || !site_host(sent).is_some_and(is_unknown)),
+        is_listed(sent, &settings) || !site_host(sent).is_some_and(is_unknown),
         InvalidRequest,
         "Buckets cannot be addressed under this host name. Put the bucket first in the path (path style), or have an \
          operator add your endpoint's name to s3_domains."
