@@ -4,7 +4,7 @@ import shutil
 import time
 
 from harness import eventually, need, slow, with_control
-from steps import FOUR_SITES, kill, move, stage
+from steps import FOUR_SITES, add_setting, kill, move, stage
 
 
 @slow
@@ -38,3 +38,24 @@ def test_a_disk_that_is_mounted_after_accept_loss_keeps_the_blocks_of_objects_th
     survivors = need({path: body for path, body in objects.items() if graz.s3("HEAD", path).status == 200}, "survivors")
     wrong = graz.wrong_reads(survivors)
     assert not wrong, f"{sum(wrong.values())} of {len(survivors)} objects cannot be read. {graz.headline()}"
+
+
+def test_a_disk_without_a_label_is_left_untouched_beside_a_new_one(new_cluster):
+    """Gent is given another cluster's disk, with no label as in release 0.3, and a new blocks/."""
+    other = new_cluster("other")
+    other.nodes[0].store("photo", 20, 200_000)
+    disk = other.nodes[0].dir / "blocks"
+    need(eventually(lambda: any(pack.stat().st_size for pack in disk.glob("*.pack")), 60), "blocks on the disk")
+    other.nodes[0].stop()
+    kill(*other.nodes)
+    for label in [*disk.glob("cluster-*"), *disk.glob("node-*")]:
+        label.unlink()
+    files = lambda: {file: file.read_bytes() for file in disk.iterdir() if file.is_file()}
+    before = files()
+    gent = new_cluster().nodes[1]
+    gent.stop()
+    add_setting(gent, f'data_disks = ["{disk}"]')
+    gent.wipe("blocks")
+    gent.start()
+    need(eventually(gent.status, 60), "gent to start")
+    assert not eventually(lambda: files() != before, 5), "the other cluster's disk was taken over"

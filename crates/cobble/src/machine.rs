@@ -79,7 +79,9 @@ impl RealMachine {
             .chain(settings.data_disks.iter().map(|disk| folder.path().join(disk)))
             .collect();
         // Only a node that has served under an older release has blocks of its own without a label.
-        let has_unlabelled_blocks = !is_labelled(&folder.blocks()) && !folder.peers().is_empty();
+        // A new disk has no label either.
+        let is_used = folder.blocks().join("index").exists();
+        let has_unlabelled_blocks = is_used && !is_labelled(&folder.blocks()) && !folder.peers().is_empty();
         let owner = Owner {
             cluster: settings.origin()?.cluster,
             node: key.id().to_string(),
