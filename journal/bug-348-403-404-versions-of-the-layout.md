@@ -11,6 +11,8 @@
 **Fix.** Every version but a trust list's first passes `version_step` (`cluster/src/layout/version.rs`). It gives absent nodes that have not recovered stand-ins in their new places, and refuses a version in which a partition would lose its quorum.
 `accept-loss` is refused only for a silent new node, as before, since it has shut nodes out by then. The check is not part of the election, which must finish whatever step is pending.
 
+It goes by who answers. So by reading, a node that is refilling still counts as a vote.
+
 **Cost.** A poll of the absent nodes that get places, and of all nodes if one of those is still out. While two nodes in different sites are silent and lack stand-ins, a change or a replacement may have to wait.
 
 ## 404: stand-ins were taken for full replicas

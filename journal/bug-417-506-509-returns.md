@@ -17,7 +17,8 @@ Each refused write came again with its body ten times a second, which filled the
 | **Only drop** | Chosen. A learner may hold any part of what an owner holds. So the last step has to drop what differs, and need fetch nothing |
 
 **Fix.**
-- The node **prunes** before it votes: it descends the owner's tree, and drops each span of up to 24 entries that differs. It pulls afterwards, as any learner does. The model of moves has that step.
+- The node **prunes** before it votes: it descends the owner's tree, and drops each span of up to 24 entries that differs. It pulls afterwards, as any learner does. The model of moves has that step,
+  and showed a lost write until its node also forgot its resolved watermark, as the real one does.
 - If it has pruned for 2 s and one of the other two replicas does not say that it counts, the node erases the partition and votes at once.
 - It asks for a place only where both other replicas say that they count.
 - A replica that has refused a change because it does not count is asked a short question before it is sent that change again.

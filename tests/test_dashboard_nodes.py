@@ -49,6 +49,8 @@ def test_a_cluster_is_built_grown_and_shrunk_from_the_dashboard(new_cluster, bro
     late = cluster.add("porto")
     browser.press("Apply")
     browser.wait_for("dialog", "The plan has changed")
+    [refusal] = browser.driver.get_log("browser")
+    assert re.search(r"layout/apply\?shown=.* 409", refusal["message"])
     assert lyon.status()["layout_version"] == 0
     browser.press("Cancel")
     browser.press("Remove", beside=late.id[:8])

@@ -23,7 +23,7 @@ use crate::{
 };
 
 impl Table {
-    /// In a join, it returns the versions that were [outranked](Surplus::outranked).
+    /// In a join, it returns the versions that were [outranked](super::pull::Surplus::outranked).
     pub(super) async fn take_pulled(
         self: &Arc<Self>,
         terms: Terms,

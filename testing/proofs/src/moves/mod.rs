@@ -320,7 +320,7 @@ impl Moves {
                 *node = Node { status: FastWriteState::Forgot, holds: Version::Nothing, resolved: false, ..*node };
             }
         } else if is_learner(view) && self.returning.has(index) {
-            node.status = FastWriteState::Returning;
+            *node = Node { status: FastWriteState::Returning, closed: false, resolved: false, ..*node };
         } else if is_learner(view) {
             state.has_erased |= is_redirected && node.holds != Version::Nothing;
             let holds = if self.obeys(Rule::LearnerStartsEmpty) { Version::Nothing } else { node.holds };
