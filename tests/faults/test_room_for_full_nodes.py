@@ -52,7 +52,7 @@ def fill_with(node, prefix, size, at_once):
 
 
 @slow
-@known_issue(432, "partitions still move")
+@known_issue(432, "partitions still move", by_chance=True)
 @with_control
 def test_a_new_node_gives_room_to_two_full_ones(new_cluster, control):
     """gent and porto are full, and members go on trying to upload, except in the control. The operator adds a large

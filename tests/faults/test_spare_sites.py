@@ -2,7 +2,6 @@
 
 import json
 import os
-import signal
 import subprocess
 import time
 from collections import Counter
@@ -141,18 +140,18 @@ def has_announced_sites(node):
 @known_issue(333, "without porto CreateBucket gets")
 @with_control
 def test_an_interrupted_apply_leaves_no_site_needed(new_cluster, control):
-    """Bern joins. The operator presses Ctrl-C during `apply`, except in the control, and then removes bern again."""
+    """Bern joins. Lyon crashes during `apply`, except in the control. The operator then removes bern again."""
     cluster = new_cluster(delays_ms=(150,) * 3)
     lyon, _, porto = cluster.nodes
     bern = join(cluster, "bern", delay_ms=150)
     time.sleep(2)
-    heed_ctrl_c = lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)  # A run in the background ignores it.
-    command = subprocess.Popen(
-        [os.environ["COBBLE"], "layout", "apply", "--yes", "--dir", lyon.dir], preexec_fn=heed_ctrl_c
-    )
+    command = subprocess.Popen([os.environ["COBBLE"], "layout", "apply", "--yes", "--dir", lyon.dir])
     while not control and command.poll() is None:
         if has_announced_sites(lyon):
-            command.send_signal(signal.SIGINT)
+            kill(lyon)
+            command.wait()
+            lyon.start()
+            need(eventually(lyon.status, 30), "lyon to restart")
         time.sleep(0.01)
     command.wait()
     time.sleep(3)
