@@ -11,7 +11,8 @@
 **Fix.** Every version but a trust list's first passes `version_step` (`cluster/src/layout/version.rs`). It gives absent nodes that have not recovered stand-ins in their new places, and refuses a version in which a partition would lose its quorum.
 `accept-loss` is refused only for a silent new node, as before, since it has shut nodes out by then. The check is not part of the election, which must finish whatever step is pending.
 
-It goes by who answers. So by reading, a node that is refilling still counts as a vote.
+**Open, as bug 510.** The check goes by who answers, so a node that is refilling counts as a vote. A model found that in reading the fix, and
+`test_a_change_of_layout_takes_no_quorum_while_a_disk_refills` shows it. The cure is to ask each node in which partitions it counts. It has not been tried.
 
 **Cost.** A poll of the absent nodes that get places, and of all nodes if one of those is still out. While two nodes in different sites are silent and lack stand-ins, a change or a replacement may have to wait.
 

@@ -8,10 +8,10 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from absences import await_stand_ins, kill_and_await_stand_ins, row_of
 from losses import id_of
-from harness import each, eventually, need, slow, with_control
+from harness import each, eventually, known_issue, need, slow, with_control
 from layouts import apply_and_wait, await_absence, join
 from test_broken_lines import move_to_the_end
-from steps import FOUR_SITES, failures, kill
+from steps import FOUR_SITES, add_setting, failures, kill
 
 QUICK_STAND_INS = 'stand_in_after = "5s"'
 
@@ -165,3 +165,28 @@ def test_a_trust_list_leaves_no_stand_in_with_the_stolen_nodes_share(new_cluster
     room = json.loads(lyon.cli("layout", "show", "--json"))["usable_capacity"] / 1e9
     share = row_of(small, lyon)["partitions"]
     assert room > 100, f"410 GB of nodes have room for {room:.0f} GB, and the small one has {share} partitions"
+
+
+@slow
+@known_issue(510, "have no quorum")
+@with_control
+def test_a_change_of_layout_takes_no_quorum_while_a_disk_refills(new_cluster, control):
+    """Porto is dead, and others stand in for it. Gent refills a new disk over a thin line, except in the control. Then
+    graz and oslo are removed, which leaves no site to stand in."""
+    cluster = new_cluster(zones=(*FOUR_SITES, "oslo"), delays_ms=(0,) * 5, tuning=QUICK_STAND_INS)
+    lyon, gent, porto, *leavers = cluster.nodes
+    move_to_the_end(lyon, 16)
+    lyon.store("note", 2000, 16_000)
+    kill_and_await_stand_ins(porto, lyon)
+    if not control:
+        kill(gent)
+        gent.wipe("meta", "blocks")
+        add_setting(gent, "site_receive_mbit = 1")
+        gent.start()
+        need(eventually(lambda: gent.status().get("recovering_partitions"), 30), "gent to refill")
+    need(not lyon.status()["partitions"]["unavailable"], "every partition to have a quorum")
+    need(lyon.cli("layout", "remove", *map(id_of, leavers)), "the removals")
+    is_applied = eventually(lambda: lyon.cli("layout", "apply", "--yes"), 15)
+    assert is_applied or not control, "a harmless change is refused"
+    time.sleep(10)
+    assert not lyon.status()["partitions"]["unavailable"], lyon.headline()
