@@ -1,6 +1,5 @@
 """`bucket delete` and `account delete` destroy only what their question showed, and leave nothing half done."""
 
-import signal
 import os
 import subprocess
 import time
@@ -81,7 +80,7 @@ def test_a_deletion_that_its_operator_interrupts_leaves_no_bucket_suspended(new_
         while not control and lyon.s3("GET", "/photos?location").status == 200:
             need(time.monotonic() < deadline, "the deletion to begin")
         if not control:
-            deletion.send_signal(signal.SIGINT)
+            deletion.terminate()  # A shell may have the tests, and so the command, ignore SIGINT.
 
     is_served_or_gone = eventually(lambda: gent.s3("GET", "/photos/photo0").status in (200, 404), 40)
     assert is_served_or_gone, f"{gent.s3('GET', '/photos/photo0')}\n{gent.cli('audit')}{gent.cli('doctor')}"
