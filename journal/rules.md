@@ -522,6 +522,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Invariant or trap | Rule | Scenario |
 |---|---|---|
 | A key that a failed change has made is not left without its secret | `secrets_in_doubt_are_handed_over` | `a_change_that_fails_and_takes_effect_hands_over_its_secrets` |
+| A rotation that succeeds has ended all | `operators_edit_is_never_skipped` | `a_rotation_that_loses_its_first_round_still_ends_the_links` |
 | A name has one account | `a_name_has_one_claim` | `of_three_sites_that_create_one_name_at_once_one_wins` |
 | An invitation admits one credential | `an_invitation_is_used_once` | `of_three_who_use_one_invitation_through_three_sites_at_once_one_joins` |
 | A passkey's answer signs in once | `a_challenge_is_answered_once` | `a_passkeys_answer_signs_in_once_and_changes_nothing_that_is_gossiped` |

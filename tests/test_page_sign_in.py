@@ -171,10 +171,11 @@ def test_a_spreadsheet_gets_a_link_in_each_row(cluster, person, tmp_path):
     node, file = cluster.nodes[0], tmp_path / "members.csv"
     rows = ["Members;", "", "Name;E-mail", "Zoé Müller;z@example.org", "tests;t@example.org"]
     rows += [f"member {number};" for number in range(40)]
+    windows = ("--encoding", "windows-1252")
     file.write_bytes("\r\n".join([*rows, "member 7;"]).encode("cp1252"))
-    assert "lines 13 and 46" in node.cli("account", "invite", "--csv", file, check=False).stderr
+    assert "lines 13 and 46" in node.cli("account", "invite", "--csv", file, *windows, check=False).stderr
     file.write_bytes("\r\n".join(rows).encode("cp1252"))
-    done = node.cli("account", "invite", "--csv", file, check=False)
+    done = node.cli("account", "invite", "--csv", file, *windows, check=False)
     assert done.returncode == 1 and "1 row got no link" in done.stderr
     zoe, taken, *others = csv.DictReader(done.stdout.removeprefix("\ufeff").splitlines(), delimiter=";")
     assert not taken["link"] and "another account" in taken["problem"]

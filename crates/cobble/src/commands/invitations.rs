@@ -14,11 +14,13 @@ use cobble_admin::{
     api::{Lifetime, MemberLink, NewMember},
     words::counted,
 };
+use encoding_rs::{Encoding, UTF_8};
 
 use super::{Output, accounts, roster::Roster, say};
 
 /// Each takes several trips between sites.
 const AT_ONCE: usize = 32;
+const ADDED: [&str; 3] = ["link", "expires", "problem"];
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("who").required(true))]
@@ -32,6 +34,9 @@ pub(super) struct Links {
     /// The heading of the column that has the accounts' names [default: account, username, name or email]
     #[arg(long, value_name = "HEADING", conflicts_with = "name")]
     column: Option<String>,
+    /// The file's encoding, such as windows-1252, unless it has a byte order mark [default: UTF-8]
+    #[arg(long, value_name = "NAME", conflicts_with = "name", value_parser = encoding_named)]
+    encoding: Option<&'static Encoding>,
     /// Only print the names that the file has
     #[arg(long, conflicts_with = "name")]
     dry_run: bool,
@@ -40,6 +45,10 @@ pub(super) struct Links {
     expires_in: Duration,
     #[command(flatten)]
     output: Output,
+}
+
+fn encoding_named(name: &str) -> Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(name.as_bytes()).context("try windows-1252, windows-1250, macintosh or utf-16")
 }
 
 impl Links {
@@ -63,7 +72,7 @@ impl Links {
                 made.link.clone()
             });
         };
-        let read = || Roster::read(&fs::read(file)?, self.column.as_deref());
+        let read = || Roster::read(&fs::read(file)?, self.encoding.unwrap_or(UTF_8), self.column.as_deref());
         let roster = read().with_context(|| format!("no link was made from {}", file.display()))?;
         eprintln!("The column \"{}\" has {}.", roster.headings[roster.column], counted(roster.rows.len(), "name"));
         if self.dry_run {
@@ -87,7 +96,12 @@ fn print_with_links(
     // By this mark spreadsheets know UTF-8.
     write!(io::stdout(), "\u{feff}")?;
     let (mut out, mut failed) = (csv::WriterBuilder::new().delimiter(roster.delimiter).from_writer(io::stdout()), 0);
-    out.write_record(roster.headings.iter().map(String::as_str).chain(["link", "expires", "problem"]))?;
+    // In a file that was printed here, the new links replace those that they end.
+    let at = roster.headings.windows(ADDED.len()).position(|some| some == ADDED).unwrap_or(roster.headings.len());
+    let with = |row: &[String], added: [String; 3]| {
+        [&row[..at], &added, row.get(at + ADDED.len()..).unwrap_or_default()].concat()
+    };
+    out.write_record(with(&roster.headings, ADDED.map(String::from)))?;
     out.flush()?;
     for rows in roster.rows.chunks(AT_ONCE) {
         thread::scope(|threads| {
@@ -99,7 +113,7 @@ fn print_with_links(
                     Ok(MemberLink { link, expires, .. }) => [link, expires, String::new()],
                     Err(problem) => [String::new(), String::new(), problem.to_string()],
                 };
-                out.write_record(row.iter().chain(&added))?;
+                out.write_record(with(row, added))?;
                 out.flush()?;
             }
             csv::Result::Ok(())

@@ -1,11 +1,12 @@
-//! A list of members, as spreadsheets save it: in any encoding, with any usual delimiter, and perhaps under a title.
+//! A list of members, as spreadsheets save it: with any usual delimiter, and perhaps under a title.
 //!
 //! Invariant: the whole file is judged before any of it is used, and a row that could mean two things is refused.
 
 use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
-use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
+use encoding_rs::Encoding;
+use icu_normalizer::ComposingNormalizer;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// In order of preference, as [`plain`] leaves them.
@@ -40,16 +41,41 @@ fn split(text: &str, delimiter: u8) -> Vec<Row> {
     rows.collect()
 }
 
+/// The reader takes any text. A stray quote would have it join rows, and so give one member the address of another.
+fn check_quotes(text: &str, delimiter: u8) -> Result<()> {
+    let (ends, mut rest) = ([char::from(delimiter), '\n'], text);
+    while !rest.is_empty() {
+        let start = text.len() - rest.len();
+        let line = || text[..start].matches('\n').count() + 1;
+        if rest.starts_with('"') {
+            // Within a cell, two quotes stand for one.
+            while let Some((_, after)) = rest.strip_prefix('"').and_then(|quoted| quoted.split_once('"')) {
+                rest = after;
+            }
+            let is_closed = rest.trim_start_matches(' ').chars().next().is_none_or(|next| ends.contains(&next));
+            ensure!(is_closed, "line {} has a quote that is not closed at the end of its cell", line());
+        }
+        ensure!(
+            !rest.trim_start_matches(' ').starts_with('"'),
+            "line {} has a space before a quote: remove it",
+            line()
+        );
+        rest = rest.split_once(ends).map_or("", |(_, rest)| rest);
+    }
+    Ok(())
+}
+
 impl Roster {
-    pub(super) fn read(bytes: &[u8], heading: Option<&str>) -> Result<Self> {
+    pub(super) fn read(bytes: &[u8], encoding: &'static Encoding, heading: Option<&str>) -> Result<Self> {
         let is_workbook = bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xd0\xcf\x11\xe0");
         ensure!(!is_workbook, "it is a spreadsheet's own file: save it as CSV");
-        let mut detector = EncodingDetector::new(Iso2022JpDetection::Deny);
-        detector.feed(bytes, true);
-        // A byte order mark overrules the guess.
-        let (text, _, is_garbled) = detector.guess(None, Utf8Detection::Allow).decode(bytes);
-        ensure!(!is_garbled && !text.contains('\0'), "its text cannot be read: save it as \"CSV UTF-8\"");
+        // A byte order mark overrules the encoding.
+        let (text, encoding, _) = encoding.decode(bytes);
         let text = text.replace("\r\n", "\n").replace('\r', "\n");
+        if let Some(line) = text.lines().position(|line| line.contains([char::REPLACEMENT_CHARACTER, '\0'])) {
+            let advice = "save the file as \"CSV UTF-8\", or name its encoding, as in --encoding windows-1252";
+            bail!("line {} is not in {}: {advice}", line + 1, encoding.name());
+        }
 
         let wanted = heading.map_or(HEADINGS.map(String::from).into(), |heading| vec![plain(heading)]);
         let column_in =
@@ -66,27 +92,54 @@ impl Roster {
             let wanted = heading.unwrap_or("account, username, name or email");
             format!("no column is headed {wanted}: add a row of headings, or name the column with --column")
         })?;
+        check_quotes(&text, roster.delimiter)?;
         roster.filled(rows)
+    }
+
+    /// Whether a cell of several lines would be whole rows without its quotes, as between two that have strayed.
+    fn reads_as_rows(&self, column: usize, cell: &str) -> bool {
+        let counts: Vec<_> = cell
+            .lines()
+            .filter(|line| !line.is_empty())
+            .map(|line| line.split(char::from(self.delimiter)).count())
+            .collect();
+        let [first, ref between @ .., last] = counts[..] else { return false };
+        let is_whole = |&count: &usize| count >= self.headings.len();
+        last > column && (is_whole(&(column + first)) || is_whole(&last) || between.iter().any(is_whole))
     }
 
     fn filled(mut self, rows: Vec<Row>) -> Result<Self> {
         let (heading, mut lines) = (&self.headings[self.column], HashMap::new());
         let alike = self.headings.iter().filter(|other| plain(other) == plain(heading)).count();
         ensure!(alike == 1, "{alike} columns are headed \"{heading}\": rename all but one");
-        for (line, mut cells) in rows.into_iter().filter(|(_, cells)| *cells != self.headings) {
+        let all_plain = |cells: &[String]| cells.iter().map(|cell| plain(cell)).collect::<Vec<_>>();
+        let headings = all_plain(&self.headings);
+        for (line, mut cells) in rows.into_iter().filter(|(_, cells)| all_plain(cells) != headings) {
+            let repeated = all_plain(&cells).iter().filter(|cell| !cell.is_empty() && headings.contains(cell)).count();
+            let known = all_plain(&cells).iter().filter(|cell| HEADINGS.contains(&cell.as_str())).count();
+            ensure!(repeated.max(known) < 2, "line {line} looks like other headings: remove it, or the earlier ones");
             ensure!(
                 cells.len() <= self.headings.len(),
                 "line {line} has more cells than there are headings: add a heading, or put quotes around a cell"
             );
-            // A quote that is never closed would swallow the rows after it.
-            let delimiters = |line: &str| line.bytes().filter(|&byte| byte == self.delimiter).count();
-            let is_a_row = |line: &str| delimiters(line) + 1 >= self.headings.len();
-            let hides_rows = cells.last().is_some_and(|cell| cell.contains('\n') && cell.lines().skip(1).all(is_a_row));
+            let hides_rows = cells.iter().enumerate().any(|(column, cell)| self.reads_as_rows(column, cell));
             ensure!(!hides_rows, "line {line} has a quote that seems not to be closed");
+            let is_lone = cells.len() == 1 && self.headings.len() > 1;
+            let splits = |&other: &u8| {
+                other != self.delimiter && cells[0].split(char::from(other)).count() == self.headings.len()
+            };
             ensure!(
-                cells.len() > 1 || self.headings.len() == 1 || !is_a_remark(&cells[0]),
-                "line {line} looks like a remark or a total, and not like a member: remove it"
+                !is_lone || !DELIMITERS.iter().any(splits) || is_a_name_with_a_comma(&cells[0]),
+                "line {line} has another delimiter than the headings: change it"
             );
+            let is_remark = match is_lone {
+                true => is_a_remark(&cells[0]) || cells[0].contains(':') || plain(&cells[0]).is_empty(),
+                false => {
+                    cells[0].strip_prefix('#').is_some_and(|rest| rest.parse::<u64>().is_err())
+                        || cells.get(self.column).is_some_and(|name| is_a_remark(name))
+                }
+            };
+            ensure!(!is_remark, "line {line} looks like a remark or a total, and not like a member: remove it");
             cells.resize(self.headings.len(), String::new());
             let name = &cells[self.column];
             ensure!(!name.is_empty(), "line {line} has nothing under \"{heading}\": fill that in, or remove the row");
@@ -94,7 +147,7 @@ impl Roster {
                 !name.contains(char::is_control),
                 "the name on line {line} has a line break, a tab or another control character"
             );
-            if let Some(earlier) = lines.insert(name.to_lowercase(), line) {
+            if let Some(earlier) = lines.insert(ComposingNormalizer::new_nfc().normalize(name).to_lowercase(), line) {
                 bail!("lines {earlier} and {line} both have \"{name}\": change one, or choose another --column");
             }
             self.rows.push(cells);
@@ -105,7 +158,13 @@ impl Roster {
 }
 
 fn is_a_remark(cell: &str) -> bool {
-    cell.starts_with('#') || cell.contains(':') || matches!(&*plain(cell), "total" | "")
+    let words = plain(cell.split(':').next().unwrap_or(cell));
+    cell.starts_with('#') || matches!(&*words, "total" | "totals" | "subtotal" | "grandtotal")
+}
+
+/// Such as `Lee, Bo`.
+fn is_a_name_with_a_comma(cell: &str) -> bool {
+    cell.contains(", ") && !cell.contains(['@', ';', '|', '\t'])
 }
 
 #[cfg(test)]
@@ -113,7 +172,8 @@ mod tests {
     use super::*;
 
     fn names(bytes: &[u8]) -> Result<Vec<String>> {
-        Roster::read(bytes, None).map(|roster| roster.rows.iter().map(|row| row[roster.column].clone()).collect())
+        Roster::read(bytes, encoding_rs::UTF_8, None)
+            .map(|roster| roster.rows.iter().map(|row| row[roster.column].clone()).collect())
     }
 
     #[test]
@@ -123,13 +183,20 @@ mod tests {
             "name,email\nZoé Müller,z@example.org\n\"Lee, Bo\"".into(),
             "\u{feff}Members, 2027;;\r\n;;\r\nE-Mail; NAME ;\r\nz@example.org;Zoé\u{a0}Müller ;\r\n;;\r\n;Lee, Bo;\r\n"
                 .into(),
-            b"sep=;\rName;Ort\rZo\xe9 M\xfcller;\"K\xf6ln\rS\xfcd\"\rName;Ort\rLee, Bo;Gen\xe8ve\r".into(),
+            "sep=;\rName;Ort\rZoé Müller;\"Köln\r\"\"Süd\"\"\"\rNAME;Ort\rLee, Bo\r".into(),
             "Name\nZoé Müller\n\"Lee, Bo\"\n".into(),
             utf16.flat_map(u16::to_le_bytes).collect(),
         ];
         for file in files {
             assert_eq!(names(&file).unwrap(), ["Zoé Müller", "Lee, Bo"], "{}", String::from_utf8_lossy(&file));
         }
+    }
+
+    #[test]
+    fn another_encoding_must_be_named() {
+        let file = b"name\nGent\nLi\xe8ge\n";
+        assert!(names(file).unwrap_err().to_string().contains("line 3 is not in UTF-8"));
+        assert_eq!(Roster::read(file, encoding_rs::WINDOWS_1252, None).unwrap().rows, [["Gent"], ["Liège"]]);
     }
 
     #[test]
@@ -141,6 +208,16 @@ mod tests {
             ("name,email\nLee, Bo,b\n", "line 2 has more cells"),
             ("name,email\nada,\"a\nbob,b\n", "line 2 has a quote"),
             ("name,email\nada,a\nTotal: 1\n", "line 3 looks like"),
+            ("name,role,email\nada,\"x,a\nbo,,b\ncy,\"y\",c\n", "line 2 has a quote"),
+            ("name,role,email\nada,\"x,a\ncy,y\",c\n", "line 2 has a quote"),
+            ("name,email\nada,\"a\n\nbo\n", "line 2 has a quote"),
+            ("email, name\na, \"ada\"\n", "line 2 has a space"),
+            ("name,email,fee\nada,a,1\nTotal,,1\n", "line 3 looks like a remark"),
+            ("email,name\na,ada\n#b,bo\n", "line 3 looks like a remark"),
+            ("name,email\nada,a\nbo;b\n", "line 3 has another delimiter"),
+            ("name,email\nada,a\nemail,name\nb,bo\n", "line 3 looks like other headings"),
+            ("Account,Cobblenet\nname,email\nada,a\n", "line 2 looks like other headings"),
+            ("name\nZo\u{e9}\nZoe\u{301}\n", "lines 2 and 3"),
             ("name,Name\nada,bob\n", "2 columns"),
             ("name,email\n", "no members"),
             ("PK\x03\x04", "save it as CSV"),

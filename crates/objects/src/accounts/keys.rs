@@ -367,9 +367,12 @@ impl Objects {
         let now = self.times().await?.later();
         let last = parking_lot::Mutex::new(None);
         let edited = self.agree_on_account(id, |account| {
-            // A key that ends itself must not be refused when it meets its own earlier result.
+            // A key that ends itself must not be refused when it meets its own earlier result. Equal keys show that only
+            // for a member's edit, since an operator's may change more than keys.
             let mut last = last.lock();
-            if last.as_ref() != Some(&account.keys) {
+            if (matches!(manager, Manager::Operator) && rule("operators_edit_is_never_skipped"))
+                || last.as_ref() != Some(&account.keys)
+            {
                 edit(account, account.admit(manager, now)?)?;
                 *last = Some(account.keys.clone());
             }

@@ -51,6 +51,29 @@ fn a_change_that_fails_and_takes_effect_hands_over_its_secrets() {
     });
 }
 
+/// The account has no working key, so the rotation leaves its keys as they are.
+#[test]
+fn a_rotation_that_loses_its_first_round_still_ends_the_links() {
+    needs_rule("operators_edit_is_never_skipped", || {
+        Setup::default().run(async |w| {
+            let [node, other] = [w.nodes()[0], w.nodes()[1]];
+            let rival = w.objects(other);
+            let id = rival.create_account("ada").await.unwrap().id.clone();
+            rival.share(&id, "photos", "", Duration::from_secs(3600)).await.unwrap();
+            rival.delete_key(&id, Manager::Operator).await.unwrap();
+
+            let (delayed, account) = (w.net().hold(Calls::named("Accept").from(node)), id.clone());
+            let rotation = w.as_member(node, |it| async move { it.rotate_account(&account, Duration::ZERO).await });
+            delayed.catches(2).await;
+            let unasked = w.net().lose(Calls::named("Prepare").from(other).to(node));
+            rival.set_account_state(&id, cobble_objects::AccountState::Suspended).await.unwrap();
+            drop((delayed, unasked));
+            rotation.await.unwrap().everywhere().unwrap();
+            assert!(rival.current_account(&id).await.unwrap().web.links.is_empty());
+        })
+    });
+}
+
 #[test]
 fn acts_in_bulk_push_out_only_their_own_kind_and_that_is_told() {
     Setup::default().run(async |w| {
