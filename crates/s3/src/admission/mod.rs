@@ -11,9 +11,11 @@
 //! | Calls to other sites that a short request can cause | `rate` | | |
 //! | Streams of HTTP/2 | `streams` | | |
 //! | Large uploads on the site's line at once | `uploads` | | |
+//! | Deletions of batches under way | `batches` | | |
 //! | Text that is compressed | `rate`, for all visitors together | | |
 //! | Time on processors and disks, here and on the replicas | the priority that [`Cpu::enter`] gives | | |
 
+mod batches;
 mod connections;
 mod fairness;
 mod rate;
@@ -123,6 +125,7 @@ pub(crate) struct Admission {
     refusals: RateLimit,
     compression: RateLimit,
     uploads: UploadQueue,
+    batches: batches::Batches,
     cpu: Arc<Cpu>,
     payers: RandomState,
 }
@@ -141,6 +144,7 @@ impl Admission {
             refusals: RateLimit::new(1_000_000, 1),
             compression: RateLimit::new(RATE_OF_COMPRESSION, 1),
             uploads: UploadQueue::default(),
+            batches: Default::default(),
             cpu,
             payers: RandomState::new(),
         }

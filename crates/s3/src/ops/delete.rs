@@ -151,7 +151,8 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
     let at_once = targets.len().min(if is_busy { DELETES_WHEN_BUSY } else { MAX_BATCH });
     let _turn = admission.admit_many(&call.payer, at_once)?;
     let groups: Vec<_> = groups.into_values().collect();
-    let deletions: Vec<_> = groups.iter().map(|group| delete(call, bucket, group)).collect();
+    let window = admission.batch_window(&call.payer, MAX_BATCH);
+    let deletions: Vec<_> = groups.iter().map(|group| window.run(|| delete(call, bucket, group))).collect();
     // One refused call would waste all the others, so a batch is shed at the door or not at all.
     let outcomes: Vec<_> =
         Urgency::new(Priority::VITAL).scope(stream::iter(deletions).buffered(at_once).collect()).await;
