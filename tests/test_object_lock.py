@@ -187,14 +187,16 @@ def test_a_link_for_uploading_can_neither_lock_nor_unlock(cluster, s3, at, signa
     by_put(s3, at, {"ObjectLockLegalHoldStatus": "ON"})
     link = cluster.s3(signature_version=signature).generate_presigned_url("put_object", at)
     retention = f"<Retention><Mode>COMPLIANCE</Mode><RetainUntilDate>{FAR.isoformat()}</RetainUntilDate></Retention>"
+    holds = [("&x-amz-object-lock-legal-hold=ON", {}, b""), ("", {"x-amz-object-lock-legal-hold": "ON"}, b"")]
     for more, headers, body in [
         ("&legal-hold", {}, b"<LegalHold><Status>OFF</Status></LegalHold>"),
         ("&retention", {}, retention.encode()),
-        ("&x-amz-object-lock-legal-hold=ON", {}, b""),
-        ("", {"x-amz-object-lock-legal-hold": "ON"}, b""),
+        *holds,
     ]:
         assert send("PUT", link + more, headers, body).status == 403, more
     s3.delete_object(**at)  # A link of version 2 only creates.
+    for more, headers, body in holds:
+        assert send("PUT", link + more, headers, body).status == 403, more
     assert send("PUT", link).status == 200
 
 

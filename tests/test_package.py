@@ -26,6 +26,12 @@ unit=/usr/lib/systemd/system/cobble.service
 
 cobble init --zone lyon --capacity 1GB --listen "$HOST:9002" --s3 "$HOST:9000" --admin "$HOST:9001"
 """
+NEW_SYSTEM = """
+dpkg --purge cobble >&2
+number=$(id -u cobble) && userdel --force cobble
+useradd --system --uid "$number" --user-group --no-create-home another-service
+dpkg --install "$PACKAGE" >&2
+"""
 SERVE = """
 user=$(sed -n 's/^User=//p' $unit)
 setpriv --reuid "$user" --regid "$user" --clear-groups --no-new-privs $(sed -n 's/^ExecStart=//p' $unit) >&2 &
@@ -66,14 +72,22 @@ def test_after_init_as_root_the_unit_s_command_serves_unprivileged(package, tmp_
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can install a package")
 def test_a_node_starts_from_its_disk_after_a_new_system_has_given_its_user_another_number(package, tmp_path):
-    again = """
-    dpkg --purge cobble >&2
-    number=$(id -u cobble) && userdel --force cobble
-    useradd --system --uid "$number" --user-group --no-create-home another-service
-    dpkg --install "$PACKAGE" >&2
+    settings = environment(package, tmp_path, private_address())
+    assert "runs as cobble" in run("unshare", "--mount", "sh", "-ec", INSTALL + NEW_SYSTEM + SERVE, env=settings).stdout
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(410, "the data disk is shut")
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can install a package")
+@pytest.mark.parametrize("between", [NEW_SYSTEM, ""], ids=["fault", "control"])
+def test_a_further_data_disk_is_used_after_a_new_system_too(package, tmp_path, between):
+    add_disk = """
+    install -d -m 0700 -o cobble -g cobble /var/second
+    sed -i '1i data_disks = ["/var/second"]' /var/lib/cobble/cobble.toml
     """
     settings = environment(package, tmp_path, private_address())
-    assert "runs as cobble" in run("unshare", "--mount", "sh", "-ec", INSTALL + again + SERVE, env=settings).stdout
+    said = run("unshare", "--mount", "sh", "-ec", INSTALL + add_disk + between + SERVE, env=settings)
+    assert "Permission denied" not in said.stdout + said.stderr, f"the data disk is shut: {said.stderr}"
 
 
 # systemd is the first process of new namespaces, and knows no unit but ours. The machine that it sees has 1 GiB.

@@ -7,7 +7,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
-from harness import Node, each, eventually, need
+from harness import Node, each, eventually, known_issue, need, slow
 from injector import hold_the_same
 from layouts import join
 from losses import accept_loss, id_of, is_up, move_folder, remove, try_to_accept
@@ -133,6 +133,22 @@ def test_neither_side_of_a_cut_shuts_the_other_out_by_a_mere_yes(new_cluster):
     for node in (small[0], large[0]):
         assert saved
         assert eventually(lambda node=node: not node.wrong_reads(saved), 60), node.wrong_reads(saved)
+
+
+@slow
+@known_issue(309, "the sides disagree")
+def test_an_operator_who_falsely_vouches_for_a_loss_splits_no_cluster(new_cluster):
+    """Three sites of seven are cut off. There he names the other four as gone for good."""
+    cluster = new_cluster(zones=(*FOUR_SITES, "oslo", "bern", "cork"), delays_ms=(0,) * 7)
+    small, large = cluster.nodes[:3], cluster.nodes[3:]
+    need(move(small[0], 16) and eventually(lambda: stage(small[0]) is None, 90), "16 shards")
+    with split(small, large):
+        time.sleep(12)
+        try_to_accept(small[0], *remove(small[0], *large))
+        paths = [f"/photos/note{number}" for number in range(60)]
+        statuses = each(lambda path: large[0].s3("PUT", path, b"saved").status, paths, 60)
+        saved = need({path: b"saved" for path, status in zip(paths, statuses, strict=True) if status == 200}, "uploads")
+    assert eventually(lambda: not small[0].wrong_reads(saved), 60), f"the sides disagree: {small[0].wrong_reads(saved)}"
 
 
 def test_a_node_that_falls_silent_after_the_question_is_not_passed_over(new_cluster):

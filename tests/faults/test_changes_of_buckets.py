@@ -124,6 +124,7 @@ def test_a_policy_that_several_workers_put_at_once_counts_once(new_cluster, cont
 
 
 @slow
+@pytest.mark.timeout(2400)
 @known_issue(416, "MB stay")
 @with_control
 def test_the_parts_of_a_deleted_bucket_are_freed_although_its_name_is_used_again(new_cluster, control):

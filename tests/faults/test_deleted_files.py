@@ -1,7 +1,7 @@
 """A clean-up that deletes or renames a running node's files of values loses nothing."""
 
 import pytest
-from harness import eventually, need
+from harness import eventually, known_issue, need, slow
 from injector import findings, hold_the_same
 from steps import kill
 
@@ -19,7 +19,13 @@ def rotate(log):
     log.touch()
 
 
-@pytest.mark.parametrize("clean_up", [delete, rotate])
+def empty(log):
+    log.write_bytes(b"")
+
+
+@pytest.mark.parametrize(
+    "clean_up", [delete, rotate, pytest.param(empty, marks=[slow, known_issue(318, "uploads cannot be read")])]
+)
 def test_uploads_survive_when_a_running_nodes_log_is_cleaned_up(new_cluster, clean_up):
     """Only gent and lyon have the uploads. Then both are killed, and lyon stays away."""
     lyon, gent, porto = new_cluster().nodes
@@ -30,7 +36,8 @@ def test_uploads_survive_when_a_running_nodes_log_is_cleaned_up(new_cluster, cle
     kill(gent, lyon)
     gent.start()
     porto.start()
-    assert eventually(lambda: not gent.wrong_reads(objects), 40), gent.headline()
+    are_read = eventually(lambda: not gent.wrong_reads(objects), 40)
+    assert are_read, f"uploads cannot be read: {gent.wrong_reads(objects)}. {gent.headline()}"
 
 
 def test_a_node_without_room_to_write_a_deleted_log_again_is_not_called_safe_until_it_has(new_cluster):

@@ -150,3 +150,21 @@ def test_a_start_without_a_disk_that_was_never_seen_mounted_does_not_outdate_it(
     mount(ssd, lyon.dir / "meta")
     lyon.start()
     assert eventually(lambda: not porto.wrong_reads(objects), 20), "it counts as old"
+
+
+@slow
+@known_issue(434, "blocks went beneath the mount point")
+def test_an_old_copy_beneath_an_absent_data_disk_takes_no_blocks(new_cluster, mount):
+    cluster = new_cluster()
+    lyon, _, porto = cluster.nodes
+    porto.stop()
+    blocks = porto.dir / "blocks"
+    mount(shutil.copytree(blocks, cluster.root / "disk"), blocks)
+    porto.start()
+    need(eventually(cluster.is_whole, 90), "a start from the new disk")
+    porto.stop()
+    run("umount", blocks)
+    porto.start()
+    eventually(cluster.is_whole, 20)
+    lyon.store("large", 10, 1_000_000)
+    assert not eventually(lambda: packed(blocks), 20), f"blocks went beneath the mount point. {lyon.headline()}"

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import pytest
-from harness import each, eventually, need, slow
+from harness import each, eventually, known_issue, need, slow
 from steps import add_setting, done, failures, run
 
 MIB = 1 << 20
@@ -151,6 +151,16 @@ def test_many_uploads_with_the_tools_defaults_get_through_a_home_line(new_cluste
     folders = [home.folder(f"folder{number}", files, mib) for number in range(count)]
     home.run_at_once([command(folder) for folder in folders], count * files * mib)
     home.check_stored(folders)
+
+
+@slow
+@known_issue(461, "MiB were sent for 120", by_chance=True)
+@pytest.mark.parametrize("by_setting", [False, True], ids=["line", "setting"])
+def test_rclone_with_a_timeout_of_15_s_sends_its_files_once(new_cluster, by_setting):
+    home = Home(new_cluster, 20, by_setting)
+    folder = home.folder("folder0", 4, 30)
+    home.run_at_once([rclone(folder, "--timeout=15s", "--contimeout=5s")], 120)
+    home.check_stored([folder])
 
 
 @slow

@@ -1,12 +1,14 @@
 """A node that is made in a used folder has nothing to do with the folder's former node, or with its cluster."""
 
 import json
+import os
 import shutil
 import time
+from contextlib import contextmanager
 
 import pytest
 from botocore.credentials import Credentials
-from harness import Node, eventually, need
+from harness import Node, eventually, known_issue, need, slow
 from injector import hold_the_same
 from steps import FOUR_SITES, entries, kill, run
 
@@ -97,13 +99,7 @@ def test_a_machine_of_an_earlier_trial_erases_no_cluster_and_its_keys_open_none(
     assert eventually(lambda: id_of(gent) not in (lyon.dir / "peers").read_text(), 60)
 
 
-@pytest.mark.parametrize("way", [by_init, by_init_of_0_4])
-def test_a_trial_on_a_retired_machine_erases_no_cluster(new_cluster, way):
-    """The trial gets the higher version of its layout on a network of its own, which is then connected."""
-    cluster = new_cluster(zones=FOUR_SITES)
-    lyon, _, _, graz = cluster.nodes
-    objects = lyon.store("note", 40, 2000) | lyon.store("photo", 10, 100_000)
-    retire(lyon, graz)
+def make_a_trial(graz, way):
     rules = "udp dport 9000-9029 udp sport 9030-9099 drop; udp sport 9000-9029 udp dport 9030-9099 drop;"
     run("nft", f"table inet apart {{ chain cut {{ type filter hook input priority 0; {rules} }}; }}")
     graz.zone = "bench1"
@@ -114,6 +110,16 @@ def test_a_trial_on_a_retired_machine_erases_no_cluster(new_cluster, way):
         apply_and_wait(graz)
     run("nft", "delete table inet apart")
     time.sleep(15)
+
+
+@pytest.mark.parametrize("way", [by_init, by_init_of_0_4])
+def test_a_trial_on_a_retired_machine_erases_no_cluster(new_cluster, way):
+    """The trial gets the higher version of its layout on a network of its own, which is then connected."""
+    cluster = new_cluster(zones=FOUR_SITES)
+    lyon, _, _, graz = cluster.nodes
+    objects = lyon.store("note", 40, 2000) | lyon.store("photo", 10, 100_000)
+    retire(lyon, graz)
+    make_a_trial(graz, way)
     assert not lyon.wrong_reads(objects), lyon.headline()
     real, trial = ({row["zone"] for row in node.status()["nodes"]} for node in (lyon, graz))
     assert real.isdisjoint(trial), real
@@ -159,3 +165,39 @@ def test_a_new_node_joins_in_the_folder_of_one_that_has_lost_its_key(new_cluster
     (gent.dir / "node.key").unlink()
     start_over(gent, by_init, "--join", token_of(lyon))
     assert eventually(lambda: row_of(gent, lyon).get("up"), 60), gent.headline()
+
+
+@contextmanager
+def release_0_4(monkeypatch):
+    """Nodes and commands that start meanwhile run it."""
+    with monkeypatch.context() as older:
+        older.setenv("COBBLE", os.environ.get("COBBLE_PREVIOUS") or pytest.skip("COBBLE_PREVIOUS names no release"))
+        yield
+
+
+@slow
+@known_issue(317, "the clusters have merged")
+def test_a_trial_with_0_4_on_a_retired_machine_erases_no_cluster_amid_its_upgrade(new_cluster, monkeypatch):
+    with release_0_4(monkeypatch):
+        *real, graz = new_cluster(zones=FOUR_SITES).nodes
+        lyon = real[0]
+        objects = lyon.store("note", 40, 2000)
+        retire(lyon, graz)
+    for node in real:
+        node.stop()
+        node.start()
+        need(node.cli("wait", "--timeout", "60s"), "an upgraded node")
+    with release_0_4(monkeypatch):
+        make_a_trial(graz, by_init)
+    assert not (wrong := lyon.wrong_reads(objects)), f"the clusters have merged: {wrong}. {lyon.headline()}"
+
+
+@slow
+@known_issue(317, "it has joined its former cluster")
+def test_a_founder_stays_out_of_its_former_cluster_that_runs_0_4(new_cluster, monkeypatch):
+    with release_0_4(monkeypatch):
+        gent = new_cluster().nodes[1]
+    need(eventually((gent.dir / "peers").exists, 60), "gent to know its peers")
+    gent.stop()
+    start_over(gent, by_init_of_0_4, "--partitions", 16)
+    assert not eventually(lambda: len(gent.status().get("nodes", [])) > 1, 30), "it has joined its former cluster"

@@ -5,7 +5,7 @@ use std::time::Duration;
 use cobble_cluster::Tuning;
 use cobble_model::{Format, NodeId, Site};
 use cobble_objects::{KeyState, Manager, NewKey};
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 
 use crate::returning::{all_catch_up, new_key, revoke, works};
@@ -176,6 +176,14 @@ fn a_thief_makes_no_key_with_a_node_that_missed_his_expulsion() {
             thief_makes_no_key(w, [by, absent, stolen]).await
         });
         with_sites(4).run(async |w| thief_makes_no_key(w, [0, 2, 3].map(|site| w.site(site)[0])).await);
+    });
+}
+
+/// Known issue 15.
+#[test]
+fn nor_with_sites_that_missed_it_and_are_most_with_his() {
+    known_issue(Shows::Always, "the thief has made keys", || {
+        with_sites(4).run(async |w| thief_makes_no_key(w, [2, 0, 3].map(|site| w.site(site)[0])).await)
     });
 }
 
