@@ -1,46 +1,29 @@
 """Requests that are given up behind a proxy, which takes the node's probes in their clients' place."""
 
-import re
-import socket
-import subprocess
 import time
-from contextlib import closing
-from pathlib import Path
+from collections import Counter
 
 import pytest
-from harness import eventually, known_issue, need, slow, with_control
-from steps import done
+from harness import each, eventually, known_issue, need, slow, with_control
+from proxies import proxy_to
+from steps import done, enable_versioning
 from test_broken_lines import STORIES, arrive_late, check_that_nothing_is_undone, given_up, presigned, write_later
 from test_failed_writes_and_clocks import held
 from test_last_look import connect, frozen, status_of, wire
 
-GUIDE = Path(__file__).parents[2] / "docs/one-name.md"
-
 
 @pytest.fixture
-def proxy(lyon, tmp_path):
-    """Connects to lyon through the guide's HAProxy. Its checks of health, which only end connections, are left out."""
-    port, settings = lyon.port + 5, tmp_path / "haproxy.cfg"
-    recipe = re.search(r"```haproxy\n(.*?)```", GUIDE.read_text(), re.DOTALL)[1]
-    recipe = recipe.replace(":8443", f":{port}").replace("192.0.2.1:443", f"127.0.0.1:{lyon.port} no-check")
-    settings.write_text(re.sub(r".* backup\n", "", recipe))
-
-    def listens():
-        with closing(socket.socket()) as attempt:
-            return attempt.connect_ex(("127.0.0.1", port)) == 0
+def proxy(lyon):
+    """Connects to lyon through the guide's HAProxy."""
 
     def served_connection():
-        line = socket.create_connection(("127.0.0.1", port), 60)
+        line = new_connection()
         line.sendall(wire(lyon, "GET", "/photos/none"))
         need(status_of(line) == 404, "a read through the proxy")
         return line
 
-    with subprocess.Popen(["haproxy", "-db", "-f", settings]) as process:
-        try:
-            need(eventually(listens, 30), "HAProxy to listen")
-            yield served_connection
-        finally:
-            process.kill()
+    with proxy_to(lyon, "guide") as new_connection:
+        yield served_connection
 
 
 @pytest.mark.parametrize("seconds", [5, 15])
@@ -88,10 +71,11 @@ def test_a_proxy_is_also_known_by_its_headers(lyon):
     names = ["X-Forwarded-For", "X-Forwarded-Proto", "Forwarded", "Via", "From"]
     late = [(connect(lyon), wire(lyon, "PUT", f"/photos/{name}", b"late", {name: "any"})) for name in names]
     time.sleep(5)
+    each(lambda name: done(lyon.s3("PUT", f"/photos/{name}", b"later")), names)
     for line, request in late:
         line.sendall(request)
     assert [status_of(line) for line, _ in late] == [503] * 4 + [200]
-    assert [held(lyon, f"/photos/{name}") for name in names] == [404] * 4 + [b"late"]
+    assert [held(lyon, f"/photos/{name}") for name in names] == [b"later"] * 4 + [b"late"]
 
 
 @slow
@@ -104,3 +88,37 @@ def test_behind_a_proxy_a_request_that_was_given_up_after_a_second_undoes_nothin
     done(gent.s3("PUT", "/photos/k", b"later"))
     arrive_late([line], [request])
     assert not eventually(lambda: held(gent, "/photos/k") != b"later", 6), "the later write was undone"
+
+
+@slow
+@known_issue(533, "the saves got")
+@with_control
+def test_a_link_replaces_its_own_object_after_a_pause_behind_the_guides_proxy(lyon, proxy, control):
+    """The control has no proxy."""
+    time.sleep(5)
+    line, statuses = connect(lyon) if control else proxy(), []
+    for _ in range(4):
+        line.sendall(presigned(lyon, "PUT", "/photos/draft", b"saved"))
+        statuses.append(status_of(line))
+        time.sleep(4)
+    assert statuses == [200] * 4, f"the saves got {statuses}"
+
+
+@slow
+@known_issue(533, "the writes got", by_chance=True)
+@with_control
+def test_writers_of_one_versioned_key_take_turns_behind_the_guides_proxy(new_cluster, control):
+    """Round trips take 300 ms. The control has no proxy."""
+    lyon, gent, _ = new_cluster(delays_ms=(150,) * 3).nodes
+    enable_versioning(lyon)
+    time.sleep(5)
+
+    def put(number):
+        node = gent if number % 2 else lyon
+        with connect(node) if control or node is gent else proxy() as line:
+            line.sendall(presigned(node, "PUT", "/photos/k", b"x"))
+            return status_of(line)
+
+    with proxy_to(lyon, "guide") as proxy:
+        statuses = Counter(each(put, range(16), threads=8))
+    assert set(statuses) == {200}, f"the writes got {statuses}"

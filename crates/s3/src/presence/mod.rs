@@ -131,15 +131,21 @@ impl Line {
         // Earlier requests may have been late too, so they do not prove that the clock is behind.
         let longest_delay = delay_if(behind.min(0)).map(|delay| delay.min(idle));
         let is_proxied = sender.is_proxy || self.is_from_a_proxy.load(Relaxed);
+        // A proxy that speaks HTTP picks its connection once the request is there, so that tells nothing of its age.
+        let by_date = delay_if(0).filter(|_| is_proxied).unwrap_or_default();
+        let sent = idle.max(waited).max(delay.max(by_date).saturating_sub(ROUNDING));
+        // One that adds a header may also hold a request back until it has all of the body, at every attempt.
+        let held_up = longest_delay.filter(|_| !sender.is_proxy).unwrap_or_default();
         Presence {
             line: self.clone(),
             sender,
-            sent: Age::of(if is_pipelined { OLD_AFTER } else { idle.max(waited).max(delay.saturating_sub(ROUNDING)) }),
+            sent: Age::of(if is_pipelined { OLD_AFTER } else { sent }),
             dated: Age::of(delay_if(behind).unwrap_or(idle).max(waited)),
-            // A date alone refuses nothing, since a clock that is behind gives the same.
+            // Without a proxy a date alone refuses nothing, since a clock that is behind gives the same.
             moved: Mutex::new(Age::of(delay.min(idle).max(waited))),
             heard: is_proxied.then(|| Mutex::new(Age::of(longest_delay.unwrap_or(idle).max(waited)))),
-            came_late: longest_delay.unwrap_or_default().max(waited) > SILENT_AFTER,
+            old_date: (by_date > SILENT_AFTER).then(|| Age::of(by_date)),
+            came_late: held_up.max(waited) > SILENT_AFTER,
             mark: Mutex::new((Age::of(Duration::ZERO), 0)),
             last_piece: Mutex::new(Instant::now()),
             last_probe: Default::default(),
@@ -214,6 +220,8 @@ pub(crate) struct Presence {
     moved: Mutex<Age>,
     /// Only behind a proxy: since the client itself was last heard.
     heard: Option<Mutex<Age>>,
+    /// Only behind a proxy: since its signed date, if that was long ago when it came. A clock that is behind gives the same.
+    old_date: Option<Age>,
     /// Whether the request was held up on its way, or in the kernel.
     came_late: bool,
     /// A moment, and how many bytes have been read since.
@@ -266,7 +274,7 @@ impl Presence {
 
     /// Whether it is doubted, and too young to be refused for what it would replace.
     pub(crate) fn needs_only_a_probe(&self) -> bool {
-        self.is_doubted() && self.dated.get() <= OLD_AFTER && self.silence().is_none()
+        self.is_doubted() && self.dated.get() <= OLD_AFTER && self.silence().or(self.old_date).is_none()
     }
 
     pub(crate) fn check_connected(&self) -> Result<(), Withdrawn> {
@@ -281,10 +289,17 @@ impl Presence {
     fn is_overdue(&self, commit: &Commit) -> bool {
         let is_overtaken = |age: Age, limit| age.is_overtaken(limit, commit.unchanged_for, CLOCKS_DIFFER);
         let moved = *self.moved.lock();
+        let meets_only_others = commit.is_plain || !self.has_passed();
+        // The keys of a batch that have passed tell nothing of the next.
+        if (meets_only_others || self.sender.is_batch)
+            && self.old_date.is_some_and(|date| is_overtaken(date, SILENT_AFTER))
+        {
+            return true;
+        }
         match self.silence() {
             None => is_overtaken(moved, OVERDUE_AFTER),
             Some(_) if self.came_late || commit.node_was_away => true,
-            Some(silence) if commit.is_plain || !self.has_passed() => is_overtaken(silence, SILENT_AFTER),
+            Some(silence) if meets_only_others => is_overtaken(silence, SILENT_AFTER),
             Some(_) => is_overtaken(moved, OLD_AFTER),
         }
     }

@@ -95,12 +95,39 @@ async fn no_date_takes_away_the_doubt_of_an_idle_connection() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn behind_a_proxy_a_late_request_replaces_nothing_even_if_the_first_was_late_too() {
+async fn behind_a_tcp_proxy_a_late_request_replaces_nothing_even_if_the_first_was_late_too() {
     let line = line();
-    assert!(!is_overdue(&line.presence(Some(7), PROXY), 0));
+    line.is_from_a_proxy.store(true, Relaxed);
+    assert!(!is_overdue(&line.presence(Some(7), DIRECT), 3600));
     advance(seconds(5)).await;
-    assert!(is_overdue(&line.presence(Some(5), PROXY), 3600));
-    assert!(!is_overdue(&line.presence(Some(1), PROXY), 0));
+    assert!(is_overdue(&line.presence(Some(5), DIRECT), 3600));
+    assert!(!is_overdue(&line.presence(Some(1), DIRECT), 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_new_or_busy_connection_of_a_proxy_a_request_replaces_only_what_is_older_than_its_date() {
+    for (sender, lag) in [(PROXY, 5), (PROXY, 60), (DIRECT, 15)] {
+        let line = line();
+        line.is_from_a_proxy.store(!sender.is_proxy, Relaxed);
+        for _ in 0..2 {
+            let presence = line.presence(Some(lag), sender);
+            presence.note_piece(MOST_BUFFERED + 1);
+            assert!(presence.is_doubted() && !presence.needs_only_a_probe());
+            assert!(is_overdue(&presence, 0) && is_overdue(&presence, lag.unsigned_abs()));
+            assert!(!is_overdue(&presence, 3600));
+            line.note_answer();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_that_a_proxy_has_buffered_is_served_on_a_connection_that_was_idle_meanwhile() {
+    let line = line();
+    for took in [6, 6, 40] {
+        advance(seconds(took)).await;
+        assert!(!is_overdue(&line.presence(took.try_into().ok(), PROXY), 3600));
+        line.note_answer();
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,4 +143,12 @@ async fn behind_a_proxy_a_slow_upload_replaces_only_what_was_written_before_its_
         presence.note_progress();
     }
     assert!(is_overdue(&presence, 15) && !is_overdue(&presence, 25));
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_proxy_each_key_of_a_batch_is_held_against_its_date() {
+    let presence = line().presence(Some(15), Sender { is_batch: true, ..PROXY });
+    presence.note_passed();
+    let swap = |age| Commit { unchanged_for: seconds(age), is_plain: false, node_was_away: false };
+    assert!(presence.is_overdue(&swap(5)) && !presence.is_overdue(&swap(60)));
 }
