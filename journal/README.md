@@ -141,6 +141,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 
 - [bug-01-folders.md](bug-01-folders.md): a listing left out a folder whose own key had been deleted
 - [bug-305-319-310-given-up-requests.md](bug-305-319-310-given-up-requests.md): requests that were given up undid later writes, since guesses decided whether to ask their clients
+- [bug-531-532-533-proxies-that-speak-http.md](bug-531-532-533-proxies-that-speak-http.md): a proxy's connection was taken to show a request's age, so late requests passed and slow uploads failed
 - [bug-307-failed-writes-on-slow-lines.md](bug-307-failed-writes-on-slow-lines.md): a write that got an error undid later ones, behind a full downlink
 - [bug-337-upload-dated-before-its-predecessor.md](bug-337-upload-dated-before-its-predecessor.md): a cache got 304 for an upload in parts that had replaced its copy
 - [bug-02-given-up-requests.md](bug-02-given-up-requests.md): a request that its client had given up undid later writes
