@@ -15,6 +15,9 @@ from test_last_look import status_of, wire
 def check_requests_that_come_late(node, kind, seconds, sign=wire):
     other = node.cluster.nodes[1]
     with proxy_to(node, kind) as connect:
+        with connect() as line:
+            line.sendall(wire(node, "GET", "/photos/none"))
+            need(status_of(line) == 404, "a read through the proxy")
         time.sleep(5)
         lines, requests = [connect() for _ in STORIES], given_up(node, sign)
         time.sleep(seconds)
