@@ -204,6 +204,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-120-lost-deletions.md](bug-120-lost-deletions.md): why `accept-loss` keeps an object whose deletion and references were both lost
 - [bug-339-362-members-lists.md](bug-339-362-members-lists.md): a members' list was misread
 - [bug-361-rotation-that-ended-nothing.md](bug-361-rotation-that-ended-nothing.md): a rotation succeeded and ended nothing
+- [bug-501-batches-ahead-of-everybody.md](bug-501-batches-ahead-of-everybody.md): batches of deletions held up others' reads
 - [bug-306-confirmed-time.md](bug-306-confirmed-time.md): `confirm-time` ended locks and expired new objects
 - [bug-308-settings-that-read-as-on.md](bug-308-settings-that-read-as-on.md): protection that had failed read as on
 - [bug-312-408-forced-deletions.md](bug-312-408-forced-deletions.md): `bucket delete` destroyed what it had not shown

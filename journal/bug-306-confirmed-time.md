@@ -30,4 +30,9 @@ The command is refused unless the node's own clock is within a minute of the med
 **The cost.** Locks that were given between a blackout and its confirmation end late by the blackout's length. The register is of format 9, so the command is refused until an upgrade has finished. Small requests do not pass this code.
 A blackout that release 0.4 lived through was not noted. If no later one is, the skip reaches back to the last confirmation, which only delays.
 
+**What a second model found in the fix.** A skip from a mistaken confirmation stayed after its correction. A later confirmation now takes the overshoot back. Two things stay open, with marked tests:
+
+- 306: if a blackout under 0.4 left the clocks behind, and a later one is noted before the confirmation, the skip begins too late. Noting the epoch at the switch would end that, at the price of 567 for every upgraded cluster.
+- 567: a skip begins at the first blackout since the last confirmation, however short that was. Noting each blackout with the lag that was seen after it should end both.
+
 **Tests.** `tests/faults/test_skipped_time.py`, which also demands that the command succeeds and that the lock ends. The property test `nothing_counts_as_older_than_it_is` is the model of the rule. The scenario is `confirming_the_right_time_expires_only_what_is_older_than_the_blackout`.

@@ -8,4 +8,6 @@ A model found it on real nodes of 774372d.
 
 **The fix** (`BucketLock::for_new_version`). A retention that does not outlast the second in which the version is made yields to the default. One that still runs stays, also if it is shorter. It costs nothing.
 
-**Test.** `test_an_upload_whose_own_retention_has_ended_gets_the_default_or_is_refused`.
+The first fix lost data itself, as a second model showed: clocks that had jumped ahead made a running compliance retention yield to a governance default. A weaker mode now replaces it only once its end is proven.
+
+**Tests.** `test_an_uploads_own_compliance_retention_holds_although_clocks_were_ahead`, and `test_an_upload_whose_own_retention_has_ended_gets_the_default_or_is_refused`.

@@ -4,9 +4,9 @@ import os
 import subprocess
 import time
 import pytest
-from harness import each, eventually, need, with_control
+from harness import each, eventually, known_issue, need, slow, with_control
 from injector import hold_the_same
-from steps import answered, done, put
+from steps import answered, done, kill, put
 
 
 class Question:
@@ -83,4 +83,26 @@ def test_a_deletion_that_its_operator_interrupts_leaves_no_bucket_suspended(new_
             deletion.terminate()  # A shell may have the tests, and so the command, ignore SIGINT.
 
     is_served_or_gone = eventually(lambda: gent.s3("GET", "/photos/photo0").status in (200, 404), 40)
+    assert is_served_or_gone, f"{gent.s3('GET', '/photos/photo0')}\n{gent.cli('audit')}{gent.cli('doctor')}"
+
+
+@slow
+@known_issue(408, "AllAccessDisabled", by_chance=True)
+@with_control
+@pytest.mark.parametrize("how", ["killed", "stopped"])
+def test_a_deletion_whose_node_restarts_leaves_no_bucket_suspended_unseen(new_cluster, how, control):
+    cluster = new_cluster(delays_ms=(75, 75, 75))
+    lyon, gent, _ = cluster.nodes
+    lyon.store("photo", 3, 100)
+    command = [os.environ["COBBLE"], "bucket", "delete", "photos", "--yes", "--dir", lyon.dir]
+    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL):
+        deadline = time.monotonic() + 20
+        while lyon.s3("GET", "/photos?location").status == 200:
+            need(time.monotonic() < deadline, "the deletion to begin")
+        time.sleep(0.3)
+        if not control:
+            kill(lyon) if how == "killed" else lyon.stop()
+            lyon.start()
+    need(eventually(cluster.is_whole, 60), "a whole cluster")
+    is_served_or_gone = eventually(lambda: gent.s3("GET", "/photos/photo0").status in (200, 404), 30)
     assert is_served_or_gone, f"{gent.s3('GET', '/photos/photo0')}\n{gent.cli('audit')}{gent.cli('doctor')}"

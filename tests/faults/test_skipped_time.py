@@ -1,10 +1,11 @@
 """Sites were off, or their clocks are ahead. `cobble confirm-time` counts no time that has not passed."""
 
 import datetime
+import os
 import time
 import botocore.auth
 import pytest
-from harness import eventually, need, with_control
+from harness import eventually, known_issue, need, slow, with_control
 from locks import WITH_LOCK, default_of, version_ids
 from test_lifecycle import expiry_after
 from machine import Machine
@@ -149,3 +150,116 @@ def test_an_upload_whose_own_retention_has_ended_gets_the_default_or_is_refused(
         assert lyon.s3("DELETE", f"/vault/backup?versionId={version}").status == 403, (
             "it was erased as soon as it was stored"
         )
+
+
+@with_control
+def test_a_new_lock_ends_on_time_once_a_wrong_confirmation_is_corrected(new_cluster, control):
+    """The clocks start a year ahead, and are confirmed, except in the control. They are set right, and confirmed as
+    `doctor` advises. Only then is a version locked, for five seconds."""
+    cluster = new_cluster()
+    lyon, machines = cluster.nodes[0], [Machine(node) for node in cluster.nodes]
+    blackout(cluster, machines, [365 * DAY] * 3)
+    need(control or eventually(lambda: lyon.cli("confirm-time", "--yes"), 20), "the wrong confirmation")
+    time.sleep(3)
+    blackout(cluster, machines, [0] * 3)
+    need(control or eventually(lambda: "clocks_went_back" in doctors_findings(lyon), 30), "`doctor`'s advice")
+    need(eventually(lambda: lyon.cli("confirm-time", "--yes"), 20), "the right confirmation")
+    time.sleep(3)
+    done(answered(lambda: lyon.s3("PUT", "/vault", headers=WITH_LOCK)))
+    until = time.strftime("%FT%TZ", time.gmtime(time.time() + 5))
+    lock = {"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": until}
+    done(lyon.s3("PUT", "/vault/night", b"a backup", lock))
+    [version] = version_ids(lyon, "vault")
+    delete = lambda: lyon.s3("DELETE", f"/vault/night?versionId={version}")
+    assert eventually(lambda: delete().status == 204, 30), f"{delete()} at {time.ctime()}; {doctors_findings(lyon)}"
+
+
+@with_control
+@pytest.mark.parametrize("how", ["whole", "in_parts"])
+def test_an_uploads_own_compliance_retention_holds_although_clocks_were_ahead(new_cluster, how, control):
+    """The clocks jump 20 days ahead for some seconds, except in the control. The client's is right. Nobody confirms."""
+    cluster = new_cluster()
+    lyon, machines = cluster.nodes[0], [Machine(node) for node in cluster.nodes]
+    blackout(cluster, machines, [0] * 3)
+    done(lyon.s3("PUT", "/vault", headers=WITH_LOCK))
+    done(lyon.s3("PUT", "/vault?object-lock", default_of(1).replace(b"COMPLIANCE", b"GOVERNANCE")))
+    until = time.strftime("%FT%TZ", time.gmtime(time.time() + 10 * DAY))
+    lock = {"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": until}
+    [upload] = texts(lyon.s3("POST", "/vault/night?uploads", headers=lock), "UploadId")
+    done(lyon.s3("PUT", f"/vault/night?partNumber=1&uploadId={upload}", b"a backup"))
+    [etag] = texts(lyon.s3("GET", f"/vault/night?uploadId={upload}"), "ETag")
+    part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+    time.sleep(3)
+    for machine in machines[1:]:
+        machine.shift_clock(0 if control else 20 * DAY)
+    time.sleep(6)
+    if how == "whole":
+        stored = lyon.s3("PUT", "/vault/night", b"a backup", lock)
+    else:
+        parts = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+        stored = lyon.s3("POST", f"/vault/night?uploadId={upload}", parts)
+    done(stored)
+    for machine in machines:
+        machine.shift_clock(0)
+    time.sleep(6)
+    [version], mode = version_ids(lyon, "vault"), texts(lyon.s3("GET", "/vault/night?retention"), "Mode")
+    bypass = {"x-amz-bypass-governance-retention": "true"}
+    deletion = lyon.s3("DELETE", f"/vault/night?versionId={version}", headers=bypass)
+    assert deletion.status == 403, f"it reads as {mode}, DELETE got {deletion.status}"
+
+
+@slow
+@known_issue(306, "two days ended within minutes")
+@pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS must name a build of 0.4")
+@with_control
+def test_a_lock_from_after_a_blackout_of_the_last_release_lasts_its_period(new_cluster, monkeypatch, control):
+    """Bug 306's first story, with the upgrade between the blackout and the command. The control upgrades before."""
+    new = os.environ["COBBLE"]
+    monkeypatch.setenv("COBBLE", os.environ["COBBLE_PREVIOUS"])
+    cluster = new_cluster()
+    lyon, machines = cluster.nodes[0], [Machine(node) for node in cluster.nodes]
+
+    def upgrade():
+        monkeypatch.setenv("COBBLE", new)
+        for node in cluster.nodes:
+            node.restart()
+        is_done = lambda: (lyon.cli("upgrade", "finish", "--yes"), lyon.status().get("format", 0) >= 9)[1]
+        need(eventually(is_done, 60), "the upgrade to end")
+
+    done(lyon.s3("PUT", "/backups", headers=WITH_LOCK))
+    done(lyon.s3("PUT", "/backups?object-lock", default_of(2)))
+    if control:
+        upgrade()
+    blackout(cluster, machines, [0] * 3)
+    time.sleep(4)
+    done(answered(lambda: lyon.s3("PUT", "/backups/night", b"a backup")))
+    [version] = version_ids(lyon, "backups")
+    if not control:
+        upgrade()
+    set_clients_clock(monkeypatch, 3 * DAY)
+    blackout(cluster, machines, [3 * DAY] * 3)
+    time.sleep(5)
+    need(lyon.s3("DELETE", f"/backups/night?versionId={version}").status == 403, "the lock to bind at first")
+    need(lyon.cli("confirm-time", "--yes"), "to confirm the right time")
+    time.sleep(3)
+    assert lyon.s3("DELETE", f"/backups/night?versionId={version}").status == 403, "two days ended within minutes"
+
+
+@slow
+@known_issue(567, "40 days old")
+@with_control
+def test_confirming_ends_the_delay_of_what_is_older_than_the_power_cut(new_cluster, monkeypatch, control):
+    """All sites restart at once for a second, except in the control. An object is stored. Then they are off for 40
+    days, with right clocks throughout."""
+    cluster = new_cluster()
+    lyon, machines = cluster.nodes[0], [Machine(node) for node in cluster.nodes]
+    if not control:
+        blackout(cluster, machines, [0] * 3)
+    time.sleep(5)
+    put(lyon, "/photos/old")
+    set_clients_clock(monkeypatch, 40 * DAY)
+    blackout(cluster, machines, [40 * DAY] * 3)
+    time.sleep(5)
+    follow_doctors_advice(cluster, machines, 40 * DAY)
+    done(answered(lambda: lyon.s3("PUT", "/photos?lifecycle", expiry_after(1))))
+    assert eventually(lambda: lyon.s3("GET", "/photos/old").status == 404, 20), "40 days old, under a rule of one"

@@ -132,10 +132,13 @@ impl BucketLock {
         self.default.is_some_and(|it| it.is_rolling)
     }
 
-    /// The lock of a version that is made `now`, and has `asked` for this one. A retention may have ended during the upload.
-    pub fn for_new_version(&self, asked: Lock, now: Date) -> Lock {
+    /// The lock of a version that is made `now`, and has `asked` for this one. A retention that has ended during the upload
+    /// yields to the default. Since `now` may be ahead, it yields to a weaker mode only once its end is `proven`.
+    pub fn for_new_version(&self, asked: Lock, now: Date, proven: Date) -> Lock {
         let default = self.default.map(|it| Retention { mode: it.mode, until: now + it.period.length() });
-        Lock { retention: asked.retention.filter(|own| own.until >= now).or(default).or(asked.retention), ..asked }
+        let runs =
+            |own: &Retention| own.until >= if default.is_some_and(|it| it.mode < own.mode) { proven } else { now };
+        Lock { retention: asked.retention.filter(runs).or(default).or(asked.retention), ..asked }
     }
 
     /// Until when a version must stay that is current `now`.

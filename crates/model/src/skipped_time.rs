@@ -50,6 +50,10 @@ impl SkippedTime {
         if skips.iter().flatten().any(|skip| (skip.length, skip.until) == (length, until)) {
             return self;
         }
+        // An earlier confirmation has overshot by as much as it lies ahead of this one.
+        for skip in skips.iter_mut().flatten().filter(|skip| skip.until > until) {
+            *skip = Skip { until, length: skip.length.saturating_sub(skip.until.since(until)), ..*skip };
+        }
         let since = self.restarted.or(skips[0].map(|last| last.until)).unwrap_or(Date::UNIX_EPOCH);
         skips.rotate_right(1);
         let oldest = skips[0].replace(Skip { since, until, length });

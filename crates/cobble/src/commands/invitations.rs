@@ -97,10 +97,9 @@ fn print_with_links(
     write!(io::stdout(), "\u{feff}")?;
     let (mut out, mut failed) = (csv::WriterBuilder::new().delimiter(roster.delimiter).from_writer(io::stdout()), 0);
     // In a file that was printed here, the new links replace those that they end.
-    let at = roster.headings.windows(ADDED.len()).position(|some| some == ADDED).unwrap_or(roster.headings.len());
-    let with = |row: &[String], added: [String; 3]| {
-        [&row[..at], &added, row.get(at + ADDED.len()..).unwrap_or_default()].concat()
-    };
+    let at = roster.headings.windows(2).position(|some| some == &ADDED[..2]).unwrap_or(roster.headings.len());
+    let replaced = roster.headings[at..].iter().zip(ADDED).take_while(|(heading, added)| heading == added).count();
+    let with = |row: &[String], added: [String; 3]| [&row[..at], &added, &row[at + replaced..]].concat();
     out.write_record(with(&roster.headings, ADDED.map(String::from)))?;
     out.flush()?;
     for rows in roster.rows.chunks(AT_ONCE) {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the whole file is judged before any of it is used, and a row that could mean two things is refused.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use encoding_rs::Encoding;
@@ -52,7 +52,10 @@ fn check_quotes(text: &str, delimiter: u8) -> Result<()> {
             while let Some((_, after)) = rest.strip_prefix('"').and_then(|quoted| quoted.split_once('"')) {
                 rest = after;
             }
-            let is_closed = rest.trim_start_matches(' ').chars().next().is_none_or(|next| ends.contains(&next));
+            let inside = &text[start + 1..(text.len() - rest.len()).max(start + 1)];
+            let is_ditto_mark = inside.starts_with(ends) && inside.contains('\n') && inside.contains(ends[0]);
+            let is_closed =
+                !is_ditto_mark && rest.trim_start_matches(' ').chars().next().is_none_or(|next| ends.contains(&next));
             ensure!(is_closed, "line {} has a quote that is not closed at the end of its cell", line());
         }
         ensure!(
@@ -96,12 +99,13 @@ impl Roster {
         roster.filled(rows)
     }
 
-    /// Whether a cell of several lines would be whole rows without its quotes, as between two that have strayed.
+    /// Whether a cell of several lines would be whole rows without its quotes, as between two that have strayed. A space after a
+    /// delimiter shows prose.
     fn reads_as_rows(&self, column: usize, cell: &str) -> bool {
         let counts: Vec<_> = cell
             .lines()
             .filter(|line| !line.is_empty())
-            .map(|line| line.split(char::from(self.delimiter)).count())
+            .map(|line| line.split(char::from(self.delimiter)).filter(|part| !part.starts_with(' ')).count())
             .collect();
         let [first, ref between @ .., last] = counts[..] else { return false };
         let is_whole = |&count: &usize| count >= self.headings.len();
@@ -115,8 +119,9 @@ impl Roster {
         let all_plain = |cells: &[String]| cells.iter().map(|cell| plain(cell)).collect::<Vec<_>>();
         let headings = all_plain(&self.headings);
         for (line, mut cells) in rows.into_iter().filter(|(_, cells)| all_plain(cells) != headings) {
-            let repeated = all_plain(&cells).iter().filter(|cell| !cell.is_empty() && headings.contains(cell)).count();
-            let known = all_plain(&cells).iter().filter(|cell| HEADINGS.contains(&cell.as_str())).count();
+            let words: HashSet<_> = all_plain(&cells).into_iter().filter(|cell| !cell.is_empty()).collect();
+            let repeated = words.iter().filter(|word| headings.contains(word)).count();
+            let known = words.iter().filter(|word| HEADINGS.contains(&word.as_str())).count();
             ensure!(repeated.max(known) < 2, "line {line} looks like other headings: remove it, or the earlier ones");
             ensure!(
                 cells.len() <= self.headings.len(),
@@ -135,7 +140,7 @@ impl Roster {
             let is_remark = match is_lone {
                 true => is_a_remark(&cells[0]) || cells[0].contains(':') || plain(&cells[0]).is_empty(),
                 false => {
-                    cells[0].strip_prefix('#').is_some_and(|rest| rest.parse::<u64>().is_err())
+                    cells[0].strip_prefix('#').is_some_and(|rest| !rest.starts_with(char::is_numeric))
                         || cells.get(self.column).is_some_and(|name| is_a_remark(name))
                 }
             };
