@@ -6,7 +6,7 @@ They run one after another. Each command's line names the seed that repeats it.
 import os
 import secrets
 
-from prepare import VENV
+from prepare import VENV, previous_binary
 from runner import LOGS, TARGET, Shell, Stage
 from stages import BUILDS, TIMELESS, nextest
 
@@ -53,7 +53,8 @@ def fuzzing(shell: Shell) -> None:
 
 def slow_faults(shell: Shell) -> None:
     workers, first = ("--numprocesses", max(len(shell.cores) // 2, 1)), fresh_seed()
-    shell.run("tests/faults/run", *workers, "-m", "slow")
+    previous = previous_binary() if previous_binary().exists() else ""
+    shell.run("tests/faults/run", *workers, "-m", "slow", COBBLE_PREVIOUS=previous)
     shell.run("tests/faults/run", *workers, "test_injector.py", COBBLE_SEEDS=f"{first}-{first + 15}")
     # pytest exits with 5 if no test is marked.
     shell.run("sh", "-c", '"$@" || [ $? = 5 ]', "sh", VENV / "bin/pytest", "tests", "-m", "slow")
@@ -77,7 +78,7 @@ STAGES = [
     Stage("random-runs", random_runs, needs=["test-build"]),
     Stage("large-models", large_models, needs=["test-build"]),
     Stage("fuzzing", fuzzing),
-    Stage("slow-faults", slow_faults, needs=["clients", "product", "lab"]),
+    Stage("slow-faults", slow_faults, needs=["clients", "product", "lab", "last-release"]),
     Stage("soak", soak, needs=["product", "lab"]),
 ]
 for at, stage in enumerate(STAGES):

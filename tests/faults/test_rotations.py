@@ -1,36 +1,16 @@
 """A rotation that succeeds ends all that a thief has made."""
 
-import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 from harness import each, need, slow, with_control
 from iam_calls import call, key_in
 from passkeys import Passkey, allow_passkeys, invited_member
+from test_ends_of_rights import repeatedly
 from steps import cut_off, done
 
 
 NO_SUCH_ID = "00" * 5
-
-
-@contextmanager
-def repeatedly(requests, pause):
-    """Each request has a thread, which sends it again and again. Counts the statuses."""
-    stop, statuses = threading.Event(), Counter()
-
-    def repeat(request):
-        while not stop.is_set():
-            statuses[request().status] += 1
-            stop.wait(pause)
-
-    with ThreadPoolExecutor(len(requests)) as pool:
-        try:
-            for request in requests:
-                pool.submit(repeat, request)
-            yield statuses
-        finally:
-            stop.set()
 
 
 @slow
