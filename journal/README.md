@@ -204,6 +204,14 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-120-lost-deletions.md](bug-120-lost-deletions.md): why `accept-loss` keeps an object whose deletion and references were both lost
 - [bug-339-362-members-lists.md](bug-339-362-members-lists.md): a members' list was misread
 - [bug-361-rotation-that-ended-nothing.md](bug-361-rotation-that-ended-nothing.md): a rotation succeeded and ended nothing
+- [bug-570-leaving-stand-ins.md](bug-570-leaving-stand-ins.md): leaving stand-ins
+- [bug-571-cuts-amid-a-return.md](bug-571-cuts-amid-a-return.md): cuts amid a return
+- [bug-572-batches-on-broken-lines.md](bug-572-batches-on-broken-lines.md): batches on broken lines
+- [bug-575-copies-amid-an-upgrade.md](bug-575-copies-amid-an-upgrade.md): copies amid an upgrade
+- [bug-576-refills-after-going-back.md](bug-576-refills-after-going-back.md): refills after going back
+- [bug-577-backups-beside-a-moved-folder.md](bug-577-backups-beside-a-moved-folder.md): backups beside a moved folder
+- [bug-578-folders-beneath-mounts.md](bug-578-folders-beneath-mounts.md): folders beneath mounts
+- [bug-579-deleted-tables.md](bug-579-deleted-tables.md): deleted tables
 - [bug-501-batches-ahead-of-everybody.md](bug-501-batches-ahead-of-everybody.md): batches of deletions held up others' reads
 - [bug-306-confirmed-time.md](bug-306-confirmed-time.md): `confirm-time` ended locks and expired new objects
 - [bug-308-settings-that-read-as-on.md](bug-308-settings-that-read-as-on.md): protection that had failed read as on

@@ -82,8 +82,11 @@ class SmallDisk:
 
 def test_full_disks_refuse_writes_lose_nothing_and_recover(new_cluster):
     cluster = new_cluster().form(ZONES)
-    disks = [SmallDisk(node) for node in cluster.nodes[1:]]
-    cluster.wait_ready()
+    disks = []
+    # Two folders that are moved at once wait for an operator.
+    for node in cluster.nodes[1:]:
+        disks.append(SmallDisk(node))
+        cluster.wait_ready()
     members, s3 = Members(cluster, count=2), cluster.s3()
     members.work(cluster.nodes, steps=10)
 

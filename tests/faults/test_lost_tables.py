@@ -14,25 +14,27 @@ def tables_of(node):
 
 def merge_tables(node):
     """Each restart adds a table or two to the index, and four are merged into one. The next two then stay apart."""
-    for _ in range(5):
+    for _ in range(12):
         node.stop()
         node.start()
         need(eventually(node.status, 60), "a restart")
         if eventually(lambda: len(tables_of(node)) == 1, 2):
             break
-    return tables_of(node)
+    need(len(tables := tables_of(node)) == 1, "the tables to be merged")
+    return {table: table.read_bytes() for table in tables}
 
 
 def lose_newer_tables(nodes, older):
-    """A restart moves what is new into tables, which are then lost."""
+    """A restart moves what is new into tables, which are then lost. If it has merged the older too, that is undone."""
     each(Node.stop, nodes)
     each(Node.start, nodes)
     need(eventually(lambda: all(node.status() for node in nodes), 60), "a restart")
     time.sleep(1)
     kill(*nodes)
     for node in nodes:
-        need(older[node] < tables_of(node), "the older table to stay")
-        each(Path.unlink, tables_of(node) - older[node])
+        each(Path.unlink, need(tables_of(node) - set(older[node]), "newer tables"))
+        for table in set(older[node]) - tables_of(node):
+            table.write_bytes(older[node][table])
 
 
 def test_accept_loss_keeps_old_objects_when_only_newer_tables_are_lost(new_cluster):

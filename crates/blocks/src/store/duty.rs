@@ -39,7 +39,8 @@ impl Blocks {
         let is_draining = placement.draining.contains(&self.peers.id()) && mutation::rule("draining_keeps_blocks");
         Duty {
             resyncs,
-            defers: placement.defers_blocks(self.peers.id()) && mutation::rule("stand_in_defers_old_blocks"),
+            defers: placement.defers_blocks_in(self.peers.formats.state().format, self.peers.id())
+                && mutation::rule("stand_in_defers_old_blocks"),
             has_joined: resyncs && state.has_joined(partition),
             is_whole: state.whole_partition_epoch(partition).is_some(),
             knows_all_references: (counts || resyncs && !mutation::rule("joiner_frees_nothing"))

@@ -1,0 +1,11 @@
+# Refills after going back
+
+A model found it on real nodes of 3420cf1.
+
+**How it showed.** A node whose `meta/` was refilled after it went back to 0.4 counts as a copy at its next upgrade, so with a site away requests get 503.
+
+**The cause,** by reading. cobble/src/meta_disk.rs:38. 0.4 does not keep used-lineage, so the only true meta/ counts as exchanged.
+
+**It is open.** No fix has been tried.
+
+**Test.** `tests/faults/test_refills_after_going_back.py`.

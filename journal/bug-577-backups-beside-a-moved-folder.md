@@ -1,0 +1,11 @@
+# Backups beside a moved folder
+
+A model found it on real nodes of 3420cf1.
+
+**How it showed.** If two replicas are restored from backups while the folder of the third was moved, or lost power on ZFS, the writes that it missed are gone with no warning.
+
+**The cause,** by reading. table/src/recovery/copied.rs:146: any three copies release each other.
+
+**It is open.** No fix has been tried.
+
+**Test.** `tests/faults/test_backups_beside_a_moved_folder.py`.

@@ -1,0 +1,29 @@
+"""Two restored folders, beside a third that is no backup but looks like one."""
+
+import shutil
+
+from harness import Node, each, eventually, known_issue, need, slow, with_control
+from losses import move_folder
+
+
+@slow
+@known_issue(577, "acknowledged objects read as absent")
+@with_control
+def test_two_restored_folders_lose_no_write_in_silence_beside_a_moved_one(new_cluster, control):
+    """porto misses the uploads. Its folder is only moved, as a power cut on ZFS makes it seem, but for the control."""
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    each(Node.stop, cluster.nodes)
+    backups = {node: shutil.copytree(node.dir / "meta", cluster.root / node.zone) for node in (lyon, gent)}
+    each(Node.start, backups)
+    need(eventually(lambda: lyon.s3("PUT", "/photos/probe").status == 200, 60), "two sites to serve")
+    objects = lyon.store("newer", 20, 1000)
+    each(Node.stop, backups)
+    for node, backup in backups.items():
+        node.wipe("meta")
+        backup.rename(node.dir / "meta")
+    if not control:
+        move_folder(porto)
+    each(Node.start, cluster.nodes)
+    need(eventually(lambda: all(node.status() for node in cluster.nodes), 60), "all to start")
+    assert not eventually(lambda: 404 in porto.wrong_reads(objects), 20), "acknowledged objects read as absent"

@@ -1,0 +1,38 @@
+"""A power cut on ZFS at all sites, while one node still runs the last release."""
+
+import os
+
+import pytest
+from harness import eventually, known_issue, slow, with_control
+from losses import move_folder
+from steps import EVENLY_APART, kill
+
+
+@slow
+@known_issue(575, "it waits for an operator")
+@with_control
+@pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
+def test_three_copies_need_no_command_amid_an_upgrade(new_cluster, monkeypatch, control):
+    """Moved folders stand for ZFS. In the control no node is upgraded yet. It is a race, so the power fails often."""
+    new, old = os.environ["COBBLE"], os.environ["COBBLE_PREVIOUS"]
+    monkeypatch.setenv("COBBLE", old)
+    cluster = new_cluster(delays_ms=EVENLY_APART)
+    lyon = cluster.nodes[0]
+    objects = lyon.store("note", 20, 1000)
+
+    def start(node):
+        monkeypatch.setenv("COBBLE", old if control or node is lyon else new)
+        node.start()
+
+    for node in cluster.nodes[1:]:
+        node.stop()
+        start(node)
+        assert eventually(cluster.is_whole, 60)
+    for _ in range(6):
+        kill(*cluster.nodes)
+        for node in cluster.nodes:
+            move_folder(node)
+        for node in cluster.nodes:
+            start(node)
+        assert eventually(cluster.is_whole, 60), f"it waits for an operator: {lyon.headline()}"
+    assert not lyon.wrong_reads(objects)
