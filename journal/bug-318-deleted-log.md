@@ -16,4 +16,17 @@ Sealing in the middle of a commit would also let compaction delete the log befor
 
 **Cost.** Two `stat` calls for each commit, and two a second for each file of up to 64 MiB. Commits wait while a file is copied.
 
-**What remains.** A file that is emptied in place has lost its bytes, which is found as other damage is. So has one whose node ends before it is written again.
+## Logs that are emptied, or deleted just before the node ends
+
+**A deleted log** now has a second name, a hard link (`disk/src/rows/second_names.rs`), from which a start or the running store puts it back. That needs no room, which matters: logs are deleted when a disk is full, and a reboot often follows.
+Only logs get one. `rsync` without `-H` copies both names, which would double a whole store.
+
+**An emptied log** was worse than the loss of its bytes: later commits went behind a hole, and the next start took the whole store for damaged. Each commit now reads the log's first 16 bytes afterwards, and upkeep compares every file's length.
+The length alone would miss it, since the commit's own write makes the file long again. The store writes back the values that it still has in memory, which are the last 4 MB, and flushes the index (`disk/src/rows/clean_ups.rs`).
+If that was not all, it lists its values as lost and starts again, and the replica fetches them.
+
+**Tests.** `disk/src/rows/tests/clean_ups.rs`, and `tests/faults/test_deleted_files.py`.
+
+**Cost.** One read from the page cache for each commit, and one link for each log. A node that goes back to 0.4 keeps the room of its last logs until it is upgraded again.
+
+**What remains.** Older bytes of an emptied file are gone from this node, as after damage. Only writing each value twice could keep them. `test_older_values_that_are_emptied_need_no_other_replica` shows it, and is expected to fail.

@@ -1,12 +1,11 @@
 """A clean-up deletes the tables of a running node's index."""
 
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from losses import try_to_accept
 from steps import kill
 
 
 @slow
-@known_issue(579, "later uploads are lost")
 @with_control
 def test_uploads_survive_when_a_running_nodes_tables_were_cleaned_up_before(new_cluster, control):
     """Only gent and lyon get the uploads. Then gent is killed, and lyon loses its disks."""
@@ -16,10 +15,7 @@ def test_uploads_survive_when_a_running_nodes_tables_were_cleaned_up_before(new_
     for table in need(list(gent.dir.glob("meta/rows/index/*.sst")), "tables"):
         if not control:
             table.unlink()
-    eventually(lambda: not cluster.is_whole(), 5)
-    if not eventually(cluster.is_whole, 30):
-        assert not control
-        return  # The operator has been warned.
+    assert eventually(cluster.is_whole, 30), lyon.headline()
     porto.stop()
     objects = lyon.store("note", 20, 2000)
     kill(gent, lyon)

@@ -69,6 +69,11 @@ impl ValueCache {
         }
     }
 
+    /// The values that were lately written to this file.
+    pub fn recent_in(&self, file: u32) -> Vec<(Place, Bytes)> {
+        self.recent.lock().0.iter().filter(|(place, _)| place.file == file).cloned().collect()
+    }
+
     pub fn was_moved(&self, from: Place, to: Place) {
         self.popular.lock().rename(from, to);
     }

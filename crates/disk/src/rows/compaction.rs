@@ -216,6 +216,7 @@ fn write(engine: &Engine, sorted: &ValueFile, values: &Values, go_on: &impl Fn()
     }
     write_behind(&sorted.file, &pending, offset)?;
     sorted.sync()?;
+    sorted.note_length(offset + pending.len() as u64);
     // Few of these values will be read soon, and on a slow disk the page cache is needed for the index.
     if engine.disk.is_contended() {
         drop_from_page_cache(&sorted.file);

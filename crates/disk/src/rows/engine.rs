@@ -33,6 +33,7 @@ use super::{
     files::Files,
     home::Home,
     index::{CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, room_to_rewrite, tables, unlogged},
+    index_files::IndexFiles,
     is_large,
     log::{Log, Spare},
     lookups::LookupCache,
@@ -96,6 +97,9 @@ pub struct Engine {
     /// It has refused to resume, although the disk takes writes.
     pub is_stuck: AtomicBool,
     pub has_vanished_files: AtomicBool,
+    pub index_files: Mutex<IndexFiles>,
+    /// A [clean-up](super::clean_ups) has left something that only a new start mends.
+    pub needs_reopening: AtomicBool,
     /// As RocksDB was last told, if that is known.
     pub is_tight: Mutex<Option<bool>>,
     rotten: AtomicBool,
@@ -158,6 +162,8 @@ impl Engine {
             halted: false.into(),
             is_stuck: false.into(),
             has_vanished_files: false.into(),
+            index_files: Mutex::default(),
+            needs_reopening: false.into(),
             is_tight: Some(true).into(),
             rotten: salvage_has_failed.into(),
             salvage_has_failed,
@@ -189,7 +195,7 @@ impl Engine {
         Ok(engine)
     }
 
-    fn list_losses(&self, losses: &Ranges) -> Result<(), DiskError> {
+    pub fn list_losses(&self, losses: &Ranges) -> Result<(), DiskError> {
         let mut list = WriteBatch::default();
         for lost in (1..u8::MAX).flat_map(|table| losses.within(vec![table].into()..vec![table + 1].into())) {
             let key = [&[LOST_TABLE], &lost.start[..]].concat();
@@ -259,6 +265,7 @@ impl Engine {
 
     fn append(&self, log: &mut Log, batch: Batch) -> Result<(), DiskError> {
         self.resume()?;
+        self.check_before_commit(log)?;
         let record = self.save(log, batch)?;
         record.values.iter().for_each(|(_, place, value)| self.values.was_written(*place, value.clone()));
         let apply = || self.apply(&record.commit, log.checkpoint_at(&record));
@@ -268,6 +275,7 @@ impl Engine {
         )?;
         log.confirm(&record);
         self.files.unsettled_log.store(0, Relaxed);
+        self.check_after_commit(log);
         Ok(())
     }
 
@@ -329,7 +337,8 @@ impl Engine {
         // RocksDB would otherwise wait for a compaction, which a full disk may never allow.
         let mut options = FlushOptions::default();
         options.set_allow_write_stall(true);
-        self.db.flush_opt(&options).map_err(|error| self.halt(error))
+        self.db.flush_opt(&options).map_err(|error| self.halt(error))?;
+        self.keep_index_named()
     }
 
     pub fn update_parity(&self) -> Result<(), DiskError> {

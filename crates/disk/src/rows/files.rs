@@ -26,7 +26,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::home::Home;
+use super::{home::Home, second_names};
 use crate::scheduler::{CHUNK, Scheduler};
 
 pub const PAGE: usize = 4096;
@@ -113,9 +113,39 @@ pub struct ValueFile {
     pub file: File,
     /// Of a log that was begun since the store was opened: the bytes of its values.
     pub logged: Option<AtomicU64>,
+    /// It has been this long, and the store never shortens a file.
+    least_size: AtomicU64,
 }
 
 impl ValueFile {
+    pub fn new(number: u32, kind: Kind, file: File, logged: Option<AtomicU64>) -> Self {
+        Self { least_size: file.metadata().map_or(0, |found| found.len()).into(), number, kind, file, logged }
+    }
+
+    pub fn note_length(&self, written: u64) {
+        self.least_size.fetch_max(written, Relaxed);
+    }
+
+    /// Whether something else has cut it short.
+    pub fn was_emptied(&self) -> bool {
+        let least = self.least_size.load(Relaxed);
+        self.file.metadata().is_ok_and(|found| found.len() < least)
+    }
+
+    pub fn note_emptied(&self) {
+        self.note_length(u64::MAX);
+    }
+
+    pub fn note_mended(&self) {
+        self.least_size.store(self.size(), Relaxed);
+    }
+
+    /// No log does that has a record.
+    pub fn begins_blank(&self) -> bool {
+        let mut start = [0; 16];
+        self.file.read_at(&mut start, 0).is_ok_and(|len| len == 0 || len == start.len() && start == [0; 16])
+    }
+
     pub fn size(&self) -> u64 {
         self.file.metadata().map_or(0, |found| found.len())
     }
@@ -166,7 +196,8 @@ impl Files {
     pub fn open(home: Home, folder: &Path, highest_used: u32) -> io::Result<Self> {
         home.check()?;
         make_folder(folder)?;
-        let (mut set, mut highest, mut lost_log) = (BTreeMap::new(), highest_used, None);
+        second_names::restore_all(folder, [Kind::Log, Kind::Sorted].map(Kind::extension))?;
+        let (mut found, mut highest, mut lost_log) = (Vec::new(), highest_used, None);
         for path in fs::read_dir(folder)? {
             let path = path?.path();
             let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
@@ -174,7 +205,7 @@ impl Files {
             if let Some((number, kind)) = number.zip([Kind::Log, Kind::Sorted].into_iter().find(is_its)) {
                 highest = highest.max(number);
                 match open(&path).or_else(|_| open(&path)) {
-                    Ok(file) => _ = set.insert(number, Arc::new(ValueFile { number, kind, file, logged: None })),
+                    Ok(file) => found.push(ValueFile::new(number, kind, file, None)),
                     Err(error) if is_about_the_process(&error) => return Err(error),
                     Err(error) => {
                         tracing::error!(
@@ -186,17 +217,19 @@ impl Files {
                 }
             }
         }
-        Ok(Self {
+        let files = Self {
             home,
             folder: folder.into(),
-            set: (Arc::new(set), highest).into(),
+            set: (FileSet::default(), highest).into(),
             deleted: Mutex::default(),
             suspects: Mutex::default(),
             overlooked: false.into(),
             lost_log,
             unsettled_log: 0.into(),
             kept_up_to: 0.into(),
-        })
+        };
+        found.into_iter().for_each(|file| drop(files.insert(file)));
+        Ok(files)
     }
 
     pub fn current(&self) -> FileSet {
@@ -215,11 +248,14 @@ impl Files {
         from.map_or(Ok(()), |from| fs::rename(from, &path))?;
         let file = open(&path).and_then(|file| sync_folder(&self.folder).map(|()| file));
         let logged = (kind == Kind::Log).then(AtomicU64::default);
-        Ok(self.insert(ValueFile { number, kind, logged, file: file.inspect_err(|_| _ = fs::remove_file(&path))? }))
+        Ok(self.insert(ValueFile::new(number, kind, file.inspect_err(|_| _ = fs::remove_file(&path))?, logged)))
     }
 
     /// It replaces any file of the same number.
     pub fn insert(&self, file: ValueFile) -> Arc<ValueFile> {
+        if file.kind == Kind::Log {
+            second_names::give(&file.file, &self.path_of(&file));
+        }
         let file = Arc::new(file);
         Arc::make_mut(&mut self.set.lock().0).insert(file.number, file.clone());
         file
@@ -235,7 +271,10 @@ impl Files {
         self.deleted.lock().retain(|file| file.strong_count() > 0);
         self.deleted.lock().extend(removed.as_ref().map(Arc::downgrade));
         self.suspects.lock().remove(&file.number);
-        if let Err(error) = self.home.check().and_then(|()| fs::remove_file(self.path_of(file))) {
+        let path = self.path_of(file);
+        if let Err(error) =
+            self.home.check().inspect(|()| second_names::remove(&path)).and_then(|()| fs::remove_file(&path))
+        {
             tracing::warn!("cannot delete {} in {}: {error}", file.name(), self.folder.display());
         }
     }
@@ -365,6 +404,34 @@ pub fn open(path: &Path) -> io::Result<File> {
     let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
     // Whoever wants more than one value asks for it, so reading ahead would only fill the page cache.
     let _ = fadvise(&file, 0, None, Advice::Random);
+    Ok(file)
+}
+
+/// Copies an open file that has lost its name to that name, and returns the copy.
+pub fn copy_to_its_name(old: &File, path: &Path) -> io::Result<File> {
+    let (folder, draft) = (path.parent().unwrap_or(path), path.with_file_name("vanished.new"));
+    let copy = || {
+        make_folder(folder)?;
+        let (file, size, mut buffer) = (open(&draft)?, old.metadata()?.len(), vec![0; CHUNK]);
+        file.set_len(0)?;
+        file.set_len(size)?;
+        for offset in (0..size).step_by(CHUNK) {
+            let chunk = &mut buffer[..CHUNK.min((size - offset) as usize)];
+            old.read_exact_at(chunk, offset)?;
+            // A log's unused end needs no room, and the disk may be nearly full.
+            if chunk.iter().any(|&byte| byte != 0) {
+                file.write_all_at(chunk, offset)?;
+            }
+        }
+        sync_data(&file)?;
+        fs::rename(&draft, path)?;
+        sync_folder(folder).map(|()| file)
+    };
+    let file = copy().inspect_err(|_| _ = fs::remove_file(&draft))?;
+    tracing::error!(
+        "something has deleted or renamed {}, which holds members' data; it is written again",
+        path.display()
+    );
     Ok(file)
 }
 

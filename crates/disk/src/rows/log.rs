@@ -46,11 +46,13 @@ pub struct Log {
     /// When that was made, unless it was empty.
     unrepeated_since: Option<Instant>,
     upkeep: SyncSender<Task>,
+    /// A log was emptied, so a start could not replay later commits until the index is flushed.
+    pub has_gap: bool,
 }
 
 impl Log {
     pub fn new(last: Checkpoint, upkeep: SyncSender<Task>) -> Self {
-        Self { active: None, last, repeated: Bytes::new(), unrepeated_since: None, upkeep }
+        Self { active: None, last, repeated: Bytes::new(), unrepeated_since: None, upkeep, has_gap: false }
     }
 
     /// Writes and syncs the batch. It counts as failed unless [`Log::confirm`] follows.
@@ -81,6 +83,7 @@ impl Log {
         }
         active.file.logged.iter().for_each(|logged| _ = logged.fetch_add(record.size_of_values(), Relaxed));
         active.end += record.bytes.len() as u64;
+        active.file.note_length(active.end);
         active.keys.extend(record.values.iter().map(|(key, ..)| key.clone()));
         self.keep_named(files, record.commit.at.0).inspect_err(|_| self.seal(files))?;
         // A mount may have come just before the log was made, which then lies in the other folder.

@@ -6,11 +6,13 @@
 //! keys, which is how repair reads. `journal/spinning-disks.md` has the reasons.
 
 mod cache;
+mod clean_ups;
 mod compaction;
 mod engine;
 mod files;
 mod home;
 mod index;
+mod index_files;
 mod log;
 mod lookups;
 mod marks;
@@ -22,6 +24,7 @@ pub(crate) mod precheck;
 mod receipt;
 mod record;
 mod salvage;
+mod second_names;
 mod sound_blocks;
 mod tasks;
 #[cfg(test)]
@@ -97,9 +100,9 @@ impl RocksStore {
         self.engine.is_rotten()
     }
 
-    /// Whether an error that has passed still stops all commits, until the store is opened again.
+    /// Whether an error that has passed still stops all commits until the store is opened again, or a clean-up calls for that.
     pub fn is_stuck(&self) -> bool {
-        self.engine.is_stuck.load(Relaxed)
+        self.engine.is_stuck.load(Relaxed) || self.engine.needs_reopening.load(Relaxed) && !self.has_vanished_files()
     }
 
     /// Whether its folder has gone, or another has taken its place. No commit succeeds from then on.

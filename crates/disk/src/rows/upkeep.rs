@@ -23,7 +23,7 @@ use super::{
     file_error,
     patrol::Patrol,
     tasks::{Job, Task},
-    tight, vanished,
+    tight,
 };
 
 const TICK: Duration = Duration::from_secs(1);
@@ -94,9 +94,10 @@ impl Worker {
     fn run(mut self, tasks: &Receiver<Task>) {
         let (mut task, mut patrol) = (None, Patrol::default());
         while self.go_on().is_ok() {
-            let named = vanished::tend(&self.engine);
-            self.engine.room.measure();
             let merged = tight::tend(&self.engine);
+            // This also lets go of the tables that were merged, which frees their room.
+            let named = self.engine.undo_clean_ups();
+            self.engine.room.measure();
             let (prepared, parity) = (self.prepare_log(), self.engine.update_parity());
             patrol.go_round_if_due(&self.engine, || self.go_on().is_ok());
             self.notice_if_stuck();
@@ -177,7 +178,7 @@ impl Worker {
                 if self.engine.room.available() > 2 * self.engine.index_size() {
                     self.engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
                 }
-                let _ = self.engine.update_parity();
+                let _ = self.engine.keep_index_named().and(self.engine.update_parity());
                 self.engine.measure();
                 let _ = tell.send(outcome.clone());
                 outcome

@@ -1,69 +1,30 @@
 //! Writing a file of values again that has **vanished**: something else has deleted or renamed it, as a clean-up of
-//! `*.log` does. The store's open handle is then its only copy, and a restart would lose it.
+//! `*.log` does. Unless it has a [second name](super::second_names), the store's open handle is then its only copy.
+//! A file that was **emptied** in place has lost its bytes, but for the values that are still in memory.
 //!
 //! Invariant: a commit succeeds only if its log had its name after the sync. While any other file is known to lack its
 //! name, the store says that it is failing.
 
-use std::{fs, io, os::unix::fs::FileExt, sync::Arc, sync::atomic::Ordering::Relaxed};
-
-use cobble_host::DiskError;
+use std::{io, sync::Arc, sync::atomic::Ordering::Relaxed};
 
 use super::{
-    engine::Engine,
-    file_error,
-    files::{self, Files, ValueFile, sync_data, sync_folder},
+    files::{Files, ValueFile, copy_to_its_name, sync_folder},
+    second_names,
 };
-use crate::{in_place::is_in_place, scheduler::CHUNK};
-
-/// The copy, until it is whole.
-const DRAFT: &str = "vanished.new";
+use crate::in_place::is_in_place;
 
 pub fn has_vanished(files: &Files, file: &ValueFile) -> io::Result<bool> {
     Ok(!is_in_place(&file.file, &files.path_of(file))?)
 }
 
-/// Copies the file to its name, and puts the copy in its place among `files`. Nothing may write to it meanwhile.
-pub fn write_again(files: &Files, old: &ValueFile) -> io::Result<Arc<ValueFile>> {
+/// Gives the file its name again, or else a copy, which takes its place among `files`. Nothing may write to it meanwhile.
+pub fn write_again(files: &Files, old: &Arc<ValueFile>) -> io::Result<Arc<ValueFile>> {
     files.home.check()?;
-    let (draft, path, size) = (files.folder.join(DRAFT), files.path_of(old), old.file.metadata()?.len());
-    let copy = || {
-        files::make_folder(&files.folder)?;
-        let file = files::open(&draft)?;
-        file.set_len(0)?;
-        file.set_len(size)?;
-        for offset in (0..size).step_by(CHUNK) {
-            let chunk = old.read(offset, CHUNK.min((size - offset) as usize))?;
-            // A log's unused end needs no room, and the disk may be nearly full.
-            if chunk.iter().any(|&byte| byte != 0) {
-                file.write_all_at(&chunk, offset)?;
-            }
-        }
-        sync_data(&file)?;
-        fs::rename(&draft, &path)?;
-        sync_folder(&files.folder).map(|()| file)
-    };
-    let file = copy().inspect_err(|_| _ = fs::remove_file(&draft))?;
-    tracing::error!(
-        "something has deleted or renamed {}, which holds members' data; it is written again",
-        path.display()
-    );
-    let logged = old.logged.as_ref().map(|bytes| bytes.load(Relaxed).into());
-    Ok(files.insert(ValueFile { number: old.number, kind: old.kind, file, logged }))
-}
-
-/// Writes every vanished file again. Only the thread that compacts may call this.
-pub fn tend(engine: &Engine) -> Result<(), DiskError> {
-    let (files, mut outcome) = (&engine.files, Ok(()));
-    for file in files.current().values().filter(|file| has_vanished(files, file).unwrap_or(false)) {
-        engine.has_vanished_files.store(true, Relaxed);
-        engine.room.measure();
-        // A copy that cannot fit would only take the last room from commits.
-        let written = match engine.room.available() > file.size() {
-            true => engine.log.lock().keep_named(files, file.number).map_err(file_error),
-            false => Err(DiskError::Full),
-        };
-        outcome = outcome.and(written);
+    let path = files.path_of(old);
+    if second_names::leads_to(&old.file, &path) && second_names::restore(&path).is_ok() {
+        return sync_folder(&files.folder).map(|()| old.clone());
     }
-    engine.has_vanished_files.store(outcome.is_err(), Relaxed);
-    outcome
+    let file = copy_to_its_name(&old.file, &path)?;
+    let logged = old.logged.as_ref().map(|bytes| bytes.load(Relaxed).into());
+    Ok(files.insert(ValueFile::new(old.number, old.kind, file, logged)))
 }

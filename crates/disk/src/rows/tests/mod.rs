@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, os::unix::fs::FileExt, path::PathBuf, sync::mps
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
+mod clean_ups;
 mod moved;
 mod receipts;
 
@@ -54,8 +55,7 @@ impl Rig {
 
     fn place_of(&self, key: &[u8]) -> (PathBuf, Place) {
         let place = Place::decode(&self.engine.db.get(key).unwrap().unwrap()).unwrap();
-        let mut files = fs::read_dir(&self.engine.files.folder).unwrap().map(|file| file.unwrap().path());
-        (files.find(|path| path.file_stem().unwrap().to_str().unwrap().parse() == Ok(place.file)).unwrap(), place)
+        (self.engine.files.path_of(&self.engine.files.current()[&place.file]), place)
     }
 
     fn marks(&self) -> [PathBuf; 2] {

@@ -1,0 +1,128 @@
+//! Writing files of the index again that have [vanished](super::vanished). RocksDB would go on with its open handles, and
+//! the next start could find no commit, however sound the logs. So the store keeps handles of its own.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use rust_rocksdb::DB;
+
+use super::files::{copy_to_its_name, sync_folder};
+use crate::in_place::is_in_place;
+
+/// It names the manifest.
+const CURRENT: &str = "CURRENT";
+
+#[derive(Default)]
+pub struct IndexFiles {
+    tables: BTreeMap<PathBuf, File>,
+    manifest: Option<(String, File)>,
+    /// When the folder had last changed, at the last look that left nothing missing.
+    whole_at: Option<SystemTime>,
+    /// RocksDB appends to a manifest without a name, until it is opened again. Each look brings the copy up to date.
+    pub has_copied_manifest: bool,
+}
+
+/// What no copy can mend.
+pub enum Flaw {
+    /// A new table went before it was opened here. RocksDB may still have it open.
+    NeverHeld,
+    Emptied,
+}
+
+fn changed_at(folder: &Path) -> Option<SystemTime> {
+    fs::metadata(folder).and_then(|found| found.modified()).ok()
+}
+
+/// With their sizes.
+fn live_tables(db: &DB) -> io::Result<BTreeMap<PathBuf, u64>> {
+    let live = db.live_files().map_err(io::Error::other)?.into_iter();
+    Ok(live.map(|table| (db.path().join(table.name.trim_start_matches('/')), table.size as u64)).collect())
+}
+
+fn is_absent(path: &Path) -> bool {
+    path.try_exists().is_ok_and(|exists| !exists)
+}
+
+impl IndexFiles {
+    /// Whether a file may have lost its name since the last look. It costs one system call.
+    pub fn may_have_changed(&self, db: &DB) -> bool {
+        self.whole_at.is_none() || self.whole_at != changed_at(db.path())
+    }
+
+    /// Writes again whatever has vanished. A file of which the disk cannot tell is left alone.
+    pub fn look(&mut self, db: &DB, has_room: impl Fn(u64) -> bool) -> io::Result<Option<Flaw>> {
+        let changed_at = changed_at(db.path());
+        self.whole_at = None;
+        let write_again = |file: &File, path: &Path| match has_room(file.metadata()?.len()) {
+            true => copy_to_its_name(file, path),
+            false => Err(io::ErrorKind::StorageFull.into()),
+        };
+        let flaw = self.keep_tables(db, write_again)?;
+        self.keep_manifest(db, write_again)?;
+        self.whole_at = changed_at.filter(|_| flaw.is_none());
+        Ok(flaw)
+    }
+
+    fn keep_tables(
+        &mut self,
+        db: &DB,
+        write_again: impl Fn(&File, &Path) -> io::Result<File>,
+    ) -> io::Result<Option<Flaw>> {
+        let (live, mut flaw) = (live_tables(db)?, None);
+        self.tables.retain(|path, _| live.contains_key(path));
+        for (path, size) in live {
+            if !self.tables.contains_key(&path) {
+                self.tables.extend(File::open(&path).map(|file| (path.clone(), file)));
+            }
+            // RocksDB deletes a table only once that is no longer live, so this is asked last.
+            let is_still_live = || live_tables(db).map(|now| now.contains_key(&path));
+            match self.tables.get(&path) {
+                None if is_absent(&path) && is_still_live()? => flaw = flaw.or(Some(Flaw::NeverHeld)),
+                Some(file) if file.metadata().is_ok_and(|found| found.len() < size) => flaw = Some(Flaw::Emptied),
+                Some(file) if !is_in_place(file, &path).unwrap_or(true) && is_still_live()? => {
+                    let copy = write_again(file, &path)?;
+                    self.tables.insert(path, copy);
+                }
+                _ => {}
+            }
+        }
+        Ok(flaw)
+    }
+
+    fn keep_manifest(&mut self, db: &DB, write_again: impl Fn(&File, &Path) -> io::Result<File>) -> io::Result<()> {
+        let (folder, current) = (db.path(), db.path().join(CURRENT));
+        // RocksDB deletes a manifest only once it has named the next, so this is asked first.
+        let has_vanished =
+            self.manifest.as_ref().is_some_and(|(name, file)| !is_in_place(file, &folder.join(name)).unwrap_or(true));
+        let named = match fs::read_to_string(&current) {
+            Ok(named) => named.trim_end().to_owned(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
+            Err(_) => return Ok(()),
+        };
+        let Some((name, file)) = self.manifest.as_ref().filter(|(name, _)| named.is_empty() || *name == named) else {
+            self.manifest =
+                File::open(folder.join(&named)).ok().filter(|_| !named.is_empty()).map(|file| (named, file));
+            return Ok(());
+        };
+        let path = folder.join(name);
+        if has_vanished && !self.has_copied_manifest {
+            // The tables that the copy names must stay, whatever RocksDB adds to its own manifest.
+            db.disable_file_deletions().map_err(io::Error::other)?;
+            self.has_copied_manifest = true;
+        }
+        if has_vanished && fs::metadata(&path).map(|copy| copy.len()).ok() != Some(file.metadata()?.len()) {
+            write_again(file, &path)?;
+        }
+        if named.is_empty() {
+            fs::write(&current, format!("{name}\n"))?;
+            File::open(current)?.sync_all()?;
+            sync_folder(folder)?;
+        }
+        Ok(())
+    }
+}

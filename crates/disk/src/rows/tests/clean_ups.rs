@@ -1,0 +1,94 @@
+//! Something else deletes or empties the store's files.
+
+use super::*;
+
+/// Those of the index whose names hold `part`.
+fn index_files(rig: &Rig, part: &str) -> Vec<PathBuf> {
+    let files = fs::read_dir(&rig.engine.index_folder).unwrap().map(Result::unwrap);
+    let named = files.filter(|file| file.file_name().to_str().unwrap().contains(part));
+    named.map(|file| file.path()).filter(|path| path.is_file()).collect()
+}
+
+async fn assert_whole_after_a_crash(rig: Rig, numbers: std::ops::Range<u32>) {
+    let rig = rig.crash_and(|| ());
+    assert!(!rig.has_losses() && !rig.engine.was_put_back);
+    assert_eq!(rig.held().await, (numbers.collect(), Vec::new()));
+}
+
+#[tokio::test]
+async fn deleted_files_of_the_index_are_back_before_the_next_commit_ends() {
+    for part in [".sst", "MANIFEST", "CURRENT", ""] {
+        let rig = Rig::new();
+        rig.put([0]);
+        rig.engine.flush_index().unwrap();
+        // A folder's time moves in steps.
+        std::thread::sleep(Duration::from_millis(20));
+        index_files(&rig, part).into_iter().for_each(|file| fs::remove_file(file).unwrap());
+        rig.put([1]);
+        assert_whole_after_a_crash(rig, 0..2).await;
+    }
+}
+
+#[tokio::test]
+async fn the_copy_of_a_deleted_manifest_follows_it_before_a_log_is_deleted() {
+    let rig = Rig::new();
+    rig.put([0]);
+    fs::remove_dir_all(&rig.engine.index_folder).unwrap();
+    rig.put([1]);
+    assert!(rig.engine.needs_reopening.load(Relaxed));
+    rig.seal();
+    rig.tidy(3);
+    assert_whole_after_a_crash(rig, 0..2).await;
+}
+
+#[tokio::test]
+async fn a_table_that_is_deleted_as_soon_as_it_is_made_is_written_again() {
+    let rig = Rig::new();
+    rig.put([0]);
+    rig.engine.db.flush().unwrap();
+    index_files(&rig, ".sst").into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    rig.engine.undo_clean_ups().unwrap();
+    assert_whole_after_a_crash(rig, 0..1).await;
+}
+
+#[tokio::test]
+async fn a_log_that_is_deleted_or_rotated_just_before_a_crash_loses_nothing() {
+    for leaves_an_empty_one in [false, true] {
+        let rig = Rig::new();
+        let (log, _) = rig.put([0, 1]);
+        fs::remove_file(&log).unwrap();
+        if leaves_an_empty_one {
+            File::create(log).unwrap();
+        }
+        assert_whole_after_a_crash(rig, 0..2).await;
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_log_gets_its_recent_values_back_with_or_without_another_commit() {
+    for commits in [1, 2] {
+        let rig = Rig::new();
+        File::create(rig.put([0]).0).unwrap();
+        if commits == 2 {
+            drop(rig.put([1]))
+        } else {
+            rig.engine.undo_clean_ups().unwrap()
+        }
+        assert!(!rig.engine.needs_reopening.load(Relaxed));
+        assert_whole_after_a_crash(rig, 0..commits).await;
+    }
+}
+
+#[tokio::test]
+async fn values_of_an_emptied_file_that_are_not_in_memory_are_listed_as_lost() {
+    let rig = Rig::new();
+    let (log, _) = rig.put([0]);
+    let rig = rig.crash_and(|| ());
+    File::create(log).unwrap();
+    rig.engine.undo_clean_ups().unwrap();
+    assert!(rig.engine.needs_reopening.load(Relaxed));
+    rig.put([1]);
+    let rig = rig.crash_and(|| ());
+    assert!(!rig.has_losses() && rig.engine.db.get(b"!v").unwrap().is_some());
+    assert_eq!(rig.held().await, (vec![0, 1], vec![0]));
+}
