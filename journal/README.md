@@ -300,6 +300,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-417-506-509-returns.md](bug-417-506-509-returns.md): a node's return was worse than its absence
 - [bug-317-412-used-folders.md](bug-317-412-used-folders.md): a cluster that was founded in a used folder merged with the old one
 - [bug-304-434-439-absent-disks.md](bug-304-434-439-absent-disks.md): disks that were mounted late, or not at all
+- [bug-338-resumed-virtual-machine.md](bug-338-resumed-virtual-machine.md): a resumed virtual machine served deleted objects
+- [bug-344-false-alarms.md](bug-344-false-alarms.md): two false alarms of `doctor`
 - [bug-318-deleted-log.md](bug-318-deleted-log.md): a node went on acknowledging into a log that was deleted
 - [bug-320-two-replicas-in-one-site.md](bug-320-two-replicas-in-one-site.md): two replicas in one site acknowledged writes alone
 - [bug-366-566-sign-ins.md](bug-366-566-sign-ins.md): old sign-ins made keys, and a typed key could not sign in with sites away

@@ -34,4 +34,5 @@ The first version counted an absent disk's refusals as errors of that disk, so `
 
 **Cost.** Two `stat` calls for each commit. A node with several disks lists their indexes once more after each start. Whoever gives up a disk and keeps its empty folder deletes the note, as the error says.
 
-**What remains.** A node has no note until this release has run once with the disk mounted. A folder of blocks that has its label is used even beneath an absent mount, since it may have been moved there.
+**What remains.** A node has no note until this release has run once with the disk mounted. Until then a bare `meta/` is exactly one that was emptied for a refill, which must start.
+Its new life cannot be ignored later, since the empty store votes. Old folders beneath a mount point were [bug 578](bug-578-folders-beneath-mounts.md).

@@ -2,7 +2,7 @@
 
 import json
 
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, with_control
 from injector import findings, hold_the_same
 from layouts import apply_and_wait, await_absence, join
 from losses import id_of, move_folder
@@ -18,8 +18,6 @@ def problems(node):
     ]
 
 
-@slow
-@known_issue(344, "`doctor` finds")
 @with_control
 def test_doctors_advice_clears_a_node_that_never_got_into_the_layout(new_cluster, control):
     """In the control it did get in."""
@@ -35,8 +33,6 @@ def test_doctors_advice_clears_a_node_that_never_got_into_the_layout(new_cluster
     assert eventually(lambda: not problems(lyon), 15), f"`doctor` finds {problems(lyon)}"
 
 
-@slow
-@known_issue(344, "`doctor` finds")
 @with_control
 def test_a_folder_that_was_moved_is_not_called_damaged(new_cluster, control):
     """In the control it is only restarted."""

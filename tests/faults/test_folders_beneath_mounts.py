@@ -2,13 +2,11 @@
 
 import shutil
 
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, with_control
 from injector import findings
 from steps import run
 
 
-@slow
-@known_issue(578, "nothing names the absent disk")
 @with_control
 def test_an_absent_disk_is_named_although_its_old_folder_lies_beneath(new_cluster, control):
     """A folder of blocks is copied to a disk, which is mounted over it. In the control it is emptied first."""

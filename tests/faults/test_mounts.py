@@ -153,7 +153,6 @@ def test_a_start_without_a_disk_that_was_never_seen_mounted_does_not_outdate_it(
 
 
 @slow
-@known_issue(434, "blocks went beneath the mount point")
 def test_an_old_copy_beneath_an_absent_data_disk_takes_no_blocks(new_cluster, mount):
     cluster = new_cluster()
     lyon, _, porto = cluster.nodes
@@ -168,3 +167,21 @@ def test_an_old_copy_beneath_an_absent_data_disk_takes_no_blocks(new_cluster, mo
     eventually(cluster.is_whole, 20)
     lyon.store("large", 10, 1_000_000)
     assert not eventually(lambda: packed(blocks), 20), f"blocks went beneath the mount point. {lyon.headline()}"
+
+
+def test_a_bind_mount_of_an_absent_disks_bare_folder_is_no_new_disk(new_cluster, mount):
+    cluster = new_cluster()
+    lyon, disk = cluster.nodes[0], cluster.root / "ssd"
+    lyon.stop()
+    disk.mkdir()
+    run("mount", "-t", "tmpfs", "-o", "mode=700", "ssd", disk)
+    try:
+        shutil.copytree(lyon.dir / "meta", disk, dirs_exist_ok=True)
+        mount(disk, lyon.dir / "meta")
+        lyon.start()
+        need(eventually(lyon.status, 60), "a start from the new disk")
+        lyon.stop()
+    finally:
+        run("umount", "--lazy", lyon.dir / "meta", disk)
+    mount(disk, lyon.dir / "meta")
+    assert refuses_to_start(lyon)

@@ -15,13 +15,15 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from packages import needs_program
 from steps import add_setting, run
 
 HOST, GUEST = "10.9.0.1", "10.9.0.2"
 FILES = Path(os.environ.get("GUEST_FILES", "/"))
 KERNEL = max(FILES.glob("boot/vmlinuz-*"), default=None)
+UNIT = (Path(__file__).parents[2] / "packaging/cobble.service").read_text()
+BEFORE_THE_START = "\n".join(re.findall(r"(?m)^ExecStartPre=-\+(.*)", UNIT))
 INIT = f"""#!/busybox sh
 /busybox mkdir -p /proc /sys /dev
 /busybox mount -t proc proc /proc
@@ -35,7 +37,13 @@ INIT = f"""#!/busybox sh
 /busybox mkdir /disk
 /busybox mount -t tmpfs -o size=4000G,mode=700 disk /disk
 /busybox cp -a /node/. /disk
-/cobble serve --dir /disk
+/busybox mkdir -p /bin /etc
+/busybox --install /bin
+echo cobble:x:100:100::/:/bin/sh >/etc/passwd
+echo cobble:x:100: >/etc/group
+chown -R cobble /disk
+{BEFORE_THE_START}
+su cobble -c "/cobble serve --dir /disk"
 """
 
 
@@ -137,13 +145,12 @@ class Guest:
 
 
 @slow
-@known_issue(338, "deleted objects, by status")
 @needs_program("qemu-system-x86_64")
 @pytest.mark.skipif(not KERNEL, reason="there is no kernel for the guest")
 @with_control
 def test_a_virtual_machine_that_is_resumed_with_a_new_generation_id_brings_no_deleted_object_back(new_cluster, control):
-    """porto runs under QEMU, on Debian's kernel. It is resumed from a snapshot of its memory with no network, as the
-    guide says. In the control it also has `generation_file`."""
+    """porto runs under QEMU, on Debian's kernel, as the package's user. It is resumed from a snapshot of its memory
+    with no network, as the guide says. In the control it also has `generation_file`."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
     objects = lyon.store("small", 20, 1000)

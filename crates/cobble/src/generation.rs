@@ -1,7 +1,7 @@
 //! Noticing that a virtual machine has been put back to a snapshot.
 //!
 //! That restores the whole disk, inodes and times too. But a hypervisor can give the machine a **generation id**, which
-//! it changes at each rollback. Linux tells running programs that it has changed, and some hypervisors show it in a
+//! it changes at each rollback. Linux 6.8 tells running programs that it has changed, and some hypervisors show it in a
 //! file. Either way the folder then counts as a copy.
 //!
 //! Invariant: once the file shows another id, or Linux's word has been heard, the node takes in no message of another
@@ -41,6 +41,10 @@ use crate::{lineage, memory};
 /// The group in which the kernel tells of devices. Only it and root can send there.
 const KERNEL_EVENTS: u32 = 1;
 const NEW_GENERATION: &[u8] = b"NEW_VMGENID=1";
+/// Where QEMU shows the id. It may change at any boot, so unless `generation_file` names it, only a change within a run counts.
+const QEMU_FILE: &str = "/sys/firmware/qemu_fw_cfg/by_name/etc/vmgenid_guid/raw";
+/// Each read leaves the virtual machine, which is too slow for every message.
+const QEMU_READ_EVERY: Duration = Duration::from_millis(100);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// A digest of the file that `generation_file` names.
@@ -96,8 +100,23 @@ impl Generation {
         });
     }
 
-    /// Listens for Linux's word that the machine was resumed from a snapshot of its memory.
+    /// Watches for signs that the machine was resumed from a snapshot of its memory.
     pub fn watch(self: Arc<Self>) -> Result<()> {
+        self.clone().watch_qemu().and(self.listen_to_linux())
+    }
+
+    fn watch_qemu(self: Arc<Self>) -> Result<()> {
+        let Ok(first) = fs::read(QEMU_FILE) else { return Ok(()) };
+        let watch = move || {
+            while !fs::read(QEMU_FILE).is_ok_and(|now| now != first) {
+                thread::sleep(QEMU_READ_EVERY);
+            }
+            self.end();
+        };
+        Ok(thread::Builder::new().name("generation-file".into()).spawn(watch).map(drop)?)
+    }
+
+    fn listen_to_linux(self: Arc<Self>) -> Result<()> {
         let events =
             socket_with(AddressFamily::NETLINK, SocketType::DGRAM, SocketFlags::CLOEXEC, Some(KOBJECT_UEVENT))?;
         bind(&events, &SocketAddrNetlink::new(0, KERNEL_EVENTS))?;

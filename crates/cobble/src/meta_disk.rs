@@ -27,9 +27,7 @@ fn mount(folder: &Folder) -> MountNote {
 
 /// Fails while the disk of `meta/` is not mounted, unless its rows were copied to the bare folder.
 pub fn require(folder: &Folder) -> Result<()> {
-    let was_moved = || folder.rows().exists() && matches!(lineage::kept(&folder.meta()), Ok(None));
-    let mounted = mount(folder).check().or_else(|error| if was_moved() { Ok(()) } else { Err(error) });
-    mounted.with_context(|| format!("cannot start from {}", folder.meta().display()))
+    mount(folder).check().with_context(|| format!("cannot start from {}", folder.meta().display()))
 }
 
 /// Makes `meta/` count as a copy if the node has run on another since.

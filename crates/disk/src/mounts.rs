@@ -2,12 +2,18 @@
 //!
 //! Both show an empty folder. So for each folder of data that lies on a file system of its own, a **note** in the node's
 //! folder names the mount point. A new disk is mounted there too, and an absent one is not.
+//!
+//! The folder on the disk gets a **token**, an empty file. Data that is copied off the disk takes that along, and may be
+//! used without the mount. What lay beneath the mount point from before has none.
 
 use std::{
     ffi::OsString,
     fs::{self, File},
     io::{self, Write},
-    os::unix::ffi::{OsStrExt, OsStringExt},
+    os::unix::{
+        ffi::{OsStrExt, OsStringExt},
+        fs::MetadataExt,
+    },
     path::{self, Path, PathBuf},
 };
 
@@ -16,6 +22,9 @@ use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 
 /// The kind of the error for an absent disk, which is no fault of that disk.
 pub(crate) const NOT_MOUNTED: io::ErrorKind = io::ErrorKind::AddrNotAvailable;
+
+/// In a note, it goes before a mount point that has a device of its own. A bind mount of an absent disk's bare folder has not.
+const OWN_DEVICE: &[u8] = b"device at ";
 
 /// Where one folder's disk was last mounted.
 pub struct MountNote {
@@ -31,11 +40,23 @@ impl MountNote {
         Self { file, node_folder, folder }
     }
 
-    fn noted(&self) -> io::Result<Option<PathBuf>> {
-        match fs::read(&self.file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            read => Ok(Some(OsString::from_vec(read?).into())),
-        }
+    fn token(&self) -> PathBuf {
+        self.folder.join("was-mounted")
+    }
+
+    /// The mount point, and whether it had a device of its own.
+    fn noted(&self) -> io::Result<Option<(PathBuf, bool)>> {
+        let note = match fs::read(&self.file) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            read => read?,
+        };
+        let rest = note.strip_prefix(OWN_DEVICE);
+        Ok(Some((OsString::from_vec(rest.unwrap_or(&note).into()).into(), rest.is_some())))
+    }
+
+    fn has_own_device(&self, mount_point: &Path) -> bool {
+        let device = |path: &Path| fs::metadata(path).ok().map(|found| found.dev());
+        [&self.node_folder, Path::new("/")].into_iter().all(|other| device(other) != device(mount_point))
     }
 
     /// That of the file system on which the folder lies now, or would be made.
@@ -47,12 +68,15 @@ impl MountNote {
         self.folder.ancestors().find(is_one).unwrap_or(Path::new("/"))
     }
 
-    /// Fails if nothing is mounted where the folder's disk was.
+    /// Fails if no disk is mounted where the folder's was, unless its data has been copied from there.
     pub fn check(&self) -> io::Result<()> {
         let now = self.mount_point();
-        match self.noted()?.filter(|noted| self.folder.starts_with(noted) && !now.starts_with(noted)) {
+        let is_absent = |(noted, had_device): &(PathBuf, bool)| {
+            self.folder.starts_with(noted) && (!now.starts_with(noted) || *had_device && !self.has_own_device(now))
+        };
+        match self.noted()?.filter(|noted| is_absent(noted) && !self.token().exists()) {
             None => Ok(()),
-            Some(noted) => Err(io::Error::new(
+            Some((noted, _)) => Err(io::Error::new(
                 NOT_MOUNTED,
                 format!(
                     "its disk is not mounted at {}; mount it or a new one there, or delete {} to use the bare folder",
@@ -68,18 +92,21 @@ impl MountNote {
         let now = self.mount_point();
         if self.node_folder.starts_with(now) {
             self.forget();
-        } else if self.noted().ok().flatten().as_deref() != Some(now)
-            && let Err(error) = self.write(now)
-        {
-            tracing::warn!("cannot write {}: {error}", self.file.display());
+            let _ = fs::remove_file(self.token());
+        } else if let Err(error) = self.write(now) {
+            tracing::warn!("cannot note that {} is mounted: {error}", now.display());
         }
     }
 
     fn write(&self, mount_point: &Path) -> io::Result<()> {
-        let mut file = File::create(&self.file)?;
-        file.write_all(mount_point.as_os_str().as_bytes())?;
-        file.sync_all()?;
-        File::open(&self.node_folder)?.sync_all()
+        let has_device = self.has_own_device(mount_point);
+        if self.noted().ok().flatten() != Some((mount_point.into(), has_device)) {
+            let mut file = File::create(&self.file)?;
+            file.write_all(&[if has_device { OWN_DEVICE } else { &[] }, mount_point.as_os_str().as_bytes()].concat())?;
+            file.sync_all()?;
+            File::open(&self.node_folder)?.sync_all()?;
+        }
+        if self.token().exists() { Ok(()) } else { File::create(self.token()).map(drop) }
     }
 
     pub fn forget(&self) {

@@ -229,7 +229,9 @@ impl Admin {
         let (held, retired) =
             (layout.replicas_held(), BTreeSet::from_iter(layout.retired.iter().map(|retired| retired.node.id)));
         let (mut nodes, absent) = (self.cluster.nodes(), layout.absent_nodes());
-        nodes.retain(|node| !retired.contains(&node.id) || self.cluster.is_up(node.id));
+        let was_never_needed = |id| layout.node(id).is_none() && !self.cluster.is_wanted(layout, id);
+        let is_gone = |id| retired.contains(&id) || !held.contains_key(&id) && was_never_needed(id);
+        nodes.retain(|node| !is_gone(node.id) || self.cluster.is_up(node.id));
         nodes.sort_by(|a, b| a.site.cmp(&b.site));
         let describe = async |node: cobble_cluster::NodeRecord| NodeStatus {
             id: node.id.to_string(),

@@ -47,10 +47,7 @@ impl Owner {
     /// the folder must be left alone.
     pub(super) fn claim(&self, folder: &Path) -> io::Result<Result<File, String>> {
         let mount = MountNote::of(folder, &self.node_folder);
-        // A folder with a label is no bare mount point: its blocks were moved there.
-        if !is_labelled(folder) {
-            mount.check()?;
-        }
+        mount.check()?;
         fs::create_dir_all(folder)?;
         let (lock, path) = (File::open(folder)?, folder.display());
         if matches!(lock.try_lock(), Err(TryLockError::WouldBlock)) {

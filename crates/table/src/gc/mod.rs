@@ -169,7 +169,7 @@ pub(crate) const HOUSEKEEPING_PAUSE: Duration = Duration::from_secs(2);
 /// Builds the Merkle trees. Then, whenever something has changed, it purges tombstones and splits overgrown leaves.
 pub(crate) async fn keep_house(table: Arc<Table>) {
     for unreadable in table.replica.load_trees(table.partitions()).await {
-        table.resyncing.rebuild(unreadable);
+        table.ask_for_rebuild(unreadable);
     }
     let (mut purged, mut seen) = (Purged::default(), None);
     loop {

@@ -92,8 +92,12 @@ async fn try_once(table: &Arc<Table>, layouts: &impl Layouts, partition: Partiti
     let (resyncing, before) = (&table.resyncing, table.replica.state());
     let rebuilds = resyncing.will_rebuild(partition);
     if rebuilds && fetch_missing(table, partition).await {
-        match table.replica.rebuild(partition).await {
-            Ok(()) if scrub::is_sound(table, partition, 0).await => _ = resyncing.to_rebuild.lock().remove(&partition),
+        let has_mended = table.replica.rebuild(partition).await;
+        if before.partition(partition).damage.salvaged.is_some() && matches!(has_mended, Ok(true)) {
+            resyncing.note_found(partition);
+        }
+        match has_mended {
+            Ok(_) if scrub::is_sound(table, partition, 0).await => _ = resyncing.to_rebuild.lock().remove(&partition),
             outcome => tracing::debug!(partition = partition.0, ?outcome, "rows are not rebuilt yet"),
         }
     }

@@ -67,7 +67,7 @@ pub(crate) async fn run(table: Arc<Table>) {
 
 async fn scrub(table: &Table, partition: PartitionId, rest: u32) {
     if table.replica.has_trees() && !is_sound(table, partition, rest).await {
-        table.resyncing.rebuild(partition);
+        table.ask_for_rebuild(partition);
     }
 }
 

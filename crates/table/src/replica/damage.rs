@@ -24,6 +24,15 @@ impl ScrubRequests {
 }
 
 impl Table {
+    /// Values that are only in doubt count as damaged once the rebuild has found them so.
+    pub(crate) fn ask_for_rebuild(&self, partition: PartitionId) {
+        let salvaged = self.replica.state().partition(partition).damage.salvaged.clone();
+        match salvaged.is_some_and(|it| it.heads.is_empty() && !it.items && !it.will_join) {
+            true => self.resyncing.check(partition),
+            false => self.resyncing.rebuild(partition),
+        }
+    }
+
     pub(crate) fn doubt_if_damaged<T>(
         &self,
         partition: PartitionId,
@@ -65,11 +74,21 @@ pub(crate) struct Resyncing {
 impl Resyncing {
     pub(crate) fn rebuild(&self, partition: PartitionId) {
         if self.to_rebuild.lock().insert(partition) {
-            reached("damaged_rows");
-            *self.last_found.lock() = Some(Instant::now());
-            tracing::warn!(partition = partition.0, "rows are damaged; resyncing them; check this disk");
+            self.note_found(partition);
         }
         self.news.notify_one();
+    }
+
+    /// The same for rows that are only in doubt, as a copied folder's values are.
+    fn check(&self, partition: PartitionId) {
+        self.to_rebuild.lock().insert(partition);
+        self.news.notify_one();
+    }
+
+    pub(crate) fn note_found(&self, partition: PartitionId) {
+        reached("damaged_rows");
+        *self.last_found.lock() = Some(Instant::now());
+        tracing::warn!(partition = partition.0, "rows are damaged; resyncing them; check this disk");
     }
 
     pub(crate) fn will_rebuild(&self, partition: PartitionId) -> bool {

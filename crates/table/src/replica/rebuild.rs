@@ -254,9 +254,10 @@ impl Replica {
     }
 
     /// The partition has no Merkle tree meanwhile, and so takes part in no pull. Nothing else may close its damaged
-    /// ranges.
-    pub(crate) async fn rebuild(&self, partition: PartitionId) -> Result<(), Refusal> {
+    /// ranges. Returns whether anything was amiss.
+    pub(crate) async fn rebuild(&self, partition: PartitionId) -> Result<bool, Refusal> {
         let (damaged_ranges, mut fixes, spare_items) = self.inventory(partition).await?.judge();
+        let was_amiss = !(damaged_ranges.is_empty() && fixes.is_empty() && spare_items.is_empty());
         self.merkle_trees.withhold(partition).await;
 
         let begin = move |txn: &mut Txn| {
@@ -278,6 +279,7 @@ impl Replica {
         }
         let finish = move |txn: &mut Txn| txn.change_partition(partition, |state| state.damage.salvaged = None);
         self.update(Vec::new(), finish).await?;
-        Ok(self.reload_tree(partition).await?)
+        self.reload_tree(partition).await?;
+        Ok(was_amiss)
     }
 }
