@@ -197,6 +197,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-309-loss-or-cut.md](bug-309-loss-or-cut.md): `accept-loss` shuts out only whom the operator names
 - [bug-311-late-disks-in-an-upgrade.md](bug-311-late-disks-in-an-upgrade.md): late and foreign disks in an upgrade from 0.3
 - [bug-313-moved-values.md](bug-313-moved-values.md): finding values whose newest rows are lost
+- [bug-520-three-restored-folders.md](bug-520-three-restored-folders.md): one rule for moved and restored folders
 - [bug-314-two-restored-folders.md](bug-314-two-restored-folders.md): two copies wait for an operator
 - [bug-336-revived-by-a-backup.md](bug-336-revived-by-a-backup.md): going through what an accepted loss has left
 - [bug-401-lost-votes.md](bug-401-lost-votes.md): refilling without a vote, and getting votes back

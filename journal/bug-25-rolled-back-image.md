@@ -30,3 +30,10 @@ if it only follows starts, it misses a snapshot from the same run. That was not 
 `test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` had no id, and was a known issue. That is now [assumed](../README.md#what-it-assumes), and the test shows what is promised: the node that remembers exposes the image.
 
 **Since 0.5 it is a [known issue](../README.md#known-issues) again,** because an assumption mends nothing. `test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` is back, and is expected to fail.
+
+## A note outside the disk
+
+The argument's first way out needs no hypervisor where only the node's disk is rolled back: the system's disk is not. [The note of the last run](bug-520-three-restored-folders.md) lies there, and that test now passes.
+It follows starts and stops, so it misses a snapshot from a run that crashed, if the node is not started before the rollback.
+
+For a whole machine the argument stands. `test_a_whole_machine_that_is_rolled_back_brings_no_deleted_object_back` is expected to fail, and passes with [`doubt_every_start`](bug-72-lying-disk.md).

@@ -13,7 +13,7 @@ No program can choose for him: stopping all three and moving two folders leaves 
 | Let `accept-loss` serve for moved folders | It loses no entry, but keeps the room of all their blocks for good |
 | Make three copies wait too | On ZFS a power cut at all sites makes three copies, and a cluster must come back from that with no command |
 
-**What stays open** is that last row, as known issue 520: if all three replicas are restored at once, nothing warns.
+That last row became [bug 520](bug-520-three-restored-folders.md), whose fix replaces this rule.
 
 **The cost.** Two folders that are moved at once, or two sites on ZFS that lose power together, stop their shared partitions until one command is run.
 

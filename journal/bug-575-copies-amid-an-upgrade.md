@@ -6,6 +6,7 @@ A model found it on real nodes of 3420cf1.
 
 **The cause,** by reading. table/src/recovery/copied.rs:146. The node of 0.4 releases itself before either new node has seen all three wait, so they take themselves for two copies.
 
-**It is open.** No fix has been tried.
+**The fix** is that of [bug 520](bug-520-three-restored-folders.md). A node that has only lost power no longer counts the copies, so the order does not matter.
+The test used to move folders in place of ZFS. This release tells the two apart, so its nodes now set `doubt_every_start`, which takes ZFS's path. Nothing ran on real ZFS.
 
 **Test.** `tests/faults/test_copies_amid_an_upgrade.py`.

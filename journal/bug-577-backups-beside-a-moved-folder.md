@@ -6,6 +6,6 @@ A model found it on real nodes of 3420cf1.
 
 **The cause,** by reading. table/src/recovery/copied.rs:146: any three copies release each other.
 
-**It is open.** No fix has been tried.
+**The fix** is that of [bug 520](bug-520-three-restored-folders.md): the moved folder goes on, and the two backups wait.
 
 **Test.** `tests/faults/test_backups_beside_a_moved_folder.py`.

@@ -16,3 +16,8 @@ A reading of 6f2fd36 listed it, and `test_a_disk_that_lies_about_its_syncs_bring
 a gap by itself. The README lists an honest sync among [what Cobble assumes](../README.md#what-it-assumes), and the test now has lyon return.
 
 **Since 0.5 it is a [known issue](../README.md#known-issues) again,** because an assumption mends nothing. `test_a_disk_that_lies_about_its_syncs_brings_no_deleted_object_back` is back, and is expected to fail.
+
+## Waiting for both other replicas
+
+The last option above is now built, as `doubt_every_start`. With it `test_a_lying_disk_brings_no_deleted_object_back_if_its_node_doubts_every_start` passes. It cannot be the default: an honest node that restarts while a site is away must serve, and a lying one has the same bytes.
+A warning of fast syncs was not built. It would name honest SSDs, and stop no wrong answer.

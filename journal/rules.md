@@ -281,7 +281,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Also those that were away at its start | `every_witness_is_heard` | `an_old_disk_is_exposed_by_a_gateway_that_was_away_when_it_started` |
 | A copied folder waits for both other replicas | `copied_folder_is_noticed` | `a_restored_folder_waits_for_its_only_witness` |
 | An emptied disk cannot vouch for it | `emptied_disk_is_no_witness` | `a_restored_folder_does_not_take_the_word_of_an_emptied_witness` |
-| Three copies do not wait for each other | `copies_do_not_wait_for_each_other` | `three_folders_that_are_moved_at_once_need_no_command` |
+| Folders that were only moved do not wait for each other | `copies_do_not_wait_for_each_other` | `three_folders_that_are_moved_at_once_need_no_command` |
 | † A lost disk's vote is void | `incarnations` | `a_vote_from_before_a_disk_was_lost_completes_no_quorum` |
 | † A source syncs the new incarnation before it serves a join | `source_notes_incarnation` | the same |
 | Two lost replicas stop their partition | - | `with_two_disks_lost_a_partition_refuses_requests` |
@@ -331,7 +331,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Nothing purged comes back with it | `heir_takes_nothing_dead`, `old_disk_keeps_its_resolved_watermark` | `the_older_of_two_backups_brings_back_nothing_that_the_newer_has_purged` |
 | Its order is saved, and covers no later loss | `acceptance_is_saved`, `acceptance_is_not_restored`, `acceptance_ends_with_its_place` | those of `accepted_losses.rs` |
 | An empty disk refills without its vote | `refill_needs_no_vote` | `an_empty_disk_refills_although_too_few_sites_are_left_to_give_its_vote_back` |
-| Two copies do not vouch for each other | `two_copies_wait_for_an_operator` | `two_restored_folders_do_not_vouch_for_each_other` |
+| Backups do not vouch for each other | `backups_wait_for_an_operator` | `two_restored_folders_do_not_vouch_for_each_other` |
 | A copied folder takes on no damage | `copy_inherits_no_damage` | `a_folder_that_is_moved_beside_a_damaged_replica_needs_no_command` |
 | It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
 | Nor one on a disk that comes later | `lost_references_are_rebuilt`, `open_mark_keeps_blocks`, `open_mark_keeps_strays`, `strays_go_only_on_proof`, `lost_reference_is_no_release`, `lack_of_a_reference_needs_marks` | those of `versions/late_disks.rs` |

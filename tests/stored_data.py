@@ -164,10 +164,17 @@ def store(cluster: Cluster) -> Json:
     }
 
 
-def start(cluster: Cluster, program: Path) -> None:
+def start(cluster: Cluster, program: Path, are_unpacked: bool = False) -> None:
     for node in cluster.nodes:
         node.binary = program
         node.start()
+
+    def are_confirmed() -> bool:
+        said = [node.cli("layout", "confirm-folder", "--yes", check=False) for node in cluster.nodes]
+        return all(it.returncode == 0 and "does not count yet" not in it.stdout for it in said)
+
+    if are_unpacked:
+        wait_for("the folders to be confirmed", are_confirmed)
     cluster.wait_ready()
 
 

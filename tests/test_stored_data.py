@@ -13,8 +13,8 @@ from members import read, refusal
 from stored_data import ARCHIVES, contents, finish_upload, start, store, switch_format
 
 
-def check(cluster, stored):
-    start(cluster, COBBLE)
+def check(cluster, stored, are_unpacked=False):
+    start(cluster, COBBLE, are_unpacked)
     keys, first = stored["keys"], cluster.nodes[0]
     cluster.key = keys["owner"]
 
@@ -64,7 +64,7 @@ def test_folders_that_an_earlier_program_wrote_open_whole(new_cluster, name):
     with open(Path("/tmp") / f"cobble-{name}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         try:
-            check(cluster, stored)
+            check(cluster, stored, are_unpacked=True)
         finally:
             for node in cluster.nodes:
                 node.kill()

@@ -2,15 +2,14 @@
 
 import shutil
 
-from harness import Node, each, eventually, known_issue, need, slow, with_control
+from harness import Node, each, eventually, need, slow, with_control
 from losses import move_folder
 
 
 @slow
-@known_issue(577, "acknowledged objects read as absent")
 @with_control
 def test_two_restored_folders_lose_no_write_in_silence_beside_a_moved_one(new_cluster, control):
-    """porto misses the uploads. Its folder is only moved, as a power cut on ZFS makes it seem, but for the control."""
+    """porto misses the uploads. Its folder is only moved, but for the control."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
     each(Node.stop, cluster.nodes)

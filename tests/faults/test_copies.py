@@ -5,8 +5,8 @@ import subprocess
 import time
 
 import pytest
-from harness import Node, each, eventually, known_issue, need
-from losses import accept_loss
+from harness import Node, each, eventually, need, slow
+from losses import accept_loss, move_folder
 
 
 def copy(source, destination):
@@ -61,8 +61,8 @@ def test_a_folder_restored_while_its_only_witness_is_away_brings_nothing_back(ne
     assert not porto.wrong_reads(objects)
 
 
-@pytest.mark.parametrize("moved", [1, 2, 3])
-def test_folders_that_were_only_moved_lose_nothing_and_only_two_need_a_command(new_cluster, moved):
+@pytest.mark.parametrize(("moved", "to"), [(1, "machine"), (2, "disk"), (3, "disk"), (3, "machine")])
+def test_moved_folders_lose_nothing_and_only_several_on_new_machines_need_a_command(new_cluster, moved, to):
     cluster = new_cluster()
     lyon = cluster.nodes[0]
     objects = lyon.store("small", 50, 1000) | lyon.store("large", 5, 100_000)
@@ -70,9 +70,12 @@ def test_folders_that_were_only_moved_lose_nothing_and_only_two_need_a_command(n
         node.stop()
         node.dir.rename(old := cluster.root / f"old-{node.zone}")
         copy(old, node.dir)
+        if to == "machine":
+            node.env["XDG_CACHE_HOME"] = cluster.root / f"new-{node.zone}"
     for node in cluster.nodes[:moved]:
         node.start()
-    confirmed = lambda: moved != 2 or lyon.cli("layout", "confirm-folder", "--yes")
+    asked = cluster.nodes[:moved] if moved > 1 and to == "machine" else []
+    confirmed = lambda: all(node.cli("layout", "confirm-folder", "--yes") for node in asked)
     assert eventually(lambda: confirmed() and cluster.is_whole(), 60), lyon.headline()
     assert not lyon.wrong_reads(objects) and not lyon.failed_writes()
 
@@ -104,9 +107,10 @@ def restore_at_once(cluster, count):
     return older, newer
 
 
-def test_two_folders_that_are_restored_at_once_lose_no_write_in_silence(new_cluster):
+@pytest.mark.parametrize("count", [2, 3])
+def test_folders_that_are_restored_at_once_lose_no_write_in_silence(new_cluster, count):
     cluster = new_cluster()
-    older, newer = restore_at_once(cluster, 2)
+    older, newer = restore_at_once(cluster, count)
     porto = cluster.nodes[2]
     assert 404 not in porto.wrong_reads(newer)
     assert porto.status()["safety"] != "safe"
@@ -115,8 +119,24 @@ def test_two_folders_that_are_restored_at_once_lose_no_write_in_silence(new_clus
     assert not porto.wrong_reads(older)
 
 
-@known_issue(520, "acknowledged objects read as absent")
-def test_three_folders_that_are_restored_at_once_lose_no_write_in_silence(new_cluster):
+@slow
+def test_machines_that_are_restored_with_their_notes_lose_no_write_in_silence(new_cluster):
+    """They are then stopped and moved, which must not make them pass for the latest."""
     cluster = new_cluster()
-    _, newer = restore_at_once(cluster, 3)
-    assert not eventually(lambda: 404 in cluster.nodes[2].wrong_reads(newer), 60), "acknowledged objects read as absent"
+    each(Node.stop, cluster.nodes)
+    folders = [folder for node in cluster.nodes for folder in (node.dir, node.env["XDG_CACHE_HOME"])]
+    for folder in folders:
+        copy(folder, f"{folder}-backup")
+    each(Node.start, cluster.nodes)
+    need(eventually(cluster.is_whole, 60), "a restart")
+    newer = cluster.nodes[0].store("newer", 10, 1000)
+    each(Node.stop, cluster.nodes)
+    for folder in folders:
+        into_a_new_folder(f"{folder}-backup", folder)
+    for _ in range(2):
+        each(Node.start, cluster.nodes)
+        need(eventually(lambda: all(node.status() for node in cluster.nodes), 60), "all to start")
+        assert not eventually(lambda: 404 in cluster.nodes[2].wrong_reads(newer), 30), "objects read as absent"
+        each(Node.stop, cluster.nodes)
+        for node in cluster.nodes:
+            move_folder(node)

@@ -12,7 +12,7 @@ import pytest
 from harness import each, eventually, known_issue, need, slow, with_control
 from injector import findings, hold_the_same
 from power import LYING, SECTOR, cut_power, on_disks, power_on  # noqa: F401
-from steps import kill, run
+from steps import add_setting, kill, run
 
 
 class Members:
@@ -213,11 +213,18 @@ def test_a_disk_that_lies_about_its_syncs_brings_no_deleted_object_back(on_disks
     delete_on_a_lying_disk(on_disks, control, meets_lyon=False)
 
 
-def delete_on_a_lying_disk(on_disks, control, meets_lyon):
+@slow
+def test_a_lying_disk_brings_no_deleted_object_back_if_its_node_doubts_every_start(on_disks):
+    delete_on_a_lying_disk(on_disks, control=False, meets_lyon=False, doubts=True)
+
+
+def delete_on_a_lying_disk(on_disks, control, meets_lyon, doubts=False):
     """porto's disk keeps the deletions only in its cache, except in the control. gent is away during them.
     lyon is away afterwards, at once or when it has met porto again."""
     cluster = on_disks()
     lyon, gent, porto = cluster.nodes
+    if doubts:
+        add_setting(porto, "doubt_every_start = true")
     doomed = lyon.store("doomed", 30, 1000)
     need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
     gent.stop()

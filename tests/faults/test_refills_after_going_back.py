@@ -3,11 +3,10 @@
 import os
 
 import pytest
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 
 
 @slow
-@known_issue(576, "it counts as a copy")
 @with_control
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 def test_a_meta_that_was_refilled_after_going_back_is_no_copy_at_the_next_upgrade(new_cluster, monkeypatch, control):

@@ -180,11 +180,15 @@ def test_a_disk_image_that_is_rolled_back_is_exposed_by_the_node_that_remembers(
     roll_back_an_image(new_cluster, control, has_generation=False, meets_lyon=True)
 
 
-@slow
-@known_issue(25, "deleted objects")
 @with_control
 def test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back(new_cluster, control):
-    roll_back_an_image(new_cluster, control, has_generation=False)
+    roll_back_an_image(new_cluster, control, has_generation=False, is_whole_machine=False)
+
+
+@slow
+@pytest.mark.parametrize("doubts", [True, pytest.param(False, marks=known_issue(25, "deleted objects"))])
+def test_a_whole_machine_that_is_rolled_back_brings_no_deleted_object_back(new_cluster, doubts):
+    roll_back_an_image(new_cluster, control=False, has_generation=False, doubts=doubts)
 
 
 @slow
@@ -192,7 +196,7 @@ def test_a_virtual_machine_that_is_rolled_back_brings_no_deleted_object_back(new
     roll_back_an_image(new_cluster, control=False, has_generation=True)
 
 
-def roll_back_an_image(new_cluster, control, has_generation, meets_lyon=False):
+def roll_back_an_image(new_cluster, control, has_generation, meets_lyon=False, is_whole_machine=True, doubts=False):
     """porto's file system is put back from a snapshot, except in the control. gent is away from before the snapshot until
     after the deletions. lyon is away from then on, or once it has met porto again.
     This needs real root, for a loop device."""
@@ -212,6 +216,10 @@ def roll_back_an_image(new_cluster, control, has_generation, meets_lyon=False):
 
     porto.stop()
     generation = has_generation and show_a_generation(porto)
+    if is_whole_machine:
+        porto.env["XDG_CACHE_HOME"] = porto.dir / "cache"
+    if doubts:
+        add_setting(porto, "doubt_every_start = true")
     porto.dir.rename(folder)
     porto.dir.mkdir()
     run("mkfs.ext4", "-d", folder, image, "1G")
@@ -223,7 +231,14 @@ def roll_back_an_image(new_cluster, control, has_generation, meets_lyon=False):
         doomed = lyon.store("doomed", 30, 1000)
         time.sleep(3)
         gent.stop()
-        offline(lambda: run("cp", "--sparse=always", image, snapshot))
+        if doubts:  # After a restart it would wait for gent.
+            run("fsfreeze", "--freeze", porto.dir)
+            try:
+                run("cp", "--sparse=always", image, snapshot)
+            finally:
+                run("fsfreeze", "--unfreeze", porto.dir)
+        else:
+            offline(lambda: run("cp", "--sparse=always", image, snapshot))
         need(eventually(lambda: not porto.wrong_reads(doomed), 60), "porto to restart")
         need(set(each(lambda path: lyon.s3("DELETE", path).status, doomed)) == {204}, "its deletions to succeed")
         if not meets_lyon:

@@ -11,13 +11,14 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
-use cobble_admin::api::{Applied, Invitation, NewInvitation, NewKey, SecretKey};
+use cobble_admin::api::{Applied, ConfirmedFolder, Invitation, NewInvitation, NewKey, SecretKey};
 use console::style;
 
 use crate::{
     commands::spinner,
     folder::{Folder, write_private},
     init::Init,
+    lineage,
     serve::stop_requested,
 };
 
@@ -87,6 +88,10 @@ impl Dev {
         }
         nodes.wait_for("serve", |folder| {
             let serving = |client: cobble_admin::Client| {
+                // All nodes lie in one folder, so a copy of that has no newer replica to wait for.
+                if known > 0 && lineage::may_be_backup(&folder.meta()) {
+                    let _ = client.post::<ConfirmedFolder>("layout/confirm-folder", &());
+                }
                 client.is_healthy() && client.status().is_ok_and(|status| status.recovering_partitions == 0)
             };
             folder.client().is_ok_and(serving)

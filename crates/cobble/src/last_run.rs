@@ -9,7 +9,6 @@
 use std::{
     env, fs,
     io::ErrorKind,
-    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -48,7 +47,7 @@ impl Note {
     fn outdates(&self, file: &Path, record: &LineageRecord) -> bool {
         // A release that counts no turns keeps no notes either, so only the clock can say which ran last.
         let ran_unnoted = record.turn == 0
-            && fs::metadata(file).is_ok_and(|note| (note.mtime(), note.mtime_nsec() as u32) < record.written_at());
+            && fingerprint(file).is_ok_and(|(_, seconds, nanos)| (seconds, nanos) < record.written_at());
         (record.lineage != self.lineage || record.turn < self.turn) && !ran_unnoted
     }
 }
@@ -67,7 +66,7 @@ impl LastRun {
     /// Makes `meta/` count as a copy if a note outdates it. Call it before the rows are opened.
     pub fn find(folder: &Folder, node: NodeId, generation: Option<&str>) -> Result<Self> {
         let in_cache = cache_folder().map(|cache| cache.join(node.to_string()));
-        let notes: Vec<_> = [folder.path().join("last-run")].into_iter().chain(in_cache).collect();
+        let notes: Vec<_> = [folder.path().join("run-note")].into_iter().chain(in_cache).collect();
         let mut last = Self { meta: folder.meta(), notes, is_in_place: false, ended_with: None };
         let record = lineage::read(&last.meta).ok().flatten();
         let Some(record) = record.filter(|record| !record.is_rolled_back(generation)) else { return Ok(last) };
@@ -89,7 +88,7 @@ impl LastRun {
     pub fn vouches_for(&self, rows: &RocksStore) -> bool {
         let (store, commits) = rows.progress_at_opening();
         let has_all = self.ended_with.is_some_and(|last| store == last.0 && commits >= last.1);
-        has_all || self.is_in_place && !rows.was_put_back()
+        has_all || self.is_in_place && !rows.has_broken_claim()
     }
 
     /// Call it before the node answers anybody.
@@ -109,7 +108,8 @@ impl LastRun {
         for file in &self.notes {
             let write = || {
                 let anchor = anchor_of(file);
-                fs::remove_file(&anchor).or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
+                fs::remove_file(&anchor)
+                    .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
                 let end = ended_with.map(|rows| lineage::make_anchor(&anchor).map(|anchor| End { rows, anchor }));
                 write_checked(file, &Note { lineage, turn, end: end.transpose()? })
             };

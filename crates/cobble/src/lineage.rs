@@ -25,13 +25,18 @@ const ANCHOR: &str = "anchor.";
 const RECORD: &str = "lineage";
 /// For when the record is damaged. One that has been deleted means a copy.
 const SPARE: &str = "lineage-spare";
+/// An empty file. It outlasts restarts and moves, so that a backup does not come to pass for the last run's folder.
+const MAY_BE_BACKUP: &str = "may-be-backup";
 /// A start waits this long for read errors to pass. A copy counts nowhere while a site is away, which costs more.
 const PATIENCE: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Serialize, Deserialize)]
-struct LineageRecord {
-    lineage: u64,
+pub struct LineageRecord {
+    pub lineage: u64,
+    /// Counts the lineage's starts and stops from 1. Release 0.4 leaves it out.
+    #[serde(default)]
+    pub turn: u64,
     /// The name of the file.
     anchor: String,
     fingerprint: FileIdentity,
@@ -40,27 +45,44 @@ struct LineageRecord {
     generation: Option<String>,
 }
 
-/// The inode, and the time of change.
-type FileIdentity = (u64, i64, u32);
+impl LineageRecord {
+    pub fn is_in_place(&self, meta: &Path) -> io::Result<bool> {
+        let anchor = meta.join(&self.anchor);
+        Ok(anchor.try_exists()? && fingerprint(&anchor)? == self.fingerprint)
+    }
 
-fn fingerprint(file: &Path) -> io::Result<FileIdentity> {
+    pub fn is_rolled_back(&self, generation: Option<&str>) -> bool {
+        generation.zip(self.generation.as_deref()).is_some_and(|(now, then)| now != then)
+    }
+
+    /// In seconds and nanoseconds.
+    pub fn written_at(&self) -> (i64, u32) {
+        (self.fingerprint.1, self.fingerprint.2)
+    }
+}
+
+/// The inode, and the time of change.
+pub type FileIdentity = (u64, i64, u32);
+
+pub fn fingerprint(file: &Path) -> io::Result<FileIdentity> {
     let stat = statx(CWD, file, AtFlags::empty(), StatxFlags::INO | StatxFlags::CTIME)?;
     Ok((stat.stx_ino, stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec))
 }
 
-/// `None` unless the folder is known to be the one that was used last.
-fn recorded(meta: &Path) -> io::Result<Option<LineageRecord>> {
+pub fn make_anchor(file: &Path) -> io::Result<FileIdentity> {
+    File::create_new(file)?.sync_all()?;
+    fingerprint(file)
+}
+
+/// The record, even that of a copy.
+pub fn read(meta: &Path) -> io::Result<Option<LineageRecord>> {
     if !meta.join(RECORD).try_exists()? {
         return Ok(None);
     }
     let mut outcome = Ok(None);
     for name in [RECORD, SPARE] {
-        match try_read_checked::<LineageRecord>(&meta.join(name)) {
-            Ok(Some(record)) => {
-                let anchor = meta.join(&record.anchor);
-                let agrees = anchor.try_exists()? && fingerprint(&anchor)? == record.fingerprint;
-                return Ok(agrees.then_some(record));
-            }
+        match try_read_checked(&meta.join(name)) {
+            Ok(Some(record)) => return Ok(Some(record)),
             Ok(None) => {}
             Err(error) => outcome = Err(error),
         }
@@ -68,18 +90,26 @@ fn recorded(meta: &Path) -> io::Result<Option<LineageRecord>> {
     outcome
 }
 
-/// The lineage that the folder would keep. `None` if it is new, or a copy.
-pub fn kept(meta: &Path) -> io::Result<Option<u64>> {
-    Ok(recorded(meta)?.map(|record| record.lineage))
+/// `None` if the folder is new, or a copy.
+pub fn recorded(meta: &Path) -> io::Result<Option<LineageRecord>> {
+    let Some(record) = read(meta)? else { return Ok(None) };
+    Ok(record.is_in_place(meta)?.then_some(record))
 }
 
-/// The folder's lineage, which is new if the folder may be a copy. Then `if_copied` is done first, so that a crash
-/// cannot skip it.
+/// What a start makes of its folder.
+pub struct Start {
+    pub lineage: u64,
+    /// Whether it has become a copy for which nothing vouched, and has not counted since.
+    pub may_be_backup: bool,
+}
+
+/// The folder's lineage is new if it may be a copy. Then `if_copied` is done first, so that a crash cannot skip it.
 pub async fn at_start(
     meta: &Path,
     generation: Option<String>,
+    is_vouched_for: bool,
     if_copied: impl Future<Output = Result<()>>,
-) -> Result<u64> {
+) -> Result<Start> {
     let (began, mut found) = (Instant::now(), recorded(meta));
     if let Err(error) = &found {
         tracing::warn!(
@@ -91,16 +121,27 @@ pub async fn at_start(
         tokio::time::sleep(RETRY_PAUSE).await;
         found = recorded(meta);
     }
-    let is_rolled_back = |record: &LineageRecord| {
-        generation.as_ref().zip(record.generation.as_ref()).is_some_and(|(now, then)| now != then)
-    };
-    let kept = found.ok().flatten().filter(|record| !is_rolled_back(record));
+    let kept = found.ok().flatten().filter(|record| !record.is_rolled_back(generation.as_deref()));
+    let (lineage, turn) = kept.as_ref().map_or_else(|| (rand::random(), 0), |record| (record.lineage, record.turn));
     if kept.is_none() {
         if_copied.await?;
+        let flag = || File::create(meta.join(MAY_BE_BACKUP)).and_then(|_| File::open(meta)?.sync_all());
+        // Without a new record, the next start comes here again.
+        if !is_vouched_for && flag().is_err() {
+            return Ok(Start { lineage, may_be_backup: true });
+        }
     }
-    let lineage = kept.map_or_else(rand::random, |record| record.lineage);
-    renew(meta, lineage, generation);
-    Ok(lineage)
+    renew(meta, lineage, turn + 1, generation);
+    Ok(Start { lineage, may_be_backup: may_be_backup(meta) })
+}
+
+pub fn may_be_backup(meta: &Path) -> bool {
+    meta.join(MAY_BE_BACKUP).try_exists().unwrap_or(true)
+}
+
+/// Call it once no partition waits as a copy any more.
+pub fn clear_suspicion(meta: &Path) {
+    let _ = fs::remove_file(meta.join(MAY_BE_BACKUP)).and_then(|()| File::open(meta)?.sync_all());
 }
 
 /// Makes the folder count as a copy, also after a power cut and on a full disk.
@@ -113,28 +154,43 @@ pub fn end(meta: &Path) -> io::Result<()> {
 
 /// Any doubt is left to the next start, since a node may be stopping because its disk fails.
 pub fn at_stop(meta: &Path) {
-    recorded(meta).into_iter().flatten().for_each(|record| renew(meta, record.lineage, record.generation));
+    recorded(meta)
+        .into_iter()
+        .flatten()
+        .for_each(|record| renew(meta, record.lineage, record.turn + 1, record.generation));
 }
 
-fn renew(meta: &Path, lineage: u64, generation: Option<String>) {
-    if let Err(error) = record_anew(meta, lineage, generation) {
+fn renew(meta: &Path, lineage: u64, turn: u64, generation: Option<String>) {
+    if let Err(error) = record_anew(meta, lineage, turn, generation) {
         tracing::debug!("cannot make a new anchor in {}: {error:#}", meta.display());
     }
 }
 
-fn record_anew(meta: &Path, lineage: u64, generation: Option<String>) -> Result<()> {
+fn record_anew(meta: &Path, lineage: u64, turn: u64, generation: Option<String>) -> Result<()> {
     let names = fs::read_dir(meta)?.filter_map(|file| file.ok()?.file_name().into_string().ok());
     let earlier: Vec<String> = names.filter(|name| name.starts_with(ANCHOR)).collect();
     let anchor = format!("{ANCHOR}{:08x}", rand::random::<u32>());
-    File::create_new(meta.join(&anchor))?.sync_all()?;
-    let record = LineageRecord { lineage, fingerprint: fingerprint(&meta.join(&anchor))?, anchor, generation };
+    let record = LineageRecord { lineage, turn, fingerprint: make_anchor(&meta.join(&anchor))?, anchor, generation };
     [RECORD, SPARE].into_iter().try_for_each(|name| write_checked(&meta.join(name), &record))?;
     Ok(earlier.into_iter().try_for_each(|name| fs::remove_file(meta.join(name)))?)
 }
 
 #[cfg(test)]
 async fn plain_start(meta: &Path) -> u64 {
-    at_start(meta, None, async { Ok(()) }).await.unwrap()
+    at_start(meta, None, false, async { Ok(()) }).await.unwrap().lineage
+}
+
+#[tokio::test]
+async fn a_backup_stays_one_through_restarts_and_moves_until_it_has_counted() {
+    let meta = tempfile::tempdir().unwrap();
+    let vouched_start = async || at_start(meta.path(), None, true, async { Ok(()) }).await.unwrap();
+    plain_start(meta.path()).await;
+    assert!(vouched_start().await.may_be_backup);
+    end(meta.path()).unwrap();
+    assert!(vouched_start().await.may_be_backup);
+    clear_suspicion(meta.path());
+    end(meta.path()).unwrap();
+    assert!(!vouched_start().await.may_be_backup);
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ mod former;
 mod generation;
 mod init;
 mod join;
+mod last_run;
 mod lineage;
 mod logging;
 mod machine;

@@ -19,7 +19,8 @@ use tokio::{
 use crate::{
     folder::Folder,
     generation::Generation,
-    lineage,
+    last_run::LastRun,
+    lineage::{self, Start},
     machine::RealMachine,
     memory, meta_disk, panics, rot,
     runtime::{self, Nap},
@@ -32,6 +33,7 @@ const DRAIN_TIME: Duration = Duration::from_secs(5);
 const PEERS_PAUSE: Duration = Duration::from_millis(25);
 const LABEL_CHECK_EVERY: Duration = Duration::from_secs(1);
 const FOLDER_CHECK_EVERY: Duration = Duration::from_secs(1);
+const COPY_CHECK_EVERY: Duration = Duration::from_millis(200);
 /// Longer than a reboot.
 const DEFAULT_WEBHOOK_DELAY: Duration = Duration::from_secs(600);
 
@@ -89,20 +91,25 @@ impl Serve {
         let (key, way_in) = (folder.key()?, settings.way_in());
         meta_disk::require(folder)?;
         let (_claim, labelled_format) = folder.claim(&key, settings.tuning.newest_format())?;
-        meta_disk::doubt_if_exchanged(folder)?;
+        let meta = folder.meta();
+        let generation = Generation::new(meta.clone(), settings.generation_file.clone())?;
+        let last_run = LastRun::find(folder, key.id(), generation.digest().as_deref())?;
         let s3_port = listen(settings.s3_listen, "s3_listen")?;
         let admin_port = listen(settings.admin_listen, "admin_listen")?;
 
         let machine = RealMachine::open(folder, &settings, &key).await?;
         let trust_list = folder.trust_list()?;
-        let meta = folder.meta();
-        let generation = Generation::new(meta.clone(), settings.generation_file.clone())?;
-        let lineage = tokio::select! {
+        if settings.doubt_every_start {
+            lineage::end(&meta).with_context(|| format!("cannot write to {}", meta.display()))?;
+        }
+        let is_vouched_for = last_run.vouches_for(machine.rows());
+        let Start { lineage, may_be_backup } = tokio::select! {
             biased;
-            lineage = lineage::at_start(&meta, generation.digest(), machine.doubt_contents()) => lineage?,
+            start = lineage::at_start(&meta, generation.digest(), is_vouched_for, machine.doubt_contents()) => start?,
             () = stop.clone() => return Ok(()),
         };
-        meta_disk::note(folder, lineage);
+        meta_disk::note(folder);
+        last_run.note_start(lineage);
         if let Err(error) = generation.clone().watch() {
             tracing::debug!("cannot hear of snapshots: {error}");
         }
@@ -125,6 +132,10 @@ impl Serve {
             .with_context(|| format!("cannot start from {}", meta.display()))?;
         tokio::spawn(crate::spare_layout::keep_saved(folder.clone(), machine.host().store, cluster.clone()));
         tokio::spawn(rot::release_orphans(machine.clone(), cluster.clone()));
+        if !may_be_backup {
+            cluster.vouch_for_folder();
+        }
+        tokio::spawn(clear_suspicion(cluster.clone(), folder.clone()));
         tokio::spawn(keep_label(cluster.clone(), folder.clone(), labelled_format));
         let (disks, delay) = (machine.disks.clone(), settings.tuning.shrink_after);
         tokio::spawn(crate::share::follow_disks(cluster.clone(), disks, meta.join("share"), delay));
@@ -172,7 +183,14 @@ impl Serve {
         }
         futures::join!(cluster.announce_stop(), admin.save_history());
         machine.close().await;
+        if !cluster.may_wait_as_copy() {
+            lineage::clear_suspicion(&meta);
+        }
         lineage::at_stop(&meta);
+        // Until the switch, release 0.4 may run next, and would leave the note standing.
+        if cluster.format() >= Format::RELEASE_0_5 {
+            last_run.note_stop(machine.rows());
+        }
         tracing::info!("stopped");
         outcome
     }
@@ -226,6 +244,13 @@ async fn until_another_way_in(folder: &Folder, held: WayIn, cluster: &Cluster) {
         tokio::time::sleep(FOLDER_CHECK_EVERY).await;
     }
     std::future::pending().await
+}
+
+async fn clear_suspicion(cluster: Arc<Cluster>, folder: Folder) {
+    while cluster.may_wait_as_copy() {
+        tokio::time::sleep(COPY_CHECK_EVERY).await;
+    }
+    let _ = tokio::task::spawn_blocking(move || lineage::clear_suspicion(&folder.meta())).await;
 }
 
 /// Raises the folder's label to the format of its store.

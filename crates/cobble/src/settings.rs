@@ -41,6 +41,11 @@ pub struct Settings {
     /// at every boot, and each power cut would then look like a rollback. Set it where only a rollback changes it. See
     /// `journal/bug-25-rolled-back-image.md`.
     pub generation_file: Option<PathBuf>,
+    /// With it, the node hears both other replicas after every start, which exposes a disk that lies about its syncs or
+    /// a machine that is rolled back whole. It is off since a restart with a site away then stops the partitions that the
+    /// two share. Set it on such a machine. See `journal/bug-72-lying-disk.md`.
+    #[serde(default)]
+    pub doubt_every_start: bool,
     /// With one, operators are told when something needs a person. How much sooner they then act was not measured. It is
     /// off since only they can name an address, and each of its looks costs 51 kB between sites. Set it in any cluster
     /// that nobody watches. See `journal/operating.md`.

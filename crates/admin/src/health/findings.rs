@@ -102,7 +102,7 @@ impl Findings {
                 Severity::Critical,
                 "no_quorum",
                 format!("Requests fail in {} without a quorum.", counted(status.partitions.unavailable, "partition")),
-                "Bring back one of the missing nodes. If two nodes' folders were moved, or lost power on ZFS, run \
+                "Bring back one of the missing nodes. If two nodes' folders were only moved, and are no backups, run \
                  `cobble layout confirm-folder` on them. Only if two replicas are gone for good, \
                  run `cobble layout accept-loss`.",
             ),

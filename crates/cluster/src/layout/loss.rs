@@ -256,6 +256,16 @@ impl Cluster {
         Ok(self.table.confirm_folder().await?)
     }
 
+    /// Takes the machine's word that this folder is no backup, for as long as the node runs.
+    pub fn vouch_for_folder(&self) {
+        self.table.vouch_for_folder();
+    }
+
+    /// False once it is certain that no partition waits because this folder is a copy.
+    pub fn may_wait_as_copy(&self) -> bool {
+        self.table.may_wait_as_copy()
+    }
+
     /// Waits for names at which an accepted loss may have brought back a version whose blocks were let go.
     pub async fn due_for_review(&self) -> BTreeMap<PartitionId, Ranges> {
         let _ = self.table.replica.changes().wait_for(|state| state.due_for_review().next().is_some()).await;

@@ -50,7 +50,7 @@ enum Action {
     Apply(Consent),
     /// Let partitions that have lost two replicas for good go on with what is left
     AcceptLoss(Acceptance),
-    /// Say that this node's folder was only moved, and is no backup. That is needed if two were copied at once
+    /// Say that this node's folder was only moved, and is no backup. That can be needed if two were copied at once
     ConfirmFolder(Consent),
 }
 

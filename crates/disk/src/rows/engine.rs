@@ -20,7 +20,7 @@ use cobble_host::{
     Batch, DiskError,
     disk::{DiskFuture, LARGE_TABLE, LOST_TABLE},
 };
-use cobble_model::ranges::Ranges;
+use cobble_model::{id::short_hash, ranges::Ranges};
 use parking_lot::Mutex;
 use rust_rocksdb::{Cache, DB, FlushOptions, WriteBatch};
 use rustix::fs::{FallocateFlags, fallocate};
@@ -88,6 +88,10 @@ pub struct Engine {
     riders: Mutex<Vec<Rider>>,
     pub marks: Marks,
     pub was_put_back: bool,
+    /// It has lost power on ZFS, or is a backup from the last seconds before that.
+    pub may_lack_last_commits: bool,
+    /// A number that tells this store from any other, and how many commits it had when it was opened.
+    pub opened_at: (u64, u64),
     parity: Mutex<Parity>,
     /// How many large rows have been deleted since compaction last counted. An erased range counts as all.
     pub removed: AtomicU64,
@@ -135,10 +139,9 @@ impl Engine {
         let claim = last_claim(&db, &commits);
         // A store that has lost everything says so, and may show any old claim.
         let is_in_doubt = has_gap || has_lost_all || losses == ALL_KEYS.into();
-        let is_current = |claim: Claim| {
-            claim.holds_in(dir) && claim.is_known_to_be_last(dir, checkpoint.salt) && marks::receipts_follow(dir)
-        };
+        let is_current = |claim: Claim| claim.holds_in(dir) && claim.is_known_to_be_last(dir, checkpoint.salt);
         let was_put_back = !is_in_doubt && !claim.is_none_or(is_current);
+        let may_lack_last_commits = !is_in_doubt && claim.is_some() && !marks::receipts_follow(dir);
 
         let engine = Self {
             db,
@@ -156,6 +159,8 @@ impl Engine {
             riders: Mutex::default(),
             marks: Marks::open(dir, claim).map_err(file_error)?,
             was_put_back,
+            may_lack_last_commits,
+            opened_at: (short_hash(&[&checkpoint.salt.to_be_bytes()]), claim.map_or(0, |last| last.number + 1)),
             parity: Mutex::default(),
             removed: 0.into(),
             size: 0.into(),

@@ -226,6 +226,11 @@ impl Marks {
         disk.sync(page.len(), || mark.write(&page))
     }
 
+    /// How many commits have succeeded since the store was made.
+    pub fn commits(&self) -> u64 {
+        *self.next.lock()
+    }
+
     /// The commit with the claim has succeeded. After a failure the next one claims the same mark.
     pub fn advance(&self) {
         *self.next.lock() += 1;

@@ -92,7 +92,21 @@ impl RocksStore {
     /// Whether the rows may be in an earlier state than they have had, or were found in other files. The first commit
     /// erases the evidence.
     pub fn was_put_back(&self) -> bool {
+        self.engine.was_put_back || self.engine.may_lack_last_commits
+    }
+
+    /// The same, but for a reason that no power cut explains, even on ZFS.
+    pub fn has_broken_claim(&self) -> bool {
         self.engine.was_put_back
+    }
+
+    /// A number that tells this store and its copies from any other, and how many commits it holds.
+    pub fn progress(&self) -> (u64, u64) {
+        (self.engine.opened_at.0, self.engine.marks.commits())
+    }
+
+    pub fn progress_at_opening(&self) -> (u64, u64) {
+        self.engine.opened_at
     }
 
     /// Whether the index is damaged. That in time stops all commits, until the store is opened again and salvages it.

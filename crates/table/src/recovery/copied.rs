@@ -1,14 +1,14 @@
 //! A node whose folder is a copy: it was restored from a backup, or only moved.
 //!
-//! Invariant: a copy votes in a partition only after both other replicas have answered it, and beside just one other copy
-//! only on an operator's word.
+//! Invariant: a copy votes in a partition only after both other replicas have answered it, and one that may be a backup
+//! votes beside another copy only on an operator's word.
 //!
-//! The node cannot tell a stale copy from a current one, and the only peer that could tell may be away. So it joins
+//! The folder alone does not tell a stale copy from a current one, and the only peer that could tell may be away. So it joins
 //! each partition again, as an old disk does. Where it cannot, it votes as it is, once neither other replica remembers it at a
 //! later log position, and
 //!
 //! - both count, but one is damaged, and joining would spread that. Or
-//! - all three are copies, as after a power cut on ZFS, so that none can know better. Or
+//! - its machine shows that it is no backup: it was only moved, or lost power on ZFS. Or
 //! - an operator says that it is no backup. Two backups may both lack writes of which the third replica never heard.
 
 use std::{
@@ -22,7 +22,7 @@ use cobble_model::{
     mutation::{reached, rule},
     position::Memory,
 };
-use cobble_peers::rpc::{Call, Failure, Refusal, Router};
+use cobble_peers::rpc::{Call, Refusal, Router};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -52,24 +52,7 @@ impl Call for AskAboutCopy {
     type Reply = CopyEvidence;
 }
 
-/// The caller has seen all three replicas of these partitions wait as copies. The reply names those in which this one counts
-/// now.
-#[derive(Serialize, Deserialize)]
-struct AllAreCopies(BTreeSet<PartitionId>);
-
-impl Call for AllAreCopies {
-    const ID: u8 = 197;
-    type Reply = BTreeSet<PartitionId>;
-}
-
 pub(super) fn routes(router: &mut Router<Table>) {
-    router.on(|table, _, AllAreCopies(partitions)| async move {
-        let mut ties = ties(&table).await?;
-        ties.retain(|partition, _| partitions.contains(partition));
-        release(&table, ties).await?;
-        let state = table.replica.state();
-        Ok(partitions.into_iter().filter(|&partition| state.counts(partition)).collect())
-    });
     router.on(|table, from, AskAboutCopy| async move {
         let state = table.replica.state();
         let own = || state.own_partitions().map(|(partition, _)| partition);
@@ -113,9 +96,8 @@ fn waiting(state: &State) -> BTreeMap<PartitionId, Vec<NodeId>> {
 
 /// Lets those partitions count that cannot join, and need no operator.
 pub(super) async fn break_ties(table: Arc<Table>) {
-    let mut all_were_copies = BTreeSet::new();
-    while !waiting(&table.replica.state()).is_empty() && rule("copies_do_not_wait_for_each_other") {
-        if let Err(error) = release_unasked(&table, &mut all_were_copies).await {
+    while !waiting(&table.replica.state()).is_empty() {
+        if let Err(error) = release_unasked(&table).await {
             tracing::debug!("cannot let this copy count yet: {error}");
         }
         sleep(RETRY_PAUSE).await;
@@ -123,6 +105,25 @@ pub(super) async fn break_ties(table: Arc<Table>) {
 }
 
 impl Table {
+    /// False once it is certain that no partition waits because this folder is a copy.
+    pub fn may_wait_as_copy(&self) -> bool {
+        let state = self.replica.state();
+        !state.confirmed || !waiting(&state).is_empty()
+    }
+
+    /// Takes the machine's word that this folder is no backup, for as long as the node runs.
+    pub fn vouch_for_folder(self: &Arc<Self>) {
+        let table = self.clone();
+        self.peers.spawn(async move {
+            while table.may_wait_as_copy() && rule("copies_do_not_wait_for_each_other") {
+                if !waiting(&table.replica.state()).is_empty() {
+                    let _ = table.confirm_folder().await;
+                }
+                sleep(RETRY_PAUSE).await;
+            }
+        });
+    }
+
     /// Takes an operator's word that this folder is the one that the node last used. Returns in how many partitions it
     /// counts because of that, and in how many it still waits.
     pub async fn confirm_folder(self: &Arc<Self>) -> Result<(usize, usize), Refusal> {
@@ -132,45 +133,37 @@ impl Table {
     }
 }
 
-async fn release_unasked(table: &Arc<Table>, all_were_copies: &mut BTreeSet<PartitionId>) -> Result<(), Refusal> {
-    let (mut ties, state) = (ties(table).await?, table.replica.state());
-    let mut by_others = BTreeMap::<Vec<NodeId>, Vec<PartitionEpoch>>::new();
-    for (&partition, tie) in &ties {
+async fn release_unasked(table: &Arc<Table>) -> Result<(), Refusal> {
+    let mut ties = ties(table).await?;
+    if rule("backups_wait_for_an_operator") {
+        let due = beside_damage(table, &ties).await;
+        ties.retain(|partition, _| due.contains(partition));
+    }
+    release(table, ties).await.map(drop)
+}
+
+/// The partitions in which both other replicas count, and one of them is damaged.
+async fn beside_damage(table: &Arc<Table>, ties: &Ties) -> BTreeSet<PartitionId> {
+    let (state, mut by_others) = (table.replica.state(), BTreeMap::<&Vec<NodeId>, Vec<PartitionEpoch>>::new());
+    for (&partition, others) in ties {
         let since = state.placement(partition).map(|it| it.since).unwrap_or_default();
-        by_others.entry(tie.others.clone()).or_default().push(PartitionEpoch { partition, since });
+        by_others.entry(others).or_default().push(PartitionEpoch { partition, since });
     }
     let mut due = BTreeSet::new();
     for (others, some) in by_others {
         for (it, sources) in some.iter().zip(find_sources(table, others.clone(), &some).await) {
-            match sources.len() {
-                0 if ties[&it.partition].sources == 0 => _ = all_were_copies.insert(it.partition),
-                2 if sources.iter().any(|(_, status)| status.is_damaged) => _ = due.insert(it.partition),
-                _ => {}
-            }
-        }
-        let of_three: BTreeSet<_> =
-            some.iter().map(|it| it.partition).filter(|it| all_were_copies.contains(it)).collect();
-        // If this one went ahead alone, the other two would be left to an operator.
-        for node in others.into_iter().filter(|_| !of_three.is_empty()) {
-            match timeout(ASKING_LIMIT, table.peers.call(node, &AllAreCopies(of_three.clone()))).await {
-                Ok(Ok(counting)) => due.extend(&counting & &of_three),
-                Ok(Err(Failure::Refused(Refusal::UnknownCall(_)))) => due.extend(&of_three),
-                _ => {}
+            if sources.len() == 2 && sources.iter().any(|(_, status)| status.is_damaged) {
+                due.insert(it.partition);
             }
         }
     }
-    ties.retain(|partition, _| due.contains(partition) || !rule("two_copies_wait_for_an_operator"));
-    release(table, ties).await.map(drop)
+    due
 }
 
-/// A partition that this copy cannot join, and in which no replica shows it to be old.
-struct Tie {
-    others: Vec<NodeId>,
-    /// How many of them are neither copies nor damaged.
-    sources: usize,
-}
+/// The partitions that this copy cannot join, and in which no replica shows it to be old, each with its other replicas.
+type Ties = BTreeMap<PartitionId, Vec<NodeId>>;
 
-async fn ties(table: &Arc<Table>) -> Result<BTreeMap<PartitionId, Tie>, Refusal> {
+async fn ties(table: &Arc<Table>) -> Result<Ties, Refusal> {
     let mut asked_about = waiting(&table.replica.state());
     asked_about.retain(|_, others| others.iter().all(|&node| table.peers.is_up(node)));
     let witnesses: BTreeSet<NodeId> = asked_about.values().flatten().copied().collect();
@@ -182,16 +175,16 @@ async fn ties(table: &Arc<Table>) -> Result<BTreeMap<PartitionId, Tie>, Refusal>
     let tie = |(partition, others): (PartitionId, Vec<NodeId>)| {
         let all: Vec<&CopyEvidence> = others.iter().map(|node| heard.get(node)).collect::<Option<_>>()?;
         let sources = all.iter().filter(|testimony| !testimony.is_no_source.contains(&partition)).count();
-        (sources < 2).then_some((partition, Tie { others, sources }))
+        (sources < 2).then_some((partition, others))
     };
     Ok(asked_about.into_iter().filter_map(tie).collect())
 }
 
 /// Lets this copy count as it is. Returns in how many partitions.
-async fn release(table: &Table, ties: BTreeMap<PartitionId, Tie>) -> Result<usize, Refusal> {
+async fn release(table: &Table, ties: Ties) -> Result<usize, Refusal> {
     let release = move |txn: &mut Txn| {
         let mut due = waiting(txn.state());
-        due.retain(|it, others| txn.state().is_sound() && ties.get(it).is_some_and(|tie| tie.others == *others));
+        due.retain(|it, others| txn.state().is_sound() && ties.get(it).is_some_and(|tie| tie == others));
         for &partition in due.keys() {
             txn.change_partition(partition, |state| (state.joining, state.may_be_whole) = (false, false));
         }

@@ -1,5 +1,7 @@
 //! Folders that are copies, whether restored from a backup or only moved.
 
+use std::{cell::RefCell, collections::BTreeSet};
+
 use cobble_model::NodeId;
 use cobble_sim::{Setup, World, needs_rule};
 use futures::future::join_all;
@@ -70,17 +72,33 @@ fn a_restored_folder_is_exposed_although_its_witness_was_moved() {
     });
 }
 
-#[test]
-fn folders_that_are_moved_at_any_moments_under_load_lose_nothing() {
+async fn move_within_its_machine(w: &World, node: NodeId) {
+    w.move_folder(node);
+    w.restart(node).await;
+    let vouch = w.on(node, |cluster| async move {
+        cluster.vouch_for_folder();
+        Ok::<_, cobble_sim::Failure>(())
+    });
+    vouch.await.unwrap();
+}
+
+/// A folder that goes `to_other_machines` has nothing to vouch for it.
+fn move_folders_under_load(to_other_machines: bool) {
     for seed in 0..40 {
         Setup { seed, sites: 4, partitions: 4, ..Setup::default() }.run(async |w| {
             let pause = async || tokio::time::sleep(w.dice().millis(0..=1500)).await;
             let keys = ["a", "b", "c", "d", "e"];
+            let moved = RefCell::new(BTreeSet::new());
             let mover = async |node| {
                 for _ in 0..w.dice().within(0..=3) {
                     pause().await;
-                    w.move_folder(node);
-                    w.restart(node).await;
+                    moved.borrow_mut().insert(node);
+                    if to_other_machines {
+                        w.move_folder(node);
+                        w.restart(node).await;
+                    } else {
+                        move_within_its_machine(w, node).await;
+                    }
                 }
             };
             let member = async |key| {
@@ -96,9 +114,9 @@ fn folders_that_are_moved_at_any_moments_under_load_lose_nothing() {
             };
             tokio::join!(join_all(w.nodes().into_iter().map(mover)), join_all(keys.map(member)));
             w.heal().await;
-            w.wait(30).await;
-            for node in w.nodes() {
-                w.on(node, |cluster| async move { cluster.confirm_folder().await }).await.unwrap();
+            if to_other_machines {
+                w.wait(30).await;
+                confirm_where_two_wait(w, moved.take()).await;
             }
             w.recover().await;
             w.crash(w.nodes()[0]);
@@ -109,14 +127,40 @@ fn folders_that_are_moved_at_any_moments_under_load_lose_nothing() {
     }
 }
 
+/// As the guide says: only folders that were moved, and that wait in the same partition as another such.
+async fn confirm_where_two_wait(w: &World, moved: BTreeSet<NodeId>) {
+    let mut waiting = Vec::new();
+    for node in moved {
+        let partitions =
+            w.on(node, |cluster| async move { Ok::<_, cobble_sim::Failure>(cluster.not_counting()) }).await.unwrap();
+        waiting.push((node, BTreeSet::from_iter(partitions)));
+    }
+    for (node, own) in &waiting {
+        if waiting.iter().any(|(other, its)| other != node && !its.is_disjoint(own)) {
+            w.on(*node, |cluster| async move { cluster.confirm_folder().await }).await.unwrap();
+        }
+    }
+}
+
+#[test]
+fn folders_that_are_moved_at_any_moments_under_load_lose_nothing_and_need_no_command() {
+    move_folders_under_load(false);
+}
+
+#[test]
+fn folders_that_go_to_other_machines_under_load_need_a_command_only_where_two_meet() {
+    move_folders_under_load(true);
+}
+
 /// The replica that misses the write is cut off from before the backups, so it remembers nothing that they lack.
-async fn restore_backups_of_which_nobody_knows(w: &World) {
+async fn restore_backups_of_which_nobody_knows(w: &World, treat_the_third: impl AsyncFnOnce(NodeId)) {
     let [a, b, c] = w.replicas("k");
     w.isolate(&[c]);
     w.wait(10).await;
     let backups = [a, b].map(|node| (node, w.disk(node).image()));
     w.put(a, "k").await.unwrap();
     backups.into_iter().for_each(|(node, backup)| w.restore_files(node, backup));
+    treat_the_third(c).await;
     w.heal().await;
     w.wait(120).await;
     w.get(c, "k").await.unwrap_err();
@@ -124,8 +168,24 @@ async fn restore_backups_of_which_nobody_knows(w: &World) {
 
 #[test]
 fn two_restored_folders_do_not_vouch_for_each_other() {
-    needs_rule("two_copies_wait_for_an_operator", || {
-        three_sites().run(async |w| restore_backups_of_which_nobody_knows(w).await)
+    needs_rule("backups_wait_for_an_operator", || {
+        three_sites().run(async |w| restore_backups_of_which_nobody_knows(w, async |_| ()).await)
+    });
+}
+
+#[test]
+fn two_restored_folders_wait_beside_a_moved_one() {
+    needs_rule("backups_wait_for_an_operator", || {
+        three_sites().run(async |w| {
+            restore_backups_of_which_nobody_knows(w, async |third| move_within_its_machine(w, third).await).await
+        })
+    });
+}
+
+#[test]
+fn three_restored_folders_do_not_vouch_for_each_other() {
+    needs_rule("backups_wait_for_an_operator", || {
+        three_sites().run(async |w| restore_backups_of_which_nobody_knows(w, async |third| w.move_folder(third)).await)
     });
 }
 
@@ -136,7 +196,9 @@ fn three_folders_that_are_moved_at_once_need_no_command() {
             Setup { seed, ..three_sites() }.run(async |w| {
                 let value = w.put(w.nodes()[0], "k").await.unwrap();
                 w.nodes().into_iter().for_each(|node| w.move_folder(node));
-                w.heal().await;
+                for node in w.nodes() {
+                    move_within_its_machine(w, node).await;
+                }
                 w.recover().await;
                 assert_eq!(w.get(w.nodes()[1], "k").await.unwrap(), Some(value));
             });

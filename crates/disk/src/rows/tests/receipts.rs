@@ -116,8 +116,9 @@ fn on_zfs_a_backup_from_just_before_a_power_cut_is_noticed_and_a_crash_is_not() 
     rig.put([1]);
     let receipt = rig.dir.path().join("receipt-odd");
     let rig = rig.crash_and(|| ());
-    assert!(!rig.engine.was_put_back);
+    assert!(!rig.engine.was_put_back && !rig.engine.may_lack_last_commits);
     // Some file systems keep whole seconds.
     std::thread::sleep(Duration::from_millis(1100));
-    assert!(rig.crash_and(|| fs::write(&receipt, fs::read(&receipt).unwrap()).unwrap()).engine.was_put_back);
+    let rig = rig.crash_and(|| fs::write(&receipt, fs::read(&receipt).unwrap()).unwrap());
+    assert!(rig.engine.may_lack_last_commits && !rig.engine.was_put_back);
 }

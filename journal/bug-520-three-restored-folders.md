@@ -1,0 +1,33 @@
+# Bug 520: three restored folders lost writes with no warning
+
+**Found** by the model that mended [bug 314](bug-314-two-restored-folders.md). That fix let three copies release each other, for the sake of a power cut on ZFS, and made two wait even if they were only moved.
+[Bug 577](bug-577-backups-beside-a-moved-folder.md) and [bug 575](bug-575-copies-amid-an-upgrade.md) came from the same rule.
+
+**The cause.** The number of copies says nothing about whether one is a backup. Nor can the folder say it: a move and a restore may leave the same bytes.
+
+**The fix** is one rule. A copy that cannot join counts as it is only if somebody vouches that it is no backup, and neither other replica remembers more. The machine vouches where it can (`cobble/src/last_run.rs`), and otherwise an operator must.
+
+| What a start finds | Who vouches |
+|---|---|
+| The anchor and the marks are untouched, and only the receipts' times are off, as after a power cut on ZFS | The machine |
+| The folder was copied or given a new owner. A note outside it says that the last run ended with this very record and these rows | The machine |
+| The note tells of a later start or stop | Only an operator. The folder counts as a copy even if it looks untouched |
+| There is no note, or it was restored too, or the last run crashed | Only an operator |
+
+The suspicion is kept in `meta/may-be-backup` until no partition waits. Otherwise a stop and a move would turn a backup into the last run's folder. The call by which three copies agreed is gone, so no protocol was added.
+
+| Option | What is wrong with it |
+|---|---|
+| Make all copies wait | ZFS would need a person after a blackout |
+| Believe peers that saw the node stop | Two nodes that are cut off together can start again unseen, and take writes |
+| Compare inode and time of birth, to excuse `chown -R` | A backup made of hard links keeps both |
+| Note every commit, to excuse a move after a crash | Each commit would wait for a second disk |
+| Let three go on if no machine has a note | That is just what a restore onto new machines looks like |
+
+**Tests.** `three_restored_folders_do_not_vouch_for_each_other`, `two_restored_folders_wait_beside_a_moved_one`, the two scenarios of moves under load, and `tests/faults/test_copies.py`.
+`tests/test_stored_data.py` unpacks whole clusters from archives, which is this very case, and so now gives the command.
+
+**Cost.** Three folders that go to new machines at once need a command, and two that move within theirs no longer do. Each start and stop syncs a few small files, one of them outside the node's folder.
+Release 0.4 keeps no note, so none vouches before the switch.
+
+**What it cannot see.** A run that could not reach the note, as on another machine, followed by a restore of the backup from just before that run. On ZFS, a backup from the last 5 s before a power cut. Either loses a write only if a second replica is restored too, and no node remembers more.
