@@ -7,8 +7,11 @@
 **Cause.** By reading: the join fails for want of room, so the move never ends, and no replica frees a block during a move (`crates/blocks/src/store/duty.rs`).
 A full node is neither silent nor hung, so nothing redirects the move.
 
-**It is open,** and no fix was tried.
+**Fix.** The old replicas free blocks during a move. Each has every reference that was acknowledged to it, which is all that freeing asks. One field had stood both for that and for
+"may report the move complete". Watermarks stand still in a move, so recent objects also need the [restamping](bug-432-two-full-nodes.md).
 
-**A possible fix.** Treat a learner that stays full as a silent one, or let owners free blocks during a move. Mind [bug 560](bug-560-full-node-never-returns.md).
+**Not chosen.** Treating the learner as silent would give its partitions back to their owners, but only after 15 minutes, and would call a node absent that answers.
 
-**Test.** `test_a_full_node_that_is_joining_keeps_no_other_from_freeing_blocks` in `tests/faults/test_room_for_full_nodes.py`, which is expected to fail.
+**Cost.** None. The move itself still waits until the learner has room or is removed, and tombstones stay until then.
+
+**Tests.** `a_learner_that_has_no_room_to_join_keeps_no_owner_from_freeing`, and on real nodes `test_a_full_node_that_is_joining_keeps_no_other_from_freeing_blocks`.

@@ -7,8 +7,8 @@ and all three nodes held every deleted block.
 
 **Cause.** By reading: the join needs room for every entry, and a joining node frees no block. The others release no reference, since `prove_dead` in `crates/blocks/src/gc.rs` waits for the third replica.
 
-**It is open,** and no fix was tried.
+**Fix.** As for [bug 560](bug-560-full-node-never-returns.md). Besides, a replica that has forgotten and is full holds up no release. The proof is a quorum's as ever, and so that of the other two.
 
-**A possible fix.** As for [bug 560](bug-560-full-node-never-returns.md). Besides, `prove_dead` must pass over a third replica that has forgotten, and a join must go on to take tombstones when a page does not fit.
+**Cost.** If both of those are lost before it has refilled, and the loss is accepted, a deleted object that it had pulled can return without its bytes.
 
-**Test.** `test_a_full_node_that_refills_its_entries_gets_room_by_deletions` in `tests/faults/test_room_for_full_nodes.py`, which is expected to fail.
+**Tests.** `a_replica_that_has_no_room_to_refill_gets_it_by_a_deletion`, and on real nodes `test_a_full_node_that_refills_its_entries_gets_room_by_deletions`.

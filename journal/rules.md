@@ -347,6 +347,10 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Reads leave a full node its reserve | `write_back_spares_a_full_replica`, `reserve_has_a_floor` | those of reads in `room.rs` |
 | A full replica stops no collection | `laggard_is_pulled_from_in_the_end`, `pull_goes_on_without_room`, `full_replica_takes_a_successor`, `full_replica_awaits_no_version` | those in `blocks/full_replicas.rs` |
 | A replica that is back has time to begin catching up | `laggard_has_time_to_begin` | `nobody_pulls_old_entries_from_a_replica_that_takes_a_moment_to_resume` |
+| Rows that free nothing leave the reserve to deletions | `rows_that_free_nothing_are_rationed`, `deletion_insists`, `full_replicas_third_is_walked` | those in `room.rs`, `blocks/full_replicas.rs` and `versions/full_disks.rs` |
+| A full node gets room in every state | `stalled_claim_is_restamped`, `full_node_frees_spares`, `owner_frees_during_a_move`, `full_joiner_abstains`, `mending_needs_no_room` | those in `blocks/full_replicas.rs` |
+| Making room loses nothing | `held_watermark_is_not_stalled`, `freeing_asks_a_quorum`, `promotion_needs_no_room` | those in `versions/full_disks.rs` |
+| A deleted bucket's uploads go before its record | `new_bucket_clears_the_last` | `a_bucket_that_is_made_again_first_clears_the_uploads_that_the_deletion_has_left` |
 | Deletions get a move out of a lack of room | `move_needs_room`, `move_passes_the_capacity`, `full_replica_lets_a_shard_go`, `stalled_move_erases_what_is_deleted`, `deletion_copies_without_room` | those in `versions/full_disks.rs` |
 | But a copied entry stays in the old set | `only_deleted_keys_are_erased_early` | the model `every_rule_of_a_shard_move_is_needed` |
 | Also through restarts | `floor_outlasts_a_restart` | `restarts_do_not_lower_that_floor` |

@@ -125,7 +125,6 @@ def test_a_policy_that_several_workers_put_at_once_counts_once(new_cluster, cont
 
 @slow
 @pytest.mark.timeout(2400)
-@known_issue(416, "MB stay")
 @with_control
 def test_the_parts_of_a_deleted_bucket_are_freed_although_its_name_is_used_again(new_cluster, control):
     """A bucket has an unfinished upload. Its gateway is killed just after the deletion took effect, a minute before the

@@ -6,7 +6,7 @@ import threading
 import time
 from contextlib import contextmanager, suppress
 
-from harness import known_issue, slow, with_control
+from harness import slow, with_control
 from steps import MB
 
 
@@ -31,7 +31,6 @@ def kept_full(folder):
 
 
 @slow
-@known_issue(199, "cobble.toml: No space left", by_chance=True)
 @with_control
 def test_a_disk_can_be_added_to_a_node_that_another_program_has_filled(new_cluster, control):
     """In the control, that program fills another node."""

@@ -4,12 +4,11 @@ import os
 import shutil
 import time
 
-from harness import each, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from steps import MB, done, failures
 
 
 @slow
-@known_issue(156, r"deletions failed with \{50", by_chance=True)
 @with_control
 def test_deleting_a_large_bucket_leaves_full_nodes_room_to_delete(new_cluster, control):
     """Its objects are tiny and have long names, so their tombstones outweigh them. The control keeps the bucket."""
@@ -29,3 +28,6 @@ def test_deleting_a_large_bucket_leaves_full_nodes_room_to_delete(new_cluster, c
     failed = failures(each(lambda path: lyon.s3("DELETE", path, key=neighbour), notes))
     free = [shutil.disk_usage(node.dir).free for node in cluster.nodes]
     assert not failed, f"deletions failed with {failed}, and {free} bytes are free"
+    for node in cluster.nodes:
+        (node.dir / "hog").unlink()
+    assert control or eventually(lambda: lyon.s3("HEAD", "/photos").status == 404, 300), "the bucket is still there"

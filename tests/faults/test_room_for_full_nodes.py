@@ -52,11 +52,10 @@ def fill_with(node, prefix, size, at_once):
 
 
 @slow
-@known_issue(432, "partitions still move", by_chance=True)
 @with_control
 def test_a_new_node_gives_room_to_two_full_ones(new_cluster, control):
     """gent and porto are full, and members go on trying to upload, except in the control. The operator adds a large
-    node in a fourth site, which is to take half of what those two hold. Members then upload a little more."""
+    node in a fourth site, which is to take half of what those two hold. Members at once upload a little more."""
     cluster = new_cluster(capacity="40MB", partitions=8, tuning=QUICK_COLLECTION)
     lyon, gent, porto = cluster.nodes
     set_capacity(lyon, "400MB")
@@ -68,18 +67,17 @@ def test_a_new_node_gives_room_to_two_full_ones(new_cluster, control):
         objects |= lyon.store(f"photo{len(objects)}-", 1, 1_000_000)
         need(eventually(lambda: min(map(len, map(entries, (gent, porto)))) == len(objects), 10), "three copies")
     time.sleep(3)
+    # Less than a whole block goes to the gateway's own site first, so each leaves one that the full nodes lack.
     refused = failures(
-        each(lambda number: lyon.s3("PUT", f"/photos/more{number}", os.urandom(MIB)), range(0 if control else 80))
+        each(lambda number: lyon.s3("PUT", f"/photos/more{number}", os.urandom(MB)), range(0 if control else 80))
     )
     need(control or refused == {507: 80}, f"uploads to be refused, and got {refused}")
     time.sleep(2)
     need(lyon.cli("layout", "apply", "--yes"), "the new layout")
-    need(
-        eventually(lambda: lyon.s3("PUT", "/photos/probe", os.urandom(MIB)).status == 200, 30),
-        "uploads to be taken again",
-    )
-    time.sleep(3)
-    objects |= lyon.store("later", 80, 30_000)
+    # So they still lack a block in every partition once those are collected.
+    later = {f"/photos/later{number}": os.urandom(100_000) for number in range(0 if control else 80)}
+    each(lambda path: need(eventually(lambda: lyon.s3("PUT", path, later[path]).status == 200, 30), "uploads"), later)
+    objects |= later
     is_done = eventually(lambda: lyon.status()["moving_partitions"] == 0 and cluster.is_whole(), 75)
     assert is_done, (
         f"after 75 s {lyon.status()['moving_partitions']} of 8 partitions still move, and the nodes keep "
@@ -90,7 +88,6 @@ def test_a_new_node_gives_room_to_two_full_ones(new_cluster, control):
 
 
 @slow
-@known_issue(432, "after every large object was deleted")
 @with_control
 def test_a_cluster_with_two_full_nodes_frees_the_upload_that_filled_it(new_cluster, control):
     """Large objects fill the two smaller nodes, and small ones are then refused too. All large ones are deleted at
@@ -136,7 +133,6 @@ def fill_porto(cluster):
 
 
 @slow
-@known_issue(431, "after all 84 MB of blocks were deleted")
 @with_control
 @pytest.mark.parametrize("rows", ["promises", "references"])
 def test_uploads_that_a_full_node_refuses_leave_it_room_to_delete(new_cluster, rows, control):
@@ -168,11 +164,12 @@ def test_uploads_that_a_full_node_refuses_leave_it_room_to_delete(new_cluster, r
 
 
 @slow
-@known_issue(435, "porto still has no sound copy")
 @with_control
-def test_a_full_node_mends_a_flipped_bit(new_cluster, control):
+@pytest.mark.parametrize("limit", ["capacity", pytest.param("disk", marks=known_issue(435, "has no sound copy"))])
+def test_a_full_node_mends_a_flipped_bit(new_cluster, limit, control):
     """Large objects fill the cluster, which the control stops short of. One bit of one of them flips on porto."""
-    cluster = new_cluster(capacity="60MB" if control else "30MB", tuning='block_scrub_interval = "5s"')
+    size = {"capacity": ("30MB", "60MB"), "disk": ("80m", "300m")}[limit][control]
+    cluster = new_cluster(**{limit: size}, tuning='block_scrub_interval = "5s"')
     lyon, _, porto = cluster.nodes
     (body,) = lyon.store("photo", 1, 500_000).values()
     need(eventually(lambda: hold_the_same(cluster.nodes), 30), "three copies")
@@ -187,7 +184,6 @@ def test_a_full_node_mends_a_flipped_bit(new_cluster, control):
 
 
 @slow
-@known_issue(435, "the deletion got")
 @with_control
 def test_a_current_version_is_deleted_with_one_node_full_and_a_site_away(new_cluster, control):
     """porto has no room for the blocks of two versions, except in the control. gent is away."""
@@ -207,7 +203,6 @@ def test_a_current_version_is_deleted_with_one_node_full_and_a_site_away(new_clu
 
 
 @slow
-@known_issue(560, "MB of blocks left")
 @with_control
 def test_a_full_node_that_had_stand_ins_frees_deleted_objects_and_returns(new_cluster, control):
     """Graz's disk is full of photos. It is off until it has stand-ins, and misses more notes than it has room for. It
@@ -240,7 +235,6 @@ def change_layout(operator, action, node):
 
 
 @slow
-@known_issue(561, "MB left of 60")
 @with_control
 def test_a_full_node_that_is_joining_keeps_no_other_from_freeing_blocks(new_cluster, control):
     """Graz comes into the layout with a disk that is full. Members delete all their photos. In the control its disk
@@ -266,7 +260,6 @@ def test_a_full_node_that_is_joining_keeps_no_other_from_freeing_blocks(new_clus
 
 
 @slow
-@known_issue(562, "MB left of 100")
 @with_control
 def test_a_full_node_that_refills_its_entries_gets_room_by_deletions(new_cluster, control):
     """Porto is full, and has missed notes for that. It starts with an empty `meta/`, but not in the control. Members

@@ -67,7 +67,6 @@ def test_an_add_only_put_is_answered_although_the_owner_deletes_its_key(new_clus
 
 
 @slow
-@known_issue(465, "the writes got", by_chance=True)
 @with_control
 def test_short_writes_survive_the_loss_of_a_site_beside_a_node_that_takes_no_blocks(new_cluster, control):
     """One node in gent is full, except in the control. lyon stands still for 4 s amid versioned PUTs of one block, and

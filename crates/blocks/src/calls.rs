@@ -4,7 +4,7 @@ use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::Class;
-use cobble_model::{BlockRef, NodeId, mutation::Limit, reference::Claim};
+use cobble_model::{BlockHash, BlockRef, NodeId, mutation::Limit, reference::Claim};
 use cobble_peers::rpc::Call;
 use cobble_table::replica::calls::{At, FastWrite, FastWriteVote, PartitionEpoch, QuorumRequest, Voted};
 use serde::{Deserialize, Serialize};
@@ -188,5 +188,19 @@ impl QuorumRequest for RuleOutClaims {
     /// That replica may be full, and never able to tell.
     fn calls_for_every_answer(&self, answer: &Vec<bool>) -> bool {
         answer.contains(&false)
+    }
+}
+
+/// Asks a replica to vote on which of these blocks of one partition have a live reference. Since `Format::RELEASE_0_5`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskIfReferenced(pub Vec<BlockHash>);
+
+impl QuorumRequest for AskIfReferenced {
+    const ID: u8 = 216;
+    type Answer = Vec<bool>;
+
+    /// That replica may only have missed the release.
+    fn calls_for_every_answer(&self, answer: &Vec<bool>) -> bool {
+        answer.contains(&true)
     }
 }

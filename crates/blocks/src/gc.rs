@@ -4,7 +4,7 @@
 //! A block's replicas need not be told that an object has gone, so nothing can be lost on the way. Each of the three walks
 //! a third of the references that are past their deadlines, and asks one replica of each object about them, many at a
 //! time. Only for those that look dead does it gather the proof, from a quorum. It then writes the tombstone to its own
-//! disk, and repair spreads it. While one of the three is away, the next walks its third too.
+//! disk, and repair spreads it. While one of the three is away or full, the next walks its third too.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -34,6 +34,7 @@ use tokio::time::sleep;
 use crate::{
     Blocks,
     calls::{MAX_BATCH, RuleOutClaims, ScreenClaims},
+    full_replicas::FullNodes,
     store::replaced::{Hint, hint},
 };
 
@@ -132,20 +133,21 @@ impl Blocks {
         // A node that restarts every day must not walk the same first partitions every day.
         let mut partitions: Vec<_> = (0..self.table.partitions()).map(PartitionId).collect();
         partitions.rotate_left((self.peers.random() % u64::from(self.table.partitions())) as usize);
-        let mut overdue = Vec::new();
+        let (mut overdue, full) = (Vec::new(), &mut FullNodes::default());
         for partition in partitions {
             let mut from = Some(Bytes::new());
             while let Some(start) = from.take() {
-                match self.overdue_references(partition, &start, &mut wanted, &mut overdue).await {
+                match self.overdue_references(partition, &start, &mut wanted, full, &mut overdue).await {
                     Ok(next) => from = next,
                     Err(error) => tracing::warn!("cannot read the references of partition {}: {error}", partition.0),
                 }
                 if overdue.len() >= MAX_IN_SWEEP.get() {
-                    sleep(time_per_live * self.release_dead(std::mem::take(&mut overdue), uncollected).await).await;
+                    sleep(time_per_live * self.check_references(std::mem::take(&mut overdue), full, uncollected).await)
+                        .await;
                 }
             }
         }
-        sleep(time_per_live * self.release_dead(overdue, uncollected).await).await;
+        sleep(time_per_live * self.check_references(overdue, full, uncollected).await).await;
     }
 
     /// Which third of the uploads is this node's to see to, if it is a replica.
@@ -154,25 +156,42 @@ impl Blocks {
         replicas.iter().position(|&node| node == self.peers.id()).map(|share| share as u64)
     }
 
+    /// This node's `own` third, and those before it whose replicas cannot see to them. A full one lacks references.
+    async fn shares_to_walk(self: &Arc<Self>, partition: PartitionId, own: u64, full: &mut FullNodes) -> Vec<u64> {
+        let mut shares = vec![own];
+        let Some(replicas) = self.table.layout().and_then(|it| Some(it.placement(partition)?.replicas)) else {
+            return shares;
+        };
+        for other in [(own + 2) % 3, (own + 1) % 3] {
+            let node = replicas[other as usize];
+            let is_away = self.peers.is_away(node) && mutation::rule("absent_replicas_third_is_walked");
+            if !(is_away || full.contains(self, node).await && mutation::rule("full_replicas_third_is_walked")) {
+                break;
+            }
+            shares.push(other);
+        }
+        shares
+    }
+
     /// Adds this replica's share of one page of references to `overdue`, and returns where the next page starts.
     async fn overdue_references(
-        &self,
+        self: &Arc<Self>,
         partition: PartitionId,
         from: &[u8],
         wanted: &mut impl FnMut(UploadId) -> bool,
+        full: &mut FullNodes,
         overdue: &mut Vec<Reference>,
     ) -> Result<Option<Bytes>, DiskError> {
         let Some(share) = self.share_in(partition) else { return Ok(None) };
         let (store, running) = (&*self.table.replica.store.background(), self.running_deadlines());
         let page = rows::scan_heads(store, partition, from, &[Kind::REFERENCE.0], PAGE.get()).await?;
         let next = page.last().filter(|_| page.len() == PAGE.get()).map(|(name, _)| rows::successor(name));
-        let is_away = |&other: &u64| {
-            let replica = self.table.layout().and_then(|it| Some(it.placement(partition)?.replicas[other as usize]));
-            replica.is_some_and(|node| self.peers.is_away(node)) && mutation::rule("absent_replicas_third_is_walked")
-        };
-        let shares = [Some(share), Some((share + 2) % 3).filter(is_away)];
+        if page.is_empty() {
+            return Ok(None);
+        }
+        let shares = self.shares_to_walk(partition, share, full).await;
         let mut is_due = |(upload, deadline): (UploadId, _)| {
-            shares.contains(&Some(upload.0 % 3)) && wanted(upload) && !running.contains(&deadline)
+            shares.contains(&(upload.0 % 3)) && wanted(upload) && !running.contains(&deadline)
         };
         let live = page.into_iter().filter(|(_, head)| head.head.is_some());
         let mut due: Vec<_> = live.map(|(name, head)| (Key { partition, name }, head.stamp)).collect();
@@ -190,9 +209,24 @@ impl Blocks {
         Ok(next)
     }
 
-    /// Releases those of the references that a quorum proves dead. Returns how many stay.
-    async fn release_dead(self: &Arc<Self>, references: Vec<Reference>, uncollected: &AtomicU64) -> u32 {
+    /// Releases the dead ones among the references. Returns how many stay.
+    async fn check_references(
+        self: &Arc<Self>,
+        mut references: Vec<Reference>,
+        full: &mut FullNodes,
+        uncollected: &AtomicU64,
+    ) -> u32 {
         let count = references.len();
+        let released = self.release_dead(references.clone(), uncollected).await;
+        references.retain(|reference| !released.contains(&reference.key()));
+        let restamped = self.restamp_stalled(references, full).await;
+        let released = released.len() + self.release_dead(restamped, uncollected).await.len();
+        self.backlog.count(|totals| totals.references_checked += count as u64);
+        (count - released) as u32
+    }
+
+    /// Releases those of the references that a quorum proves dead, and returns their keys.
+    async fn release_dead(self: &Arc<Self>, references: Vec<Reference>, uncollected: &AtomicU64) -> BTreeSet<Key> {
         let by_node = batches(references, |reference| self.nearest_replica(reference.claim.object.partition));
         let screened = stream::iter(by_node).map(|(node, batch)| self.screen(node, batch)).buffer_unordered(MAX_CALLS);
         let by_partition = batches(screened.concat().await, |reference| Some(reference.claim.object.partition));
@@ -202,8 +236,7 @@ impl Blocks {
         for batch in dead.chunks(MAX_BATCH.get()) {
             self.release(batch.iter().map(Reference::key).collect()).await;
         }
-        self.backlog.count(|totals| totals.references_checked += count as u64);
-        (count - dead.len()) as u32
+        dead.iter().map(Reference::key).collect()
     }
 
     fn nearest_replica(&self, partition: PartitionId) -> Option<NodeId> {

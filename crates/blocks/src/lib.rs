@@ -9,11 +9,13 @@
 //! 2. `transfer` moves one block between two nodes.
 //! 3. `read` gets a block from the nearest holder, through a cache that its site shares.
 //! 4. `write` runs an [`Upload`].
-//! 5. `resync` fetches what a replica lacks and frees what it does not need, and `gc` releases dead references.
+//! 5. `resync` fetches what a replica lacks and frees what it does not need, and `gc` releases dead references, also beside
+//!    `full_replicas`.
 //! 6. `serve` answers other nodes.
 
 mod calls;
 mod claimed;
+mod full_replicas;
 mod gc;
 mod read;
 mod resync;
@@ -97,6 +99,7 @@ impl Blocks {
         self.peers.spawn(resync::fetch::third_copies(self.clone()));
         self.peers.spawn(resync::fetch::missing_blocks(self.clone()));
         self.peers.spawn(resync::strays::run(self.clone()));
+        self.peers.spawn(resync::spares::run(self.clone()));
         self.peers.spawn(resync::marks::run(self.clone()));
         self.peers.spawn(resync::rebuilding::run(self.clone()));
         self.peers.spawn(gc::run(self.clone()));

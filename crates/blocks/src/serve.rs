@@ -12,7 +12,7 @@ use cobble_model::{
 };
 use cobble_peers::rpc::{Refusal, Router};
 use cobble_table::replica::{
-    SyncPriority, Txn,
+    Rank, SyncPriority, Txn,
     calls::{At, PartitionEpoch, Voted},
     rows,
     swap::promised,
@@ -45,6 +45,7 @@ pub fn routes(router: &mut Router<Blocks>) {
     });
     router.on(screen);
     router.on(rule_out);
+    router.on(crate::resync::audit::vote_on_references);
     router.on(crate::claimed::answer);
 }
 
@@ -99,11 +100,13 @@ async fn store(blocks: &Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Resu
     let _turn = blocks.holdings.take_permit(stored.len())?;
     blocks.table.reach_epoch(gateway, partition_epoch.since).await;
     blocks.table.replica.state().admit(partition_epoch)?;
+    let reference = Reference { block, claim };
+    blocks.admit_reference(&reference, Rank::New).await?;
     let verified = blocks.verify_block(block.hash, stored).await;
     let verified = verified.ok_or_else(|| Refusal::Denied("the block does not match its hash".into()))?;
     let _pin = blocks.holdings.pin(block.hash).await;
     blocks.keep_block(block.partition, &verified).await?;
-    blocks.vote_for_reference(gateway, (partition_epoch, SyncPriority::Now), Reference { block, claim }, time).await
+    blocks.vote_for_reference(gateway, (partition_epoch, SyncPriority::Now), reference, time).await
 }
 
 async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Option<Bytes>, Refusal> {
@@ -117,9 +120,10 @@ async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Op
 async fn hint(blocks: Arc<Blocks>, gateway: NodeId, at: At<HintBlock>) -> Result<Voted<Condition>, Refusal> {
     let At(partition_epoch, HintBlock { block, claim, time, sources }) = at;
     require(block.partition == partition_epoch.partition && sources.len() <= MAX_BATCH.get())?;
-    let mut vote = blocks
-        .vote_for_reference(gateway, (partition_epoch, SyncPriority::Soon), Reference { block, claim }, time)
-        .await?;
+    // Without sources it is for a version that takes another place, as when the one above it is deleted.
+    let (reference, rank) = (Reference { block, claim }, if sources.is_empty() { Rank::Deletion } else { Rank::New });
+    blocks.admit_reference(&reference, rank).await?;
+    let mut vote = blocks.vote_for_reference(gateway, (partition_epoch, SyncPriority::Soon), reference, time).await?;
     // A node that only ever makes third copies has no other occasion to tell that its disk is slow.
     if vote.disk.spent() >= SLOW_DISK && mutation::rule("third_copy_reports_a_slow_disk") {
         blocks.holdings.note_disk_time(vote.disk.spent());
@@ -144,10 +148,13 @@ async fn adopt(blocks: Arc<Blocks>, gateway: NodeId, call: AdoptBlocks) -> Resul
     for (_, block) in &refs {
         pins.push(blocks.holdings.pin(block.hash).await);
     }
-    let held = join_all(refs.iter().map(|(_, block)| blocks.holds(block))).await;
+    let mut held = join_all(refs.iter().map(|(_, block)| blocks.holds(block))).await;
     let reference = |block| Reference { block, claim: claim.clone() };
     let references: Vec<_> =
         refs.into_iter().map(|(partition_epoch, block)| (partition_epoch, reference(block))).collect();
+    for ((_, reference), held) in references.iter().zip(&mut held) {
+        *held = *held && blocks.admit_reference(reference, Rank::Successor).await.is_ok();
+    }
     let keys = references.iter().map(|(_, reference)| reference.key()).collect();
     let change = move |txn: &mut Txn| {
         let vote = |((partition_epoch, reference), held): (&(PartitionEpoch, Reference), bool)| {
@@ -214,7 +221,11 @@ async fn screen(blocks: Arc<Blocks>, _: NodeId, ScreenClaims(claims): ScreenClai
     };
     let mut verdicts =
         ruled_out(&*blocks.table.replica.store.background(), state.id, &known, resolved).await?.into_iter();
-    Ok(claims.iter().map(|claim| is_known(claim) && verdicts.next() == Some(true)).collect())
+    // One that has no room to finish its join gets none before these very blocks are freed.
+    let abstains = |claim: &Claim| {
+        is_full && state.partition(claim.object.partition).joining && mutation::rule("full_joiner_abstains")
+    };
+    Ok(claims.iter().map(|claim| is_known(claim) && verdicts.next() == Some(true) || abstains(claim)).collect())
 }
 
 async fn rule_out(blocks: Arc<Blocks>, asker: NodeId, at: At<RuleOutClaims>) -> Result<Voted<Vec<bool>>, Refusal> {

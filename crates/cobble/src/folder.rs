@@ -19,7 +19,7 @@ use cobble_net::NodeKey;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{former, settings::Settings, trust_list};
+use crate::{former, settings::Settings, spare_files, trust_list};
 
 /// The folder that the package makes and its service runs from.
 pub const SERVICE_FOLDER: &str = "/var/lib/cobble";
@@ -151,7 +151,7 @@ impl Folder {
 
     /// Replaces the settings by what `edit` makes of their text, if that is valid.
     pub fn edit_settings(&self, edit: impl FnOnce(&str) -> String) -> Result<()> {
-        write_private(&self.settings_file(), &self.try_settings(edit)?)?;
+        spare_files::replace(&self.settings_file(), &self.try_settings(edit)?)?;
         self.hand_to_owner()
     }
 
@@ -205,6 +205,7 @@ impl Folder {
         for folder in [self.meta(), self.blocks()] {
             create_private(&folder)?;
         }
+        spare_files::keep_beside(&self.settings_file());
         let (file, node) = (self.label_file(), key.id().to_string());
         let label = match fs::read_to_string(&file) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => bail!("cannot read {}", file.display()),

@@ -21,6 +21,7 @@ mod runtime;
 mod serve;
 mod settings;
 mod share;
+mod spare_files;
 mod spare_layout;
 mod timed_store;
 mod trust_list;

@@ -1,23 +1,28 @@
 //! The **audit**: comparing a partition's blocks with its references, and freeing the blocks that nothing needs.
 //!
 //! Invariant: a replica frees a block only if it has every reference that was ever acknowledged to it, and none of them
-//! is live. One that it has not heard of yet was acknowledged by two others, who hold the bytes. A node that has left a
-//! partition frees nothing until the layout no longer lists it as a holder, and then each block as a [stray](super::strays).
+//! is live. One that it has not heard of yet was acknowledged by two others, so it asks a quorum too. A node that has left a
+//! partition frees only [spares](super::spares) until the layout no longer lists it, and then each block as a [stray](super::strays).
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{
-    BlockHash, BlockRef, Key, Kind, PartitionId,
+    BlockHash, BlockRef, Key, Kind, NodeId, PartitionId,
     mutation::{self, Limit},
     reference::Reference,
 };
-use cobble_table::replica::rows;
+use cobble_peers::rpc::Refusal;
+use cobble_table::replica::{
+    calls::{At, Voted},
+    rows,
+};
 use futures::{StreamExt, stream};
 
 use crate::{
     Blocks,
+    calls::{AskIfReferenced, MAX_BATCH},
     store::{backlog::ON_ITS_WAY, duty::Duty},
 };
 
@@ -37,6 +42,8 @@ pub(super) struct AuditFindings {
     pub missing_bytes: u64,
     /// A fair sample of the missing blocks, or all if they are few.
     pub named: Vec<BlockRef>,
+    /// The damaged blocks of a full node, which can fetch no others. They join the sample at the end.
+    mendable: Vec<BlockRef>,
     /// No sample shows that all the missing blocks are lost, and a move waits for that.
     names_all: bool,
     /// Whether a missing block was left out since it may still be on its way, or is not wanted yet.
@@ -71,7 +78,7 @@ impl Blocks {
         if self.owes_mark(partition) {
             self.rebuilding.owed.add(partition);
         }
-        if !duty.resyncs && !duty.erases && !duty.keeps_all {
+        if !duty.resyncs && !duty.frees && !duty.erases && !duty.keeps_all {
             return Ok(findings);
         }
         let mut held = self.disk.list(partition).await?;
@@ -90,7 +97,7 @@ impl Blocks {
             skips_damaged_ranges: mutation::rule("audit_steps_over_damaged_ranges"),
             ..BlockNeeds::new(partition, &[])
         };
-        while duty.resyncs
+        while (duty.resyncs || duty.frees)
             && let Some((hash, need)) = scan.next(self).await?
         {
             let index = held.binary_search(&hash).ok();
@@ -100,15 +107,19 @@ impl Blocks {
                 wait.filter(|_| need.live.is_none()).inspect(|&wait| findings.look_again_in(wait));
             }
             if let Some((block, time)) = need.live
+                && duty.resyncs
                 && (index.is_none() || self.holdings.is_damaged(partition, hash))
             {
                 self.note_missing(&mut findings, block, index.is_none().then_some(time));
             }
         }
+        findings.named.append(&mut findings.mendable);
         let unneeded: Vec<_> =
             held.into_iter().zip(needed).filter(|(_, needed)| !needed).map(|(hash, _)| hash).collect();
-        if scan.has_skipped || !unneeded.is_empty() && !self.free_all(partition, duty, unneeded).await {
+        if scan.has_skipped {
             findings.look_again_in(RETRY_PAUSE);
+        } else if let Some(pause) = self.free_all(partition, duty, unneeded).await {
+            findings.look_again_in(pause);
         }
         Ok(findings)
     }
@@ -132,7 +143,11 @@ impl Blocks {
         }
         findings.missing += 1;
         findings.missing_bytes += u64::from(block.len);
-        if findings.named.len() < MAX_NAMED.get() || findings.names_all && mutation::rule("every_lost_block_is_named") {
+        if awaited_since.is_none() && findings.mendable.len() < MAX_NAMED.get() && self.condition().full {
+            findings.mendable.push(block);
+        } else if findings.named.len() < MAX_NAMED.get()
+            || findings.names_all && mutation::rule("every_lost_block_is_named")
+        {
             findings.named.push(block);
         } else if let Some(named) = findings.named.get_mut((self.peers.random() % findings.missing) as usize) {
             *named = block;
@@ -145,21 +160,35 @@ impl Blocks {
         self.backlog.keep_released.checked_sub(age).filter(|_| mutation::rule("readers_get_a_delay"))
     }
 
-    /// Frees these blocks. Returns whether nothing is left to try again.
-    async fn free_all(self: &Arc<Self>, partition: PartitionId, duty: Duty, hashes: Vec<BlockHash>) -> bool {
-        if duty.resyncs
-            && (duty.knows_all_references.is_none() || matches!(self.doubts_own_references(partition).await, Ok(true)))
+    /// Frees these blocks. Returns when to try again, if any are left.
+    async fn free_all(
+        self: &Arc<Self>,
+        partition: PartitionId,
+        duty: Duty,
+        mut hashes: Vec<BlockHash>,
+    ) -> Option<Duration> {
+        if hashes.is_empty()
+            || !duty.erases && (!duty.frees || matches!(self.doubts_own_references(partition).await, Ok(true)))
         {
-            return true;
+            return None;
         }
+        let count = hashes.len();
+        if duty.frees && self.asks_before_freeing() && mutation::rule("freeing_asks_a_quorum") {
+            let Ok(unreferenced) = self.unreferenced(partition, &hashes).await else { return Some(RETRY_PAUSE) };
+            hashes = unreferenced;
+        }
+        let is_disputed = hashes.len() < count;
         let freeing =
             stream::iter(hashes).map(|hash| self.free(partition, duty, hash)).buffer_unordered(MAX_FREEING.get());
-        freeing.fold(true, |all, freed| async move { all && freed }).await
+        match freeing.fold(true, |all, freed| async move { all && freed }).await {
+            true => is_disputed.then(|| RETRY_PAUSE.max(self.settings.collection_delay / 2)),
+            false => Some(RETRY_PAUSE),
+        }
     }
 
     pub(super) async fn free(&self, partition: PartitionId, duty: Duty, hash: BlockHash) -> bool {
         let Some(_alone) = self.holdings.try_hold_alone(hash) else { return false };
-        if duty.resyncs {
+        if duty.resyncs || duty.frees {
             let Ok(false) = self.doubts_own_references(partition).await else { return false };
             let Ok(need) = BlockNeeds::new(partition, &hash.0).next(self).await else { return false };
             if need.is_some_and(|(_, need)| need.live.is_some() || self.wait_for_readers(need).is_some()) {
@@ -172,6 +201,24 @@ impl Blocks {
         }
         self.duty(partition) == duty && self.discard_block(partition, hash).await.is_ok()
     }
+}
+
+/// Answers [`AskIfReferenced`].
+pub(crate) async fn vote_on_references(
+    blocks: Arc<Blocks>,
+    asker: NodeId,
+    At(partition_epoch, AskIfReferenced(hashes)): At<AskIfReferenced>,
+) -> Result<Voted<Vec<bool>>, Refusal> {
+    let (blocks, hashes) = (&blocks, &hashes[..hashes.len().min(MAX_BATCH.get())]);
+    let vote = blocks.table.vote_reading(asker, partition_epoch, |_| async move {
+        let mut are_live = Vec::with_capacity(hashes.len());
+        for hash in hashes {
+            let need = BlockNeeds::new(partition_epoch.partition, &hash.0).next(blocks).await?;
+            are_live.push(need.is_some_and(|(_, need)| need.live.is_some()));
+        }
+        Ok(are_live)
+    });
+    vote.await
 }
 
 /// Walks a partition's references in the order of their blocks' hashes.

@@ -376,7 +376,7 @@ impl Blocks {
         let (has_choice, mut has_room) = (sources.len() > 1, false);
         let mut sources: VecDeque<_> = sources.into_iter().map(|source| (source, has_choice)).collect();
         while let Some((source, has_choice)) = sources.pop_front() {
-            if self.condition().full || !self.peers.is_up(source) {
+            if self.condition().full && self.needs_room(block.partition, block.hash) || !self.peers.is_up(source) {
                 continue;
             }
             if !self.is_in_site(source) && !has_room {

@@ -4,7 +4,7 @@
 //! of each new block included, with a [`concurrency`] that suits the line. [`scrub`] finds what has rotted. After an
 //! accepted loss of references, a replica has to [`retain`] all that it holds, and [`marks`] keep it from freeing any
 //! other block during their [`rebuilding`]. Blocks outside its partitions are [`strays`], and go only once others
-//! show that there is no [`need`] for them.
+//! show that there is no [`need`] for them. So do the [`spares`] of a node that is full.
 
 pub(crate) mod audit;
 pub(crate) mod concurrency;
@@ -15,4 +15,5 @@ mod need;
 pub(crate) mod rebuilding;
 mod retain;
 pub(crate) mod scrub;
+pub(crate) mod spares;
 pub(crate) mod strays;

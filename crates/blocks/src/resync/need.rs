@@ -1,13 +1,16 @@
-//! Asking a quorum whether anything needs a block, for nodes that are not its replicas.
+//! Asking a quorum whether anything needs a block.
 
 use std::sync::Arc;
 
 use cobble_model::{BlockHash, BlockRef, Key, Kind, PartitionId, mutation::rule};
 use cobble_peers::{Error, Result};
-use cobble_table::coordinator::{ListQuery, Listed};
+use cobble_table::coordinator::{Fanout, ListQuery, Listed};
 
 use super::marks::is_open;
-use crate::{Blocks, calls::HasBlocks};
+use crate::{
+    Blocks,
+    calls::{AskIfReferenced, HasBlocks, MAX_BATCH},
+};
 
 impl Blocks {
     /// Whether the block is gone on purpose: nothing refers to it, and every holder says that it lacks it. That proves
@@ -35,6 +38,21 @@ impl Blocks {
             Err(Error::MissingBlock) => Ok(true),
             read => read.map(|_| false),
         }
+    }
+
+    /// Those of the blocks to which a quorum has no live reference.
+    pub(super) async fn unreferenced(&self, partition: PartitionId, hashes: &[BlockHash]) -> Result<Vec<BlockHash>> {
+        // The caller has other partitions to see to.
+        if !self.table.no_votes::<()>(partition)?.would_save(|node| self.peers.is_up(node)) {
+            return Err(Error::NoQuorum { unreachable: Vec::new() });
+        }
+        let mut found = Vec::new();
+        for hashes in hashes.chunks(MAX_BATCH.get()) {
+            let votes = self.table.gather(partition, Fanout::All, || AskIfReferenced(hashes.to_vec())).await?;
+            let has_none = |index: &usize| votes.is_quorum_of(|vote| vote.answer.get(*index) == Some(&false));
+            found.extend((0..hashes.len()).filter(has_none).map(|index| hashes[index]));
+        }
+        Ok(found)
     }
 
     /// One of the block's live references, by quorum.

@@ -26,9 +26,9 @@ use crate::{
 };
 
 /// Strays that are dealt with at once, so that they share syncs.
-const AT_ONCE: usize = 8;
+pub(super) const AT_ONCE: usize = 8;
 /// Each question costs the replicas a seek. So after a round that left some strays, it rests this many times as long.
-const REST_FACTOR: u32 = 4;
+pub(super) const REST_FACTOR: u32 = 4;
 /// Partitions that are dealt with at once, so that small ones share their round trips.
 const PARTITIONS_AT_ONCE: usize = 4;
 

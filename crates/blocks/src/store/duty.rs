@@ -1,6 +1,6 @@
 //! What this node has to do for the blocks of each partition.
 
-use cobble_model::{Epoch, Kind, PartitionId, mutation};
+use cobble_model::{Epoch, Format, Kind, PartitionId, mutation};
 use cobble_table::replica::rows;
 
 use crate::Blocks;
@@ -18,6 +18,8 @@ pub(crate) struct Duty {
     pub is_whole: bool,
     /// It is a replica that counts, under this settled placement.
     pub knows_all_references: Option<Epoch>,
+    /// It is sure to have every reference that was acknowledged to it, and frees blocks by those.
+    pub frees: bool,
     pub has_draining_replicas: bool,
     /// It is not even a draining replica.
     pub erases: bool,
@@ -27,6 +29,11 @@ pub(crate) struct Duty {
 }
 
 impl Blocks {
+    /// Whether every node asks a quorum for references before it frees a block.
+    pub(crate) fn asks_before_freeing(&self) -> bool {
+        self.peers.formats.state().format >= Format::RELEASE_0_5
+    }
+
     pub(crate) fn duty(&self, partition: PartitionId) -> Duty {
         let state = self.table.replica.state();
         let Some(placement) = state.placement(partition) else {
@@ -34,17 +41,19 @@ impl Blocks {
         };
         let lost = &state.partition(partition).lost_references;
         let must_keep = !lost.is_empty() && lost.overlaps(rows::all_with(vec![Kind::REFERENCE.0].into()));
-        let counts = state.whole_partition_epoch(partition).is_some() && placement.old.is_none() && !must_keep;
+        let is_owner = placement.owners().contains(&self.peers.id());
+        let has_history = state.whole_partition_epoch(partition).is_some() && is_owner && !must_keep;
         let resyncs = placement.replicas.contains(&self.peers.id());
         let is_draining = placement.draining.contains(&self.peers.id()) && mutation::rule("draining_keeps_blocks");
+        let counts = has_history && placement.old.is_none() || resyncs && !mutation::rule("joiner_frees_nothing");
         Duty {
             resyncs,
             defers: placement.defers_blocks_in(self.peers.formats.state().format, self.peers.id())
                 && mutation::rule("stand_in_defers_old_blocks"),
             has_joined: resyncs && state.has_joined(partition),
             is_whole: state.whole_partition_epoch(partition).is_some(),
-            knows_all_references: (counts || resyncs && !mutation::rule("joiner_frees_nothing"))
-                .then_some(placement.since),
+            knows_all_references: counts.then_some(placement.since),
+            frees: counts || has_history && mutation::rule("owner_frees_during_a_move"),
             has_draining_replicas: resyncs && placement.has_leavers(),
             erases: !must_keep && !is_draining && !placement.voters().any(|node| node == self.peers.id()),
             incarnation: state.partition(partition).incarnation(self.peers.id()),

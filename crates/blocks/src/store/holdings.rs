@@ -169,9 +169,15 @@ impl Blocks {
         has.or((!mutation::rule("unreadable_is_not_absent")).then_some(false))
     }
 
+    /// A sound copy needs none, since it takes the place of the damaged one.
+    pub(crate) fn needs_room(&self, partition: PartitionId, hash: BlockHash) -> bool {
+        !(self.holdings.is_damaged(partition, hash) && mutation::rule("mending_needs_no_room"))
+    }
+
     /// Stores a block. The caller has pinned it.
     pub(crate) async fn keep_block(&self, partition: PartitionId, block: &Verified) -> Result<(), Refusal> {
-        if self.table.room().capacity_for_blocks() < block.stored.len() as u64 {
+        if self.table.room().capacity_for_blocks() < block.stored.len() as u64 && self.needs_room(partition, block.hash)
+        {
             return Err(Refusal::DiskFull);
         }
         self.disk.put(partition, block.hash, block.stored.clone()).await?;

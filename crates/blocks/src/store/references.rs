@@ -1,7 +1,18 @@
 //! Writing the references that keep blocks.
 
 use cobble_model::{Entry, Stamp, id::short_hash, reference::Reference};
-use cobble_table::replica::Txn;
+use cobble_peers::rpc::Refusal;
+use cobble_table::replica::{Rank, Txn};
+
+use crate::Blocks;
+
+impl Blocks {
+    /// Refuses a new reference once a full disk's reserve has no more room for its rank.
+    pub(crate) async fn admit_reference(&self, reference: &Reference, rank: Rank) -> Result<(), Refusal> {
+        let entry = Entry { stamp: Stamp::default(), content: Some(reference.content()) };
+        self.table.admit_ranked(&reference.key(), &entry, rank).await
+    }
+}
 
 /// Stores a reference. It means the same under any stamp, and so does its tombstone. So one that comes too late for the
 /// closed watermark need not be refused: it is stamped again.

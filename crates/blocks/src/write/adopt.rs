@@ -3,7 +3,7 @@
 //!
 //! Each node gets one call for all the blocks that it should hold. A block for which that makes no quorum, because a
 //! holder is away and the third has no copy yet, or because its partition has just moved, is read and placed again.
-//! One that no holder has gets its reference all the same, if its entry only changes places.
+//! One that no holder has, or that there is no room for, gets its reference all the same, if its entry only changes places.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,6 +17,7 @@ use cobble_peers::{
     Direction, Error, Result,
     quorum::{CallState, Calls, Event, Plan, Round, gather},
     requester::note_progress,
+    rpc::{Failure, Refusal},
 };
 use cobble_table::{
     coordinator::Votes,
@@ -89,21 +90,45 @@ impl Blocks {
                 may_stay.then_some(block.partition).into_iter().chain(others).collect()
             }
         };
-        match (self.read_verified(block).await, home) {
-            (Err(Error::MissingBlock), BlockHome::SameEvenIfLost) if mutation::rule("lost_block_is_claimed") => {
-                self.refer_without_bytes(block, claim).await.map(|()| block)
+        let exists_already = matches!(home, BlockHome::SameEvenIfLost);
+        let read = match self.read_verified(block).await {
+            Err(Error::MissingBlock) if exists_already && mutation::rule("lost_block_is_claimed") => {
+                return self.refer_without_bytes(block, claim, false).await.map(|()| block);
             }
-            (read, _) => self.place(&read?, claim, &candidates).await,
+            read => read?,
+        };
+        match self.place(&read, claim, &candidates).await {
+            // The block keeps the copies that it has, since a holder that is away will ask a quorum before it frees one.
+            Err(Error::DiskFull) if exists_already && mutation::rule("promotion_needs_no_room") => {
+                self.refer_without_bytes(block, claim, self.asks_before_freeing()).await.map(|()| block)
+            }
+            placed => placed,
         }
     }
 
-    /// Gives the reference to every replica, so that whichever finds the block again keeps it.
-    async fn refer_without_bytes(self: &Arc<Self>, block: BlockRef, claim: &Claim) -> Result<()> {
-        let (votes, time) = (self.table.no_votes::<()>(block.partition)?, self.peers.now().micros());
+    /// Gives the reference to every replica, so that whichever has the block, or finds it again, keeps it.
+    async fn refer_without_bytes(self: &Arc<Self>, block: BlockRef, claim: &Claim, quorum_will_do: bool) -> Result<()> {
+        let (mut votes, time) = (self.table.no_votes(block.partition)?, self.peers.now().micros());
         let hint = &At(votes.partition_epoch(), HintBlock { block, claim: claim.clone(), time, sources: Vec::new() });
-        let fails = async |node| self.while_answering(node, self.peers.call(node, hint)).await.err().map(|_| node);
-        let failed: Vec<NodeId> = join_all(votes.placement().voters().map(fails)).await.into_iter().flatten().collect();
-        if failed.is_empty() { Ok(()) } else { Err(self.peers.unreachable(failed.into_iter())) }
+        let (asked, mut failed): (Vec<_>, Vec<_>) =
+            votes.placement().voters().partition(|&node| self.peers.is_up(node) || !quorum_will_do);
+        let ask = async |node| (node, self.while_answering(node, self.peers.call(node, hint)).await);
+        let mut is_full = false;
+        for (node, reply) in join_all(asked.into_iter().map(ask)).await {
+            is_full |= matches!(reply, Err(Failure::Refused(Refusal::DiskFull)));
+            match reply {
+                Ok(voted) => {
+                    voted.position.inspect(|&position| self.table.witness.hear(node, position));
+                    votes.add(node, voted);
+                }
+                Err(_) => failed.push(node),
+            }
+        }
+        match failed.is_empty() || quorum_will_do && votes.is_saved_by(|_| true) {
+            true => Ok(()),
+            false if is_full => Err(Error::DiskFull),
+            false => Err(self.peers.unreachable(failed.into_iter())),
+        }
     }
 
     /// For each block, whether a quorum holds both it and the new reference.

@@ -14,6 +14,7 @@ use cobble_model::{
     mutation::rule,
 };
 use cobble_peers::rpc::{Call, Router};
+use cobble_table::replica::AskIfFull;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -50,15 +51,6 @@ impl Call for AskUsage {
     type Reply = u64;
 }
 
-/// Whether the node refuses new objects.
-#[derive(Serialize, Deserialize)]
-struct AskIfFull;
-
-impl Call for AskIfFull {
-    const ID: u8 = 139;
-    type Reply = bool;
-}
-
 /// The partitions of which a new node has found blocks on its disks. Release 0.3 does not answer.
 #[derive(Serialize, Deserialize)]
 struct AskFoundBlocks;
@@ -71,7 +63,6 @@ impl Call for AskFoundBlocks {
 pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskFoundBlocks| async move { Ok(cluster.blocks.partitions_with_strays()) });
     router.on(|cluster, _, AskUsage| async move { Ok(cluster.room().used()) });
-    router.on(|cluster, _, AskIfFull| async move { Ok(!cluster.room().takes_objects()) });
 }
 
 impl Cluster {

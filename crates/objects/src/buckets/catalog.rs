@@ -88,7 +88,14 @@ impl Objects {
     }
 
     /// Makes a bucket. If `owner` already has one of this name, returns that one unchanged.
-    pub async fn create_bucket(&self, name: &str, owner: &str, new: NewBucket) -> Result<Arc<Bucket>> {
+    /// The record of a deleted bucket of that name is given to `clear` before it is replaced.
+    pub(crate) async fn make_bucket<F: Future<Output = Result<()>>>(
+        &self,
+        name: &str,
+        owner: &str,
+        new: NewBucket,
+        clear: impl FnOnce(Bucket) -> F,
+    ) -> Result<Arc<Bucket>> {
         if new.settings.lock.is_some() {
             self.require_format(Format::RELEASE_0_4)?;
         }
@@ -104,12 +111,15 @@ impl Objects {
         if found.as_ref().is_some_and(is_in_doubt) && rule("creation_settles_a_deletion") {
             found = self.change(name, |_| None).await?;
         }
-        if let Some(bucket) = found.filter(Bucket::exists) {
+        if let Some(bucket) = found.take_if(|it| it.exists()) {
             // This may repeat a request that reached too few sites.
             if needs_most_sites && bucket.owner == owner && self.now().since(bucket.created) < CUT_IS_NOTICED {
                 Box::pin(self.cluster.spread_again(&Bucket::register(name))).await?;
             }
             return owned(bucket);
+        }
+        if let Some(deleted) = found {
+            Box::pin(clear(deleted)).await?;
         }
         let (home, id) = (self.home_named(new.location), BucketId(self.random()));
         let mut bucket = Bucket {

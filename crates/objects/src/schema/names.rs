@@ -22,7 +22,7 @@ use crate::{Bucket, Error, MultipartId, Result};
 pub(crate) const HOLDING: Kind = Kind(12);
 pub(crate) const AUDIT: Kind = Kind(14);
 pub(crate) const MULTIPART: Kind = Kind::MULTIPART;
-pub(crate) const PART: Kind = Kind(18);
+pub(crate) const PART: Kind = Kind::PART;
 /// An entry of a key's [archive](crate::versions::archive).
 pub(crate) const ARCHIVED: Kind = Kind(19);
 /// The [intent](crate::entries::intent) to write an object. It is never live.

@@ -9,5 +9,6 @@ pub(crate) mod notes;
 pub(crate) mod notice;
 pub(crate) mod pace;
 pub(crate) mod reclaiming;
+mod remains;
 pub(crate) mod revival;
 pub(crate) mod version_expiry;

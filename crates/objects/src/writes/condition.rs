@@ -207,8 +207,11 @@ impl Objects {
         let latest = self.latest(bucket);
         let is_moving = bucket.overlay().is_some() || latest.route() != bucket.route();
         if !condition.is_none() || latest.fence.is_some() || is_moving || self.expects_seal(&latest, upload.key()) {
-            let block = upload.put(bytes).await?;
-            return self.replace(bucket, upload.key(), (Some(content(block)), Some(&upload)), condition).await;
+            let upload = &upload.movable();
+            let commit = |stored: Vec<BlockRef>| {
+                self.replace(bucket, upload.key(), (Some(content(stored[0])), Some(upload)), condition)
+            };
+            return super::draft::following_moves(upload, vec![upload.put(bytes).await?], commit).await;
         }
         self.end_inherited_upload(bucket, upload.key()).await?;
         let made = Mutex::new(Content::default());

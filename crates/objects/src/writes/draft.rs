@@ -21,6 +21,22 @@ use crate::{
 /// A commit begins again each time that it finds blocks moved, which takes a new fault.
 const MAX_COMMITS: usize = 4;
 
+/// Has `commit` write the entry that names the `stored` blocks of a [movable](Upload::movable) upload, where they are now.
+pub(super) async fn following_moves<T, F: Future<Output = Result<T>>>(
+    upload: &Upload,
+    mut stored: Vec<BlockRef>,
+    commit: impl Fn(Vec<BlockRef>) -> F,
+) -> Result<T> {
+    let mut commits = 0;
+    loop {
+        commits += 1;
+        match commit(stored.clone()).await {
+            Err(_) if commits < MAX_COMMITS && upload.follow_moves(&mut stored) => {}
+            committed => return committed,
+        }
+    }
+}
+
 pub struct Draft {
     pub(crate) objects: Arc<Objects>,
     pub(crate) bucket: Arc<Bucket>,
@@ -142,21 +158,16 @@ impl Draft {
     /// Waits until the whole body is in blocks that are synced in two sites, and has `commit` write their entry.
     pub(crate) async fn flush<T, F: Future<Output = Result<T>>>(
         &mut self,
-        commit: impl Fn(Arc<Upload>, Table<BlockRef>) -> F,
+        commit: impl Fn(Arc<Upload>, Table<BlockRef>) -> F + Sync,
     ) -> Result<T> {
         let mut transfer = self.transfer.take().unwrap_or_else(|| self.begin_transfer());
         self.room.in_blocks = self.size;
         transfer.drain(mem::take(&mut self.buffer)).await?;
-        let (Transfer { upload, window, mut stored, .. }, mut commits) = (transfer, 0);
+        let Transfer { upload, window, stored, .. } = transfer;
         drop(window);
-        loop {
-            let blocks = table::store(&upload, stored.clone()).await?;
-            commits += 1;
-            match self.room.spend(commit(upload.clone(), blocks)).await {
-                Err(_) if commits < MAX_COMMITS && upload.follow_moves(&mut stored) => {}
-                committed => return committed,
-            }
-        }
+        let (upload, commit) = (&upload, &commit);
+        let commit = |stored| async move { commit(upload.clone(), table::store(upload, stored).await?).await };
+        self.room.spend(following_moves(upload, stored, commit)).await
     }
 
     /// Makes the body the key's newest version.

@@ -21,6 +21,7 @@ use crate::{
     replica::{
         Rank,
         calls::{Ask, Asked, QuorumRequest, Source, Store, Stored},
+        room::adds_data,
     },
 };
 
@@ -218,11 +219,16 @@ impl Table {
         key: &Key,
         entry: &Entry,
     ) -> Result<()> {
-        let request = |_| {
+        let request = |source| {
             self.note_sent(entry.stamp);
             Store { name: key.name.clone(), entry: entry.clone(), source }
         };
-        let stored = self.complete_quorum(holders, Fanout::All, &[], request).await;
+        let mut stored = self.complete_quorum(holders, Fanout::All, &[], |_| request(source)).await;
+        let may_insist = || source == Source::Writer && !adds_data(key, entry) && rule("deletion_insists");
+        if matches!(stored, Err(Error::DiskFull)) && may_insist() {
+            let insist = |_| request(Source::Ranked(Rank::Deletion));
+            stored = Box::pin(self.complete_quorum(holders, Fanout::All, &[], insist)).await;
+        }
         mutant! { crate::mutants::undo_if_failed(self, key, entry.stamp, &stored); }
         stored.map_err(|error| error.of_write(LateWrite { stamp: entry.stamp, has_passed_a_quorum: true }))
     }

@@ -9,14 +9,14 @@ use cobble_model::{
     Key, NodeId, PartitionId, Watermark, Watermarks, mutant,
     mutation::{reached, rule},
 };
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::try_join_all, stream};
 use tokio::time::sleep;
 
 use crate::{
     Table,
     edits_of_0_3::convert_expiry_markers,
     recovery::join::find_sources,
-    repair::{ENTRIES_PER_CHANGE, pull::PullError},
+    repair::{ENTRIES_PER_CHANGE, calls::AskStatus, pull::PullError},
     replica::{State, Txn, calls::PartitionEpoch, index},
 };
 
@@ -26,6 +26,8 @@ const MAX_STATUS_CALLS: usize = 32;
 /// In microseconds. However short the delay, a closed watermark stays this far behind, so that an ordinary write is
 /// never refused.
 const LEAST_LAG: u64 = 3_000_000;
+/// Resolved watermarks that rise are less than this many collection delays old.
+const USUAL_LAG: u64 = 4;
 
 /// What the three replicas of a partition had announced, early in a round.
 struct Announcements {
@@ -75,6 +77,28 @@ pub(super) async fn raise_closed_watermarks(table: Arc<Table>) {
         if let Err(refusal) = table.replica.update(Vec::new(), raise).await {
             tracing::debug!("cannot raise the closed watermarks in this round: {refusal}");
         }
+    }
+}
+
+impl Table {
+    /// The resolved watermark at which a quorum of the partition has stood still for long, although all owners answer.
+    /// `None` while a bucket is moving there: a key that has no entry may then still have one in its old shard.
+    pub async fn stalled_watermark(&self, partition: PartitionId) -> Option<Watermark> {
+        let placement = self.layout()?.placement(partition)?.clone();
+        let call = &AskStatus(vec![PartitionEpoch { partition, since: placement.since }]);
+        let owners = Some(placement.owners()).filter(|owners| owners.iter().all(|&node| self.peers.is_up(node)))?;
+        let replies = try_join_all(owners.map(|node| self.peers.call(node, call))).await.ok()?;
+        let statuses: Vec<_> = replies.into_iter().flatten().flatten().collect();
+        if statuses.len() < 2 || statuses.iter().any(|it| it.is_held) && rule("held_watermark_is_not_stalled") {
+            return None;
+        }
+        let mut resolved: Vec<_> = statuses.iter().map(|status| status.watermarks.resolved).collect();
+        resolved.resize(owners.len(), Watermark::default());
+        resolved.sort_unstable();
+        // In a move, the quorum of the new replicas may need the lowest.
+        let of_quorum = resolved[usize::from(placement.old.is_none())];
+        let usual_lag = delay_in_micros(self).saturating_mul(USUAL_LAG).saturating_add(LEAST_LAG);
+        (self.peers.now().micros().saturating_sub(of_quorum.time) > usual_lag).then_some(of_quorum)
     }
 }
 

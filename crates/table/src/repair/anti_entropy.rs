@@ -45,7 +45,7 @@ const FIRST_FOLLOW_UP: Duration = Duration::from_secs(2);
 /// After an outage, a peer has this long to begin catching up. That takes it about six of the longest round trips.
 const TIME_TO_BEGIN: Duration = Duration::from_secs(5);
 /// A full node fetches all that it lacks in every session, only to drop most of it. So it rests this many times as long.
-const FULL_NODES_REST: u32 = 9;
+pub(super) const FULL_NODES_REST: u32 = 9;
 /// A peer behind a fuller uplink is left out for no longer than this. It may hold a failed write that no other has.
 const LONGEST_SPARED: Duration = Duration::from_secs(60);
 /// In congestion levels. It keeps two that are about as full from both being left out.

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     Table,
-    replica::{State, Txn, index::Entries, room},
+    replica::{State, Txn, index::Entries},
 };
 
 impl Table {
@@ -33,13 +33,9 @@ impl Table {
         let (mut outranked, state) = (Vec::new(), self.replica.state());
         entries.retain(|(key, _)| !state.hides(key));
         drop(state);
-        let has_dropped = if matches!(mode, Mode::Merge) {
-            self.drop_what_does_not_fit(&mut entries).await?
-        } else {
-            // A replica that is joining is of no use until it has everything, so only the disk itself stops it.
-            let room = self.room().beyond_capacity();
-            entries.extract_if(.., |(key, entry)| room::admit(room, key, entry).is_err()).count() > 0
-        };
+        // A replica that is joining is of no use until it has everything, so only the disk itself stops it.
+        let room = if matches!(mode, Mode::Merge) { self.room() } else { self.room().beyond_capacity() };
+        let has_dropped = self.drop_what_does_not_fit(room, &mut entries).await?;
         let outcome = if has_dropped { Err(Refusal::DiskFull.into()) } else { Ok(()) };
         while !entries.is_empty() {
             let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE.get()));

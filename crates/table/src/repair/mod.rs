@@ -65,6 +65,8 @@ pub(crate) struct Repair {
     pub(crate) snapshots: source::Snapshots,
     claims: round::BusyPartitions,
     laggards: round::Laggards,
+    /// Until when joins and mirrors rest, unless the disk gets room.
+    joins_rest_until: Mutex<Option<Instant>>,
     resolved_watermarks: watermarks::ResolvedWatermarks,
     fills: gaps::Fills,
 
@@ -84,6 +86,7 @@ impl Repair {
             snapshots: Default::default(),
             claims: Default::default(),
             laggards: Default::default(),
+            joins_rest_until: Default::default(),
             resolved_watermarks: Default::default(),
             fills: Default::default(),
             backlog: Default::default(),

@@ -296,7 +296,7 @@ impl Pull {
         let (table, Terms { source, partition_epoch, .. }) = (&self.table, self.terms);
         let mut unmatched: Vec<Item> = Vec::new();
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
-        let (mut seen, mut bookmark) = (Fingerprint::default(), None);
+        let (mut seen, mut bookmark, mut has_dropped) = (Fingerprint::default(), None, false);
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
         let since = table.repair.late.since(partition_epoch.partition, table.age_of_time(span.first));
         loop {
@@ -322,10 +322,9 @@ impl Pull {
             });
             match table.take_pulled(self.terms, self.mode, entries).await {
                 // Other pages may have tombstones, which make room.
-                Err(PullError::Local(Refusal::DiskFull))
-                    if matches!(self.mode, Mode::Merge) && rule("pull_goes_on_without_room") =>
-                {
-                    self.is_incomplete.store(true, Relaxed)
+                Err(PullError::Local(Refusal::DiskFull)) if rule("pull_goes_on_without_room") => {
+                    self.is_incomplete.store(true, Relaxed);
+                    has_dropped = true;
                 }
                 outranked => self.surplus.lock().outranked.extend(outranked?),
             }
@@ -339,6 +338,10 @@ impl Pull {
             // The source has lost a row. Whether or not it hears of it, this pull must not count.
             let _ = table.peers.call(source, &ReportBadTree(partition_epoch.partition)).await;
             return Err(PullError::Inconsistent);
+        }
+        // What seems to be purged at the source may only have a successor that did not fit.
+        if has_dropped && !self.mode.is_undoing() {
+            return Ok(());
         }
         if !rule("unnamed_extras_count") {
             unmatched.truncate(MAX_NAMED.get());

@@ -10,10 +10,11 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedMutexGuard, Semaphore},
-    time::Instant,
+    time::{Instant, sleep},
 };
 
 use super::{
+    anti_entropy::FULL_NODES_REST,
     calls::{Open, SnapshotRequest},
     pull::{Mode, Pull, PullError, Terms},
 };
@@ -29,6 +30,8 @@ const HEAVY: Limit = Limit::new(1024, 4);
 const MAX_HEAVY_WALKS: Limit = Limit::new(4, 1);
 /// A source that is behind is waited for during half a collection delay, and at least this long.
 const SHORTEST_PATIENCE: Duration = Duration::from_secs(10);
+/// How often a join that rests looks whether the disk has room again.
+const LOOK_FOR_ROOM: Duration = Duration::from_secs(1);
 
 /// Since when each source has been behind, without being pulled from.
 #[derive(Default)]
@@ -78,6 +81,11 @@ impl BusyPartitions {
 /// Returns the pulls that were finished. The others failed or were put off, and are for the caller to try again.
 pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Result<Vec<Pull>, PullError> {
     let partitions: Vec<PartitionId> = orders.iter().map(|order| order.partition_epoch.partition).collect();
+    let takes_all = orders.iter().any(|order| matches!(order.mode, Mode::Join { .. } | Mode::Mirror));
+    let is_in_vain = || takes_all && table.room().rows.free == 0;
+    while is_in_vain() && *table.repair.joins_rest_until.lock() > Some(Instant::now()) {
+        sleep(LOOK_FOR_ROOM).await;
+    }
     let began = Instant::now();
     let (_, views) = table.replica.freeze(&partitions).await;
     let mut earlier: BTreeMap<PartitionId, _> =
@@ -119,7 +127,13 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
         Some(pull)
     });
     let walks: Vec<_> = walks.collect();
-    Ok(stream::iter(walks).buffer_unordered(MAX_WALKS.get()).filter_map(std::future::ready).collect().await)
+    let finished: Vec<_> =
+        stream::iter(walks).buffer_unordered(MAX_WALKS.get()).filter_map(std::future::ready).collect().await;
+    if is_in_vain() && finished.len() < orders.len() {
+        let mut until = table.repair.joins_rest_until.lock();
+        *until = until.max(Some(Instant::now() + began.elapsed() * FULL_NODES_REST));
+    }
+    Ok(finished)
 }
 
 async fn open(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Result<Vec<(PullOrder, Pull)>, PullError> {

@@ -229,7 +229,11 @@ async fn fast_write(
         Box::pin(super::relay::follow(&table, &mut entry, route)).await?;
     }
     let (key, node) = (partition_epoch.key(name), table.clone());
-    room::admit(table.room(), &key, &entry)?;
+    let has_room = match table.admit_ranked(&key, &entry, super::Rank::New).await {
+        Err(refusal) if room::adds_data(&key, &entry) => return Err(refusal),
+        // The gateway then takes two trips, and can insist in the second.
+        admitted => admitted.is_ok(),
+    };
     let keys = key.with_guards();
     let change = move |txn: &mut Txn| {
         let asked =
@@ -239,7 +243,7 @@ async fn fast_write(
         let is_open = !refuses_fast_writes(asked.seal) && !refuses_plain_writes(asked.seal, key.kind());
         // A fast write that meets a swap may be unable to find out what became of it.
         let is_quiet = is_quiet && txn.promised(&key) == Default::default();
-        if is_quiet && is_open && entry.stamp.time > asked.past_unknown.max(asked.announced) {
+        if has_room && is_quiet && is_open && entry.stamp.time > asked.past_unknown.max(asked.announced) {
             let joined = txn.state().has_joined(key.partition).then_some(txn.state().partition(key.partition).joined);
             let is_beside_writer = |voter| voter != node.peers.id() && node.peers.lines.share_a_site(voter, gateway);
             let has_origin = txn.state().placement(key.partition).is_some_and(|it| it.voters().any(is_beside_writer));

@@ -54,7 +54,7 @@ pub use self::{
     accepted::Acceptance,
     layout::FetchLayout,
     losses::{add_copies, take_in_losses},
-    room::{Rank, reclaim_while_full},
+    room::{AskIfFull, Rank, reclaim_while_full},
     state::{PartitionState, State},
     tallies::Tally,
     writer::{Observer, SyncPriority, Txn},
@@ -154,6 +154,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     serve::routes(router);
     stamp_clock::routes(router);
     swap::routes(router);
+    room::routes(router);
     rivals::routes(router);
 }
 

@@ -1,14 +1,18 @@
-//! A replica whose node is full. It refuses only what adds to members' data.
+//! A replica whose node is full. It refuses what adds to members' data, and rations every other row that frees nothing.
 //!
-//! Invariant: members' entries never use up the reserve. Each [`Rank`] leaves a floor to those above it, and the last is
-//! kept for tombstones. The floors go by one count, of all that those entries have taken. It outlasts a restart, and falls
-//! only by room that the store has really given back.
+//! Invariant: members' requests never use up the reserve. Each [`Share`] leaves a floor to those above it, and the last is
+//! kept for deletions that free room. The floors go by one count, of all that those rows have taken. It outlasts a restart,
+//! and falls only by room that the store has really given back.
+//!
+//! A gateway first **offers** a row, at the lowest [`Rank`]. It **insists** only if there is no quorum without the full replica.
 
 use std::{sync::Arc, time::Duration};
 
 use cobble_host::{Room, Rows};
-use cobble_model::{Content, Entry, Format, Key, mutation::rule, record, shard_move::Access};
-use cobble_peers::rpc::Refusal;
+use cobble_model::{
+    Content, Entry, Format, Key, Kind, format::leading_fields, mutation::rule, record, shard_move::Access,
+};
+use cobble_peers::rpc::{Call, Refusal, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -24,6 +28,8 @@ const RECLAIM_PAUSE: Duration = Duration::from_secs(2);
 const REST_FACTOR: u32 = 9;
 /// About what an entry's three rows take, besides its names and its content.
 const ROW_BYTES: u64 = 200;
+/// A deletion logs the old rows and the new, and each record of the log repeats the one before it.
+const TIMES_IN_THE_LOG: u64 = 4;
 
 record!(const TAKEN: u64 = "taken from the reserve");
 /// In [`Keyspace::Disk`].
@@ -31,7 +37,7 @@ const TAKEN_ROW: &[u8] = b"taken";
 /// The count is saved ahead of itself, by one part in this many of what is left, so that few entries wait for that.
 const SAVED_AHEAD: u64 = 64;
 
-/// What members' entries have taken since the disk last had room for new ones.
+/// What members' requests have taken since the disk last had room for new ones.
 pub(crate) struct Taken {
     bytes: u64,
     /// What a restart would begin with.
@@ -56,10 +62,23 @@ impl Taken {
     }
 }
 
-/// Why a live entry is stored, which says how far it may go on a node that is full.
+/// Whether the node refuses new objects.
+#[derive(Serialize, Deserialize)]
+pub struct AskIfFull;
+
+impl Call for AskIfFull {
+    const ID: u8 = 139;
+    type Reply = bool;
+}
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(|table, _, AskIfFull| async move { Ok(!table.room().takes_objects()) });
+}
+
+/// Why an entry is stored, which says how far it may go on a node that is full.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rank {
-    /// It adds to members' data, and a full node refuses it.
+    /// It is only offered. A full node refuses it if it adds to members' data.
     New,
     /// It frees room later: it takes the place of another entry, here or in the shard that its bucket is leaving.
     Successor,
@@ -69,31 +88,71 @@ pub enum Rank {
     Deletion,
 }
 
-impl Rank {
-    /// Whether the reserve has room, if `taken` bytes have gone to members' entries and `available` are left. The shares
-    /// are of what there was, and not of the whole reserve, since another program may have had most of that.
-    fn leaves_enough(self, taken: u64, available: u64) -> bool {
-        let eighths = match self {
-            Self::New => 0,
-            Self::Successor => 2,
-            Self::Read => 4,
-            Self::Deletion => 7,
-        };
-        taken <= taken.saturating_add(available) / 8 * eighths || !rule("reserve_has_a_floor")
+/// How far into the reserve a row may go, in eighths.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Share {
+    Offer = 1,
+    Successor = 2,
+    Read = 4,
+    /// A deletion that no member waits for: one of a whole bucket's, or one that repair brings.
+    Erasure = 6,
+    Deletion = 7,
+}
+
+impl From<Rank> for Share {
+    fn from(rank: Rank) -> Self {
+        match rank {
+            Rank::New => Self::Offer,
+            Rank::Successor => Self::Successor,
+            Rank::Read => Self::Read,
+            Rank::Deletion => Self::Deletion,
+        }
     }
 }
 
-fn adds_data(key: &Key, entry: &Entry) -> bool {
+impl Share {
+    /// Whether the reserve has room, if `taken` bytes have gone to members' requests and `available` are left. The shares
+    /// are of what there was, and not of the whole reserve, since another program may have had most of that.
+    fn leaves_enough(self, taken: u64, available: u64) -> bool {
+        taken <= taken.saturating_add(available) / 8 * self as u64 || !rule("reserve_has_a_floor")
+    }
+}
+
+/// Whether a full node refuses this entry whenever it is only offered.
+pub(crate) fn adds_data(key: &Key, entry: &Entry) -> bool {
     entry.content.is_some() && key.kind().is_in_a_bucket()
 }
 
-fn size(key: &Key, content: Option<&Content>) -> u64 {
-    content.map_or(0, |it| ROW_BYTES + (2 * (key.name.len() + it.head.len()) + it.body.len()) as u64)
+/// Whether rows that are not members' data are rationed. The capacity does not stop those. Only the disk does.
+fn is_in_reserve(room: Room) -> bool {
+    room.rows.free == 0 && rule("rows_that_free_nothing_are_rationed")
 }
 
-pub(crate) fn admit(room: Room, key: &Key, entry: &Entry) -> Result<(), Refusal> {
-    let is_refused = adds_data(key, entry) && !room.takes_objects() && rule("entries_heed_room");
-    if is_refused { Err(Refusal::DiskFull) } else { Ok(()) }
+/// Whether the entry needs a share of the reserve. The cluster's own records never do.
+fn is_rationed(room: Room, key: &Key, entry: &Entry) -> bool {
+    let beside_objects = [Kind::REFERENCE, Kind::SWAP_PROMISE, Kind::LINEAGE, Kind::RECEIPT, Kind::NOTE];
+    match adds_data(key, entry) {
+        true => !room.takes_objects() && rule("entries_heed_room"),
+        false => is_in_reserve(room) && (key.kind().is_in_a_bucket() || beside_objects.contains(&key.kind())),
+    }
+}
+
+fn size_of_name(key: &Key) -> u64 {
+    ROW_BYTES + 2 * key.name.len() as u64
+}
+
+fn size(key: &Key, content: Option<&Content>) -> u64 {
+    content.map_or(0, |it| size_of_name(key) + (2 * it.head.len() + it.body.len()) as u64)
+}
+
+fn is_live(held: Option<&Head>) -> bool {
+    held.is_some_and(|held| held.head.is_some())
+}
+
+/// Whether deleting what is `held` gives back more than its tombstone takes. An object's head begins with its size.
+fn is_worth_a_tombstone(key: &Key, held: Option<&Head>) -> bool {
+    let Some(head) = held.and_then(|held| held.head.as_ref()) else { return false };
+    !key.kind().is_in_a_bucket() || leading_fields(head).is_some_and(|size: u64| size >= size_of_name(key))
 }
 
 impl Table {
@@ -102,48 +161,88 @@ impl Table {
     }
 
     /// A full node takes an entry of any rank if it holds that version or a later one, since that stores nothing.
-    pub(crate) async fn admit_ranked(&self, key: &Key, entry: &Entry, rank: Rank) -> Result<(), Refusal> {
-        if admit(self.room(), key, entry).is_ok() {
+    pub async fn admit_ranked(&self, key: &Key, entry: &Entry, rank: Rank) -> Result<(), Refusal> {
+        let is_deletion = |held: Option<&Head>| entry.content.is_none() && is_live(held);
+        self.admit(key, entry, |held| if is_deletion(held) { Share::Deletion } else { rank.into() }).await
+    }
+
+    /// The same for the tombstone of an entry that no request can use any more.
+    pub(crate) async fn admit_erasure(&self, key: &Key, entry: &Entry) -> Result<(), Refusal> {
+        self.admit(key, entry, |_| Share::Erasure).await
+    }
+
+    async fn admit(&self, key: &Key, entry: &Entry, share: impl Fn(Option<&Head>) -> Share) -> Result<(), Refusal> {
+        if !is_rationed(self.room(), key, entry) {
             return Ok(());
         }
         let store = &*self.replica.store;
         let held = rows::heads(store, [key]).await?.pop().flatten();
-        self.admit_over(store, held, (key, entry), rank).await
+        Box::pin(self.admit_over(store, held.as_ref(), (key, entry), share(held.as_ref()))).await
+    }
+
+    /// The same for a swap's promise, and the lineage that will follow it.
+    pub(crate) async fn admit_promise(&self, key: &Key, promise: &Key, rank: Rank) -> Result<(), Refusal> {
+        if !is_in_reserve(self.room()) {
+            return Ok(());
+        }
+        let mut heads = rows::heads(&*self.replica.store, [key, promise]).await?.into_iter();
+        let (held, earlier) = (heads.next().flatten(), heads.next().flatten());
+        if rank == Rank::Deletion && is_worth_a_tombstone(key, held.as_ref()) {
+            return Ok(());
+        }
+        // Even one that adds no row must be within its share, since it lets the swap's entry in.
+        self.draw_on_reserve(if earlier.is_some() { 1 } else { 2 * size_of_name(key) }, rank.into())?;
+        Box::pin(self.save_taken(self.room())).await
     }
 
     /// The same for a swap. One that `needs_room`, but keeps the object and does not lengthen it, is a successor.
     pub(crate) async fn admit_swap(&self, key: &Key, entry: &Entry, needs_room: bool) -> Result<(), Refusal> {
-        if !needs_room || admit(self.room(), key, entry).is_ok() {
-            return self.admit_ranked(key, entry, Rank::Deletion).await;
+        let (room, store) = (self.room(), &*self.replica.store);
+        if !is_rationed(room, key, entry) {
+            return Ok(());
         }
-        let store = &*self.replica.store;
-        let held = rows::heads(store, [key]).await?.pop().flatten();
+        let mut heads = rows::heads(store, [key].into_iter().chain(&key.swap_promise())).await?.into_iter();
+        let (held, promise) = (heads.next().flatten(), heads.next().flatten());
+        if !needs_room || entry.content.is_none() {
+            // Without this replica's promise, the ballot has had a quorum of the others.
+            let is_needed = promise.is_some_and(|it| it.stamp.time >= entry.stamp.time) || !is_in_reserve(room);
+            let share = if is_needed || is_live(held.as_ref()) { Share::Deletion } else { Share::Offer };
+            return self.admit_over(store, held.as_ref(), (key, entry), share).await;
+        }
         let kept = match held.as_ref().filter(|held| held.stamp.upload() == entry.stamp.upload()) {
             Some(held) => rows::content(store, key, held).await.ok().flatten(),
             None => None,
         };
-        let rank = match kept.zip(entry.content.as_ref()).is_some_and(|(old, new)| new.body.len() <= old.body.len()) {
-            true if rule("tags_leave_room_for_deletions") => Rank::Successor,
-            true => Rank::Deletion,
-            false => Rank::New,
+        let share = match kept.zip(entry.content.as_ref()).is_some_and(|(old, new)| new.body.len() <= old.body.len()) {
+            true if rule("tags_leave_room_for_deletions") => Share::Successor,
+            true => Share::Deletion,
+            false => Share::Offer,
         };
-        self.admit_over(store, held, (key, entry), rank).await
+        self.admit_over(store, held.as_ref(), (key, entry), share).await
     }
 
-    /// Leaves out the pulled entries that there is no room for, and says whether there were any. What a full node must
+    /// Leaves out the pulled entries that there is no `room` for, and says whether there were any. What a full node must
     /// take all the same is what others wait for: the successor of a version that it holds, before they free that one's
     /// blocks, and the entries of a shard that a bucket is leaving, before the move goes on.
-    pub(crate) async fn drop_what_does_not_fit(&self, entries: &mut Vec<(Key, Entry)>) -> Result<bool, Refusal> {
-        let (room, store) = (self.room(), &*self.replica.store.background());
-        let doubtful: Vec<_> = entries.extract_if(.., |(key, entry)| admit(room, key, entry).is_err()).collect();
+    pub(crate) async fn drop_what_does_not_fit(
+        &self,
+        room: Room,
+        entries: &mut Vec<(Key, Entry)>,
+    ) -> Result<bool, Refusal> {
+        let store = &*self.replica.store.background();
+        let doubtful: Vec<_> = entries.extract_if(.., |(key, entry)| is_rationed(room, key, entry)).collect();
         let mut has_dropped = false;
         for (key, entry) in doubtful {
             let mut heads = rows::heads(store, [&key].into_iter().chain(&key.seal())).await?.into_iter();
             let (held, seal) = (heads.next().flatten(), heads.next().flatten());
-            let replaces = held.as_ref().is_some_and(|it| it.head.is_some()) && rule("full_replica_takes_a_successor");
+            let replaces = is_live(held.as_ref()) && rule("full_replica_takes_a_successor");
             let is_leaving = Access::of(attempt(seal.as_ref())) != Access::Open && rule("full_replica_lets_a_shard_go");
-            let rank = if replaces || is_leaving { Rank::Successor } else { Rank::New };
-            match self.admit_over(store, held, (&key, &entry), rank).await {
+            let share = match entry.content {
+                None if is_live(held.as_ref()) || is_leaving => Share::Erasure,
+                _ if replaces || is_leaving => Share::Successor,
+                _ => Share::Offer,
+            };
+            match self.admit_over(store, held.as_ref(), (&key, &entry), share).await {
                 Ok(()) => entries.push((key, entry)),
                 Err(_) => has_dropped = true,
             }
@@ -154,31 +253,38 @@ impl Table {
     async fn admit_over(
         &self,
         store: &dyn Rows,
-        held: Option<Head>,
+        held: Option<&Head>,
         (key, entry): (&Key, &Entry),
-        rank: Rank,
+        share: Share,
     ) -> Result<(), Refusal> {
-        let replaced = match held {
+        let growth = match held {
             Some(held) if held.stamp >= entry.stamp => return Ok(()),
-            _ if rank == Rank::New => return Err(Refusal::DiskFull),
-            Some(held) if rank == Rank::Deletion && held.head.is_some() => return Ok(()),
-            Some(held) => rows::content(store, key, &held).await.ok().flatten(),
-            None => None,
+            _ if !adds_data(key, entry) => match held {
+                Some(_) if !is_live(held) || is_worth_a_tombstone(key, held) => return Ok(()),
+                Some(_) => TIMES_IN_THE_LOG * size_of_name(key),
+                None => size_of_name(key).max(size(key, entry.content.as_ref())),
+            },
+            _ if share == Share::Offer => return Err(Refusal::DiskFull),
+            _ if share == Share::Deletion && is_live(held) => return Ok(()),
+            Some(held) => {
+                let replaced = rows::content(store, key, held).await.ok().flatten();
+                // What an entry replaces keeps its room until the store rewrites that file, for which it needs room too.
+                let dead = replaced.as_ref().map_or(0, |it| (it.head.len() + it.body.len()) as u64);
+                (size(key, entry.content.as_ref()) + dead).saturating_sub(size(key, replaced.as_ref()))
+            }
+            None => size(key, entry.content.as_ref()),
         };
-        // What an entry replaces keeps its room until the store rewrites that file, for which it needs room too.
-        let dead = replaced.as_ref().map_or(0, |it| (it.head.len() + it.body.len()) as u64);
-        let growth = (size(key, entry.content.as_ref()) + dead).saturating_sub(size(key, replaced.as_ref()));
-        self.draw_on_reserve(growth, rank)?;
+        self.draw_on_reserve(growth, share)?;
         Box::pin(self.save_taken(self.room())).await
     }
 
     /// The capacity does not stop these bytes. Only the disk does.
-    fn draw_on_reserve(&self, bytes: u64, rank: Rank) -> Result<(), Refusal> {
+    fn draw_on_reserve(&self, bytes: u64, share: Share) -> Result<(), Refusal> {
         let (room, mut taken) = (self.room(), self.taken_from_reserve.lock());
         taken.follow(room);
         if room.rows.free == 0 && bytes > 0 {
             taken.bytes = Some(taken.bytes + bytes)
-                .filter(|&sum| rank.leaves_enough(sum, room.available))
+                .filter(|&sum| share.leaves_enough(sum, room.available))
                 .ok_or(Refusal::DiskFull)?;
         }
         Ok(())
@@ -203,7 +309,7 @@ impl Table {
 
     /// For an edit's proposal, which holds the whole entry once more until the watermarks collect it.
     pub(crate) fn admit_proposal(&self, key: &Key, content: Option<&Content>) -> Result<(), Refusal> {
-        self.draw_on_reserve(size(key, content), Rank::Successor)
+        self.draw_on_reserve(size(key, content), Share::Successor)
     }
 }
 

@@ -223,7 +223,10 @@ async fn store(
 ) -> Result<Voted<Stored>, Refusal> {
     let Store { name, entry, source } = store;
     let (key, (source, rank)) = (partition_epoch.key(name), source.split());
-    table.admit_ranked(&key, &entry, rank).await?;
+    match source {
+        Source::Eraser => table.admit_erasure(&key, &entry).await?,
+        _ => table.admit_ranked(&key, &entry, rank).await?,
+    }
     if let Source::Copy { holder: Some(holder) } = source
         && rule("fenced_replica_fetches")
     {

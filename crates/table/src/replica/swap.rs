@@ -16,7 +16,7 @@ use cobble_peers::rpc::{Call, Refusal, Router};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    SyncPriority, Txn,
+    Rank, SyncPriority, Txn,
     calls::{At, PartitionEpoch, QuorumRequest, Voted},
     rows::{self, Head},
     serve::{fetch, is_closed, is_frozen, seal_of},
@@ -78,6 +78,15 @@ impl QuorumRequest for PrepareSwap {
     type Answer = Prepared;
 }
 
+/// A [`PrepareSwap`] that has had no quorum without a full replica. Release 0.4 does not answer, and refuses no promise.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InsistOnPromise(pub PrepareSwap, pub Rank);
+
+impl QuorumRequest for InsistOnPromise {
+    const ID: u8 = 215;
+    type Answer = Prepared;
+}
+
 /// A swap's second trip. The vote says that this entry is synced, or a plain write that follows it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AcceptSwap {
@@ -115,7 +124,10 @@ impl Call for PullSwap {
 }
 
 pub(super) fn routes(router: &mut Router<Table>) {
-    router.on(prepare);
+    router.on(|table, from, call| prepare(table, from, call, Rank::New));
+    router.on(|table, from, At(partition_epoch, InsistOnPromise(call, rank))| {
+        prepare(table, from, At(partition_epoch, call), rank)
+    });
     router.on(accept);
     router.on(|table, _, PullSwap { partition_epoch, name, stamp, holder }| async move {
         let key = partition_epoch.key(name);
@@ -180,9 +192,13 @@ async fn prepare(
     table: Arc<Table>,
     from: NodeId,
     At(partition_epoch, PrepareSwap { name, ballot, ticket, want_content, fast_write }): At<PrepareSwap>,
+    rank: Rank,
 ) -> Result<Voted<Prepared>, Refusal> {
     let (key, node) = (partition_epoch.key(name), table.clone());
     let (promise, lineage) = side_keys(&key)?;
+    if ballot.is_some() {
+        table.admit_promise(&key, &promise, rank).await?;
+    }
     let (ballot, _arrival) = match ballot {
         Some(time) if table.await_turn(&key, (ticket, from), time).await => {
             (ballot, table.order_promise(&key, time).await)

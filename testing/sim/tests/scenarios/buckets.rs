@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::NodeId;
+use cobble_model::{Entry, Key, NodeId};
 use cobble_objects::{Bucket, Error};
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 
@@ -69,6 +69,32 @@ fn a_put_that_meets_the_seal_of_a_deletion_that_stalled_keeps_the_bucket() {
         sealed.release();
         assert!(matches!(deletion.await, Err(Failure::Objects(Error::BucketNotEmpty))));
         assert_eq!(w.get_object(a, bucket, "k").await.unwrap(), Some(value));
+    });
+}
+
+#[test]
+fn a_bucket_that_is_made_again_first_clears_the_uploads_that_the_deletion_has_left() {
+    needs_rule("new_bucket_clears_the_last", || {
+        with_a_bucket(async |w, old, [a, b, _]| {
+            let bucket = old.clone();
+            let unfinished = w.as_member(a, |objects| async move {
+                let id = objects.begin_multipart(&bucket, "film", None, None, &Default::default()).await?;
+                let mut part = objects.draft_part(&objects.multipart(&bucket, "film", id).await?, 1);
+                part.body.write(&[7; 100_000]).await?;
+                part.commit(Default::default(), None, None).await
+            });
+            unfinished.await.unwrap();
+            let never_cleared = w.net().lose(Calls::named("Store").from(a));
+            let _deletion = w.delete_bucket(a, old);
+            never_cleared.catches(1).await;
+            w.crash(a);
+            never_cleared.release();
+
+            assert_ne!(w.create_bucket(b, "photos").await.unwrap().id, old.id);
+            let entries = w.entries(b, old.shards()[0]).await;
+            let is_left = |(key, entry): &(Key, Entry)| key.bucket() == Some(old.id) && entry.content.is_some();
+            assert!(!entries.iter().any(is_left));
+        })
     });
 }
 

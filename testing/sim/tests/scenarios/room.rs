@@ -152,3 +152,24 @@ fn the_room_that_a_removal_needs_counts_small_objects() {
         assert!(format!("{refusal:?}").contains("room for"), "{refusal:?}");
     })
 }
+
+#[test]
+fn deletions_of_what_a_full_replica_lacks_take_its_reserve_only_if_they_need_its_vote() {
+    for rule in ["rows_that_free_nothing_are_rationed", "deletion_insists"] {
+        needs_rule(rule, || {
+            one_partition().run(async |w| {
+                let [a, b, full] = w.replicas("k");
+                let keys = keys_that_a_full_replica_lacks(w, [a, b, full]).await;
+                w.wait(30).await;
+                try_join_all(keys[10..].iter().map(|key| w.delete(a, key))).await.unwrap();
+                w.wait(60).await;
+                assert!(w.disk(full).available() > RESERVE * 3 / 4, "{} bytes are left", w.disk(full).available());
+                w.crash(b);
+                for key in &keys[..10] {
+                    w.delete(a, key).await.unwrap();
+                    assert_eq!(w.get(a, key).await.unwrap(), None);
+                }
+            })
+        });
+    }
+}

@@ -23,7 +23,7 @@ use futures::FutureExt;
 pub(crate) use self::proposer::HEAD_START;
 use self::proposer::Proposer;
 use super::{Found, ticket::Ticket};
-use crate::Table;
+use crate::{Table, replica::Rank};
 
 /// A condition on the stamp and head of a key's live entry. It may be asked several times. Settling changes the stamp.
 pub type Test<'a> = &'a (dyn Fn(Option<(Stamp, &Bytes)>) -> bool + Sync);
@@ -90,6 +90,8 @@ enum Purpose {
     Read,
     /// To learn all that the key's lineage can tell, even if the key has to be settled for it.
     Explain,
+    /// To settle a key unless its stamp has passed [`Swap::least`] already.
+    Restamp(Rank),
 }
 
 /// How far one request has come. It outlives a call that has failed because the bucket is moving.
@@ -190,6 +192,12 @@ impl Table {
         let mut progress = Progress { shard, purpose: Purpose::Read, ..Progress::default() };
         let upload = (UploadId::new(self.peers.random()), |_| ready(Ok(())));
         Ok(Proposer::new(self, key, &Swap::idle(), &mut progress, upload).run().await?.found)
+    }
+
+    /// Stores whatever the key holds, or its absence, under a stamp that passes `least`.
+    pub async fn restamp(self: &Arc<Self>, key: &Key, least: Watermark, rank: Rank) -> Result<()> {
+        let mut progress = Progress { purpose: Purpose::Restamp(rank), ..Progress::default() };
+        self.swap(key, &Swap { least, ..Swap::idle() }, &mut progress).await.map(drop)
     }
 
     /// Reads a key in a shard that will never change again, where no promise can be kept or broken any more.

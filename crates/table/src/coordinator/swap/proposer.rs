@@ -28,8 +28,9 @@ use crate::{
         ticket::{Precedence, Ticket},
     },
     replica::{
+        Rank,
         calls::{At, FAR_AHEAD},
-        swap::{AcceptSwap, LONGEST_REQUEST, PrepareSwap, Prepared, PullSwap},
+        swap::{AcceptSwap, InsistOnPromise, LONGEST_REQUEST, PrepareSwap, Prepared, PullSwap},
     },
 };
 
@@ -55,6 +56,8 @@ pub(super) struct Proposer<'a, C> {
     is_overtaken: bool,
     /// Whether a ballot has ended without telling what became of the request.
     has_doubted: bool,
+    /// Whether a full replica has refused an entry that a read or a deletion needs.
+    was_short_of_room: bool,
     /// Its swaps that are known to have failed. A busy key's lineage may not reach back to them for long.
     ruled_out: Vec<Stamp>,
     /// The highest that the accepting replicas had.
@@ -79,7 +82,7 @@ impl<'a, C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> P
     ) -> Self {
         let wants_body = swap.remake.is_some() || progress.purpose == Purpose::Read;
         let ticket = progress.ticket.get_or_insert_with(|| match progress.purpose {
-            Purpose::Change | Purpose::Explain => table.ticket_for(key),
+            Purpose::Change | Purpose::Explain | Purpose::Restamp(_) => table.ticket_for(key),
             Purpose::Finish => table.new_ticket(Precedence::Urgent),
             Purpose::Read => table.new_ticket(Precedence::Reader),
         });
@@ -95,6 +98,7 @@ impl<'a, C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> P
             wants_body,
             is_overtaken,
             has_doubted,
+            was_short_of_room: false,
             ruled_out,
             seal,
         }
@@ -141,6 +145,32 @@ impl<C> Proposer<'_, C> {
             want_content: self.wants_body,
             fast_write: self.fast_write(),
         }
+    }
+
+    /// How much of a full replica's reserve its promise may take.
+    fn rank(&self) -> Rank {
+        match self.progress.purpose {
+            Purpose::Restamp(rank) => rank,
+            Purpose::Read => Rank::Read,
+            _ if !rule("deletion_insists") => Rank::New,
+            _ if self.swap.frees_room => Rank::Deletion,
+            _ if self.swap.remake.is_some() || self.swap.keeps_blocks => Rank::Successor,
+            _ if self.swap.content.is_none() => Rank::Deletion,
+            _ => Rank::New,
+        }
+    }
+
+    /// Asks for promises, and insists on that of a full replica only if there is no quorum without it.
+    async fn gather_promises(&self, ballot: Option<u64>) -> Result<Votes<Prepared>> {
+        let (table, mut votes) = (self.table, self.table.no_votes(self.key.partition)?);
+        match table.complete_quorum(&mut votes, Fanout::All, &[], |_| self.request(ballot)).await {
+            Err(Error::DiskFull) => {
+                let insist = |_| InsistOnPromise(self.request(ballot), self.rank());
+                Box::pin(table.complete_quorum(&mut votes, Fanout::All, &[], insist)).await?
+            }
+            offered => offered?,
+        }
+        Ok(votes)
     }
 
     /// The outcome if `base` stays, or `None` if the request has yet to be made.
@@ -273,7 +303,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         if !is_final {
             self.ticket.enter(key);
         }
-        let mut votes = table.gather(key.partition, Fanout::All, || self.request((!is_final).then_some(time))).await?;
+        let mut votes = self.gather_promises((!is_final).then_some(time)).await?;
         let is_outbid = votes.answers().any(|answer| answer.outbid_by.is_some());
         let mut base = self.survey(&votes)?;
         if self.needs_the_rest(&base) {
@@ -298,8 +328,10 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             false => self.fate(&base.sure_lineage) == self.fate(&base.lineage) || !rule("bridged_lineage_is_accepted"),
         };
         let is_settled = is_final || (base.is_chosen && is_sure && base.lineage.has_passed(&self.progress.attempts));
+        let is_too_early = matches!(self.progress.purpose, Purpose::Restamp(_))
+            && base.stamp().is_none_or(|stamp| stamp <= self.swap.least);
         match outcome {
-            Some(outcome) if is_settled && !(self.wants_body && base.lacks_body()) => {
+            Some(outcome) if is_settled && !is_too_early && !(self.wants_body && base.lacks_body()) => {
                 let tries_again = self.tries_again(outcome);
                 return Err(if tries_again {
                     self.outbid(&votes)
@@ -373,6 +405,11 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             Err(Error::Undecided | Error::Expired) => {
                 reached("swap_loses_a_ballot");
                 self.progress.is_outbid = true;
+                return Err(Stop::Outbid(ballot));
+            }
+            // A replica that had promised has failed. The next prepare insists on the full one.
+            Err(Error::DiskFull) if (!needs_room || entry.content.is_none()) && !self.was_short_of_room => {
+                self.was_short_of_room = true;
                 return Err(Stop::Outbid(ballot));
             }
             Err(error) => return Err(error.into()),

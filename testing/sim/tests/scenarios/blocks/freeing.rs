@@ -4,7 +4,7 @@ use cobble_model::{mutation, ranges::only};
 use cobble_sim::{Calls, fake::Image, needs_rule};
 
 use super::*;
-use crate::staging::{YEAR, accept_loss, missing_writes, set_clocks};
+use crate::staging::{YEAR, accept_loss, missing_writes, needs_rule_without, set_clocks};
 
 /// Long enough for leases to end, resolved watermarks to pass them, and anything released to be freed, several times
 /// over.
@@ -52,7 +52,7 @@ fn a_block_that_two_objects_share_goes_with_the_last() {
 
 #[test]
 fn an_unacknowledged_delete_that_dies_with_its_replica_frees_nothing() {
-    needs_rule("release_needs_quorum", || {
+    needs_rule_without("freeing_asks_a_quorum", "release_needs_quorum", || {
         collecting().run(async |w| {
             // Each replica checks a random third of the references, and some must fall to the doomed one.
             const OBJECTS: u32 = 40;
@@ -199,7 +199,7 @@ fn a_reader_of_a_deleted_version_has_the_collection_delay_to_finish() {
 
 #[test]
 fn a_replica_that_has_lost_its_rows_keeps_its_blocks() {
-    needs_rule("joiner_frees_nothing", || {
+    needs_rule_without("freeing_asks_a_quorum", "joiner_frees_nothing", || {
         collecting().run(async |w| {
             let node = w.nodes()[1];
             let stored = store(w, w.nodes()[0], "k", noise(w, 20, SMALL)).await;

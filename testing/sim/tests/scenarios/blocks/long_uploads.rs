@@ -64,3 +64,38 @@ fn a_long_upload_outlasts_a_site_beside_a_node_without_room() {
 fn a_long_versioned_upload_outlasts_a_site_beside_a_dead_node() {
     lose_a_site_meanwhile(Some(Versioning::Enabled), async |w, node| w.crash(node));
 }
+
+#[test]
+fn a_versioned_put_of_one_block_outlasts_a_site_beside_a_node_without_room() {
+    needs_rule("long_upload_moves_its_blocks", || {
+        Setup { sites: 3, nodes_per_site: 2, partitions: 16, ..Setup::default() }.run(async |w| {
+            let (gateway, third) = (w.site(0)[0], w.site(2));
+            let bucket = w.create_bucket(gateway, "photos").await.unwrap();
+            let bucket = w.set_versioning(gateway, &bucket, Versioning::Enabled).await.unwrap();
+            third.iter().for_each(|&node| w.crash(node));
+            w.wait(10).await;
+
+            let votes = w.net().hold(cobble_sim::Calls::named("HoldBlock").replies());
+            let put = |(number, body): (usize, Bytes)| {
+                let bucket = bucket.clone();
+                w.as_member(
+                    gateway,
+                    move |objects| async move { objects.put(&bucket, &format!("k{number}"), body).await },
+                )
+            };
+            let puts: Vec<_> = noise(w, 12, 20_000).into_iter().enumerate().map(put).collect();
+            votes.catches(puts.len()).await;
+            w.pause(gateway);
+            votes.release();
+            let no_resyncing = w.net().lose(cobble_sim::Calls::named("FetchBlock"));
+            // It takes entries, and no block.
+            let no_room = w.net().lose(cobble_sim::Calls::named("HoldBlock").to(third[0]));
+            futures::future::join_all(third.iter().map(|&node| crate::staging::recover(w, node))).await;
+            w.site(1).into_iter().for_each(|node| w.crash(node));
+            w.wait(4).await;
+            w.resume(gateway);
+            futures::future::try_join_all(puts).await.unwrap();
+            drop((no_resyncing, no_room));
+        })
+    });
+}

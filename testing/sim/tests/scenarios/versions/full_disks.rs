@@ -173,3 +173,100 @@ fn no_move_begins_on_a_full_replica() {
         })
     });
 }
+
+#[test]
+fn versions_that_a_full_replica_refuses_leave_it_room_to_delete_them_with_a_site_away() {
+    for rule in ["rows_that_free_nothing_are_rationed", "deletion_insists"] {
+        needs_rule(rule, || {
+            scene(async |s| {
+                let [_, away, full] = s.w.replicas("");
+                s.w.disk(full).leave_only(50_000, 100_000);
+                s.store_many(&"n".repeat(200), 100, 1).await;
+                let ids = [s.put().await, s.put().await, s.put().await];
+                s.w.wait(30).await;
+                assert!(s.w.disk(full).available() > 35_000);
+                s.w.crash(away);
+                s.w.wait(10).await;
+                s.delete(&[ids[0]]).await;
+                assert_eq!(s.w.get_version(s.near, &s.bucket, "k", Some(ids[0])).await.unwrap(), None);
+            })
+        });
+    }
+}
+
+#[test]
+fn a_current_version_is_deleted_beside_a_full_replica_and_an_absent_one_which_keeps_the_older_block() {
+    for rule in ["promotion_needs_no_room", "freeing_asks_a_quorum"] {
+        needs_rule(rule, || {
+            scene(async |s| {
+                let [_, away, full] = s.w.replicas("");
+                s.w.set_capacity(full, 1).await;
+                s.w.wait(10).await;
+                let ids = [s.put().await, s.put().await];
+                s.w.wait(2 * SEVERAL_COLLECTIONS).await;
+                s.w.crash(away);
+                s.w.wait(10).await;
+                s.delete(&[ids[1]]).await;
+
+                // It has room for the older version's entry and the releases, but not for the new reference.
+                s.w.disk(away).leave_only(50_000, 1_000_000);
+                let no_pulls = s.w.stop_repair();
+                s.w.restart(away).await;
+                s.w.set_capacity(full, 1 << 30).await;
+                s.w.wait(10).await;
+                s.store_many("other", 40, 1).await;
+                no_pulls.release();
+                s.w.until("it has freed the deleted version", async || s.w.disk(away).image().blocks.len() < 2).await;
+                s.w.wait(4 * SEVERAL_COLLECTIONS).await;
+                assert_eq!(s.w.disk(away).image().blocks.len(), 1);
+                assert_eq!(s.w.get_version(s.near, &s.bucket, "k", None).await.unwrap(), Some(ids[0]));
+            })
+        });
+    }
+}
+
+#[test]
+fn large_objects_outlast_a_move_that_full_disks_have_stalled_between_their_claims_and_their_copies() {
+    needs_rule("held_watermark_is_not_stalled", || {
+        unversioned(collecting(), async |s| {
+            s.store_many("large", 1, 100_000).await;
+            s.w.wait(30).await;
+            let claims = s.w.net().hold(Calls::named("AdoptBlocks"));
+            s.begin_move().await;
+            claims.catches(1).await;
+            s.fill_disks(100_000);
+            let no_copies = missing_writes(s.w, &s.w.replicas(""));
+            claims.release();
+            s.w.wait(90).await;
+            no_copies.release();
+            s.w.buckets_have_moved().await;
+            assert_eq!(s.list("/").await, ["large0"]);
+        })
+    });
+}
+
+#[test]
+fn erasing_tiny_objects_stops_while_members_can_still_delete_theirs() {
+    needs_rule("rows_that_free_nothing_are_rationed", || {
+        unversioned(calm(), async |s| {
+            s.store_many("tiny", 200, 1).await;
+            s.store_many("large", 1, 100_000).await;
+            s.w.wait(5).await;
+            s.fill_disks(10_000);
+            let entries = s.w.entries(s.near, PartitionId(0)).await.into_iter().map(|(key, _)| key);
+            let (large, tiny): (Vec<_>, Vec<_>) =
+                entries.filter(|key| key.kind() == Kind::OBJECT).partition(|key| key.name.ends_with(b"large0"));
+            let erase = |key: Key| s.w.on(s.near, move |cluster| async move { cluster.erase(&key).await });
+            let mut refused = 0;
+            for key in tiny.into_iter().filter(|key| !key.name.ends_with(b"tiny0")) {
+                refused += usize::from(erase(key).await.is_err());
+                // An index that cannot be compacted gives nothing back.
+                s.fill_disks(10_000);
+            }
+            assert!((1..190).contains(&refused), "{refused} were refused");
+            let bucket = s.bucket.clone();
+            s.w.as_member(s.near, |it| async move { it.delete(&bucket, "tiny0").await }).await.unwrap();
+            erase(large[0].clone()).await.unwrap();
+        })
+    });
+}
