@@ -10,13 +10,12 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from absences import id_of
 from data_disks import QUICK_COLLECTION, BadDisk, packed
-from harness import eventually, known_issue, need, slow, with_control
-from injector import hold_the_same
+from harness import eventually, need, slow, with_control
+from injector import findings, hold_the_same
 from steps import FOUR_SITES, doctors_findings, entries, kill, run
 
 
 @slow
-@known_issue(433, "after 60 s porto has")
 @with_control
 def test_a_site_catches_up_from_the_sound_replica_while_the_third_has_a_hung_disk(new_cluster, control):
     """porto misses 3,000 small photos. When it returns, gent's data disk hangs, or in the control answers with
@@ -49,7 +48,6 @@ def two_data_disks(node, cleanup):
 
 
 @slow
-@known_issue(433, "45 s later gent lacks")
 @with_control
 def test_a_node_refills_after_its_hung_disk_is_let_go_by_force(new_cluster, control):
     """One of gent's two data disks hangs during uploads, or in the control answers with errors."""
@@ -65,13 +63,12 @@ def test_a_node_refills_after_its_hung_disk_is_let_go_by_force(new_cluster, cont
         lyon.store("during", 60, 300_000)
         time.sleep(12)
         need(gent.cli("disk", "drain", bad, "--force"), "the disk to be let go")
-        is_whole = eventually(cluster.is_whole, 45)
-        missing = sum(entry["blocks_missing"] for entry in entries(gent))
-        assert is_whole and not missing, f"45 s later gent lacks {missing} of 120 blocks. {lyon.headline()}"
+        missing = lambda: sum(entry["blocks_missing"] for entry in entries(gent))
+        is_refilled = eventually(lambda: cluster.is_whole() and not missing(), 45)
+        assert is_refilled, f"45 s later gent lacks {missing()} of 120 blocks. {lyon.headline()}"
 
 
 @slow
-@known_issue(433, "gent still lacks")
 @with_control
 def test_a_hung_disk_that_is_let_go_by_force_is_refilled(new_cluster, control):
     """Gent keeps its blocks on a second disk, which hangs, except in the control."""
@@ -97,7 +94,6 @@ def test_a_hung_disk_that_is_let_go_by_force_is_refilled(new_cluster, control):
 
 
 @slow
-@known_issue(433, "nobody is told")
 @with_control
 def test_a_sites_contact_is_told_of_a_data_disk_that_hangs(new_cluster, control):
     """In the control it is the disk of meta/ that hangs. The contact's ntfy server runs here."""
@@ -133,7 +129,6 @@ def exit_code(node, seconds, *args):
 
 
 @slow
-@known_issue(564, "`drain --force` and `add` ended with")
 @with_control
 def test_a_hung_disk_can_be_let_go_after_a_plain_drain_was_tried(new_cluster, control):
     """A data disk hangs. The operator first tries a plain drain, except in the control, and then `--force`."""
@@ -154,7 +149,6 @@ def test_a_hung_disk_can_be_let_go_after_a_plain_drain_was_tried(new_cluster, co
 
 
 @slow
-@known_issue(436, "keep it running")
 @with_control
 def test_a_removed_node_with_a_dead_data_disk_becomes_safe_to_stop(new_cluster, control):
     """graz's data disk dies, except in the control, and the operator removes the node."""
@@ -172,5 +166,6 @@ def test_a_removed_node_with_a_dead_data_disk_becomes_safe_to_stop(new_cluster, 
     need(eventually(lambda: lyon.status()["moving_partitions"] == 0, 60), "the move to end")
     is_safe = eventually(lambda: "safe to stop" in lyon.cli("status"), 30)
     assert is_safe, [line for line in lyon.cli("status").splitlines() if "graz" in line]
+    assert any("set aside" in it["problem"] for it in findings(lyon)), "nobody says that its disk was not read"
     kill(graz)
     assert not lyon.wrong_reads(objects)

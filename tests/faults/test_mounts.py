@@ -135,6 +135,28 @@ def test_a_data_disk_that_is_not_mounted_is_named_and_leaves_no_second_copies(ne
     assert eventually(lambda: not porto.wrong_reads(objects), 30)
 
 
+def test_a_node_runs_without_its_only_data_disk_and_takes_it_up_when_it_is_mounted(new_cluster, mount):
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    porto.stop()
+    blocks = porto.dir / "blocks"
+    mount(disk := blocks.rename(cluster.root / "disk"), blocks)
+    porto.start()
+    objects = lyon.store("large", 10, 200_000)
+    need(eventually(lambda: cluster.is_whole() and hold_the_same(cluster.nodes), 90), "blocks on the disk")
+    porto.stop()
+    run("umount", blocks)
+    porto.start()
+    assert eventually(lambda: any("not mounted" in it["problem"] for it in findings(lyon)), 60)
+    objects |= porto.store("meanwhile", 10, 200_000) | porto.store("small", 10, 20_000)
+    assert not porto.wrong_reads(objects) and not cluster.is_whole()
+    assert {file.name for file in blocks.iterdir()} <= {"trial"}
+    mount(disk, blocks)
+    assert eventually(lambda: hold_the_same(cluster.nodes) and cluster.is_whole(), 120), lyon.headline()
+    kill(gent)
+    assert eventually(lambda: not porto.wrong_reads(objects), 30)
+
+
 @slow
 @known_issue(439, "it counts as old")
 def test_a_start_without_a_disk_that_was_never_seen_mounted_does_not_outdate_it(new_cluster, mount):

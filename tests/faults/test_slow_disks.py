@@ -82,7 +82,6 @@ def test_uploads_pass_through_a_node_with_a_slow_disk_after_a_change_of_layout(s
 
 
 @slow
-@known_issue(347, "a minute into the hang")
 @with_control
 def test_status_names_a_node_whose_disk_hangs_on_a_read(small_cluster, control):  # noqa: F811
     """The disk under porto's meta/ hangs while members replace old objects. In the control only its syncs hang."""

@@ -79,7 +79,6 @@ def test_a_site_that_status_calls_spare_is_not_needed_to_change_a_version(new_cl
 
 
 @slow
-@known_issue(333, "Without gent, uploads get")
 @pytest.mark.parametrize("state", ["hangs", "read_only", "errors"], ids=["hangs", "read_only", "control"])
 def test_status_calls_no_site_spare_while_a_data_disk_takes_no_block(new_cluster, state):
     """The cluster is idle, and porto's data disk goes bad. In the control it answers every call with an error."""

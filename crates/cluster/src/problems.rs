@@ -6,9 +6,6 @@ use cobble_model::{NodeId, PartitionId, safety::Problems};
 
 use crate::Cluster;
 
-/// Disks that take this long for a block have hung.
-pub(crate) const HUNG: Duration = Duration::from_secs(10);
-
 impl Cluster {
     /// The entries and the blocks that wait for their third copy on this node, and for how long the oldest has.
     pub fn late_copies(&self) -> (u64, u64, Duration) {
@@ -40,7 +37,7 @@ impl Cluster {
         let is_unaware =
             |&it: &PartitionId| !state.has_joined(it) || self.table.may_lack_references_since(it).is_some();
         lacking.extend(state.own_partitions().map(|(it, _)| it).filter(is_unaware).map(|it| (it, Vec::new())));
-        let has_hung = self.blocks.block_disk_time() > HUNG;
+        let has_hung = self.host.blocks.health().is_stalled();
         lacking.extend(state.own_partitions().filter(|_| has_hung).map(|(partition, _)| (partition, Vec::new())));
         Problems {
             not_counting: self.not_counting().into_iter().collect(),

@@ -16,16 +16,17 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
 use cobble_admin::api::{BlockDisk, BlockDiskState, Disk, Drain, NewDisk};
-use cobble_disk::{BlockDisks, DiskState, RocksStore, is_one_disk};
-use cobble_host::{Room, Store};
+use cobble_disk::{BlockDisks, DiskState, RocksStore, is_one_disk, unless_it_hangs};
+use cobble_host::{BlockStore, DiskError, Room, Store};
 use parking_lot::Mutex;
-use tokio::task::AbortHandle;
+use tokio::{task::AbortHandle, time::Instant};
 use toml_edit::{Array, DocumentMut, value};
 
 use crate::{folder::Folder, settings::Settings};
 
 /// Each attempt reads the blocks that could not be moved, which on a failing disk is slow.
 const STUCK_DRAIN_PAUSE: Duration = Duration::from_secs(600);
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// A drain's task, and how its last attempt ended.
 type Draining = (AbortHandle, Option<Result<(), String>>);
@@ -57,8 +58,19 @@ impl Disks {
             drains: Mutex::default(),
         });
         disks.keep_room_for_rows();
-        disks.blocks.disks().into_iter().filter(|disk| disk.is_draining).for_each(|disk| disks.start_drain(disk.path));
+        tokio::spawn(disks.clone().resume_drains());
         disks
+    }
+
+    /// A disk that is mounted late shows only then that it was being drained.
+    async fn resume_drains(self: Arc<Self>) {
+        loop {
+            if let Some(_alone) = self.changing.try_lock() {
+                let is_idle = |disk: &DiskState| disk.is_draining && !self.drains.lock().contains_key(&disk.path);
+                self.blocks.disks().into_iter().filter(is_idle).for_each(|disk| self.start_drain(disk.path));
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
     }
 
     pub fn capacity(&self) -> u64 {
@@ -74,7 +86,7 @@ impl Disks {
     }
 
     pub fn list(&self) -> Vec<BlockDisk> {
-        let describe = |DiskState { path, used, free, set_aside, errors, recent_error, is_draining, .. }| {
+        let describe = |DiskState { path, used, free, set_aside, errors, recent_error, is_draining, has_hung }| {
             let outcome = self.drains.lock().get(&path).and_then(|(_, outcome)| outcome.clone());
             let state = match outcome {
                 _ if !is_draining => BlockDiskState::InUse,
@@ -82,15 +94,20 @@ impl Disks {
                 _ => BlockDiskState::Draining,
             };
             let disk = Disk { path: path.display().to_string(), used, free, problem: set_aside, errors, recent_error };
-            BlockDisk { disk, state, stuck: outcome.and_then(Result::err) }
+            let hang = (has_hung && matches!(state, BlockDiskState::Draining)).then(|| DiskError::Hung.to_string());
+            BlockDisk { disk, state, stuck: hang.or(outcome.and_then(Result::err)) }
         };
         self.blocks.disks().into_iter().map(describe).collect()
     }
 
     /// The path under which the node knows this folder.
     fn known_as(&self, path: &Path) -> Option<PathBuf> {
-        let known = || self.blocks.disks().into_iter().map(|disk| disk.path);
-        known().find(|known| known == path).or_else(|| known().find(|known| resolved(known) == resolved(path)))
+        let disks = self.blocks.disks();
+        let by_another_name = || {
+            let path = resolved(path);
+            disks.iter().find(|disk| real_path(disk) == path)
+        };
+        disks.iter().find(|disk| disk.path == path).or_else(by_another_name).map(|disk| disk.path.clone())
     }
 
     pub fn add(&self, NewDisk { path, capacity }: NewDisk) -> Result<PathBuf> {
@@ -114,10 +131,11 @@ impl Disks {
 
     fn open(&self, path: PathBuf) -> Result<PathBuf> {
         let shown = path.display();
-        ensure!(path.is_dir(), "{shown} is no folder: mount the disk, and run `install -d -o cobble -m 700 {shown}`");
-        let mut taken =
-            self.blocks.disks().into_iter().map(|it| it.path).chain([self.folder.path().into(), self.folder.meta()]);
-        let is_inside = taken.any(|taken| resolved(&path).starts_with(resolved(&taken)));
+        let (real, asked) = (resolved(&path), path.clone());
+        let is_folder = unless_it_hangs(move || asked.is_dir()).with_context(|| format!("cannot use {shown}"))?;
+        ensure!(is_folder, "{shown} is no folder: mount the disk, and run `install -d -o cobble -m 700 {shown}`");
+        let own = [resolved(self.folder.path()), resolved(&self.folder.meta())];
+        let is_inside = self.blocks.disks().iter().map(real_path).chain(own).any(|taken| real.starts_with(taken));
         ensure!(!is_inside, "{shown} lies in a folder that the node already uses: name one on another disk");
         self.name_in_settings(&path, true)?;
         if let Err(why) = self.blocks.add(&path) {
@@ -168,7 +186,11 @@ impl Disks {
             if !matches!(tokio::task::spawn_blocking(conclude).await, Ok(Some(_))) {
                 return;
             }
-            tokio::time::sleep(STUCK_DRAIN_PAUSE).await;
+            // A disk that comes or wakes may be the one that it lacked.
+            let (since, before) = (Instant::now(), self.blocks.health());
+            while since.elapsed() < STUCK_DRAIN_PAUSE && self.blocks.health() == before {
+                tokio::time::sleep(LOOK_EVERY).await;
+            }
         }
     }
 
@@ -189,7 +211,12 @@ impl Disks {
 }
 
 fn resolved(path: &Path) -> PathBuf {
-    fs::canonicalize(path).unwrap_or(path.into())
+    let asked = path.to_owned();
+    unless_it_hangs(move || fs::canonicalize(asked).ok()).ok().flatten().unwrap_or(path.into())
+}
+
+fn real_path(disk: &DiskState) -> PathBuf {
+    if disk.has_hung { disk.path.clone() } else { resolved(&disk.path) }
 }
 
 /// Keeps comments. Text that is not TOML stays as it is.

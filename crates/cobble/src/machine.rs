@@ -209,8 +209,13 @@ async fn tend(reserve: Arc<Reserve>, store: Arc<TimedStore>) {
 }
 
 async fn watch_for_death(mut probe: Probe, store: Arc<TimedStore>) {
-    while let Ok((outcome, back)) = tokio::task::spawn_blocking(move || (probe.look(), probe)).await {
-        store.note_probe(outcome);
+    loop {
+        let store = store.clone();
+        let look = move || {
+            store.note_probe(store.inner().probe(&mut probe));
+            probe
+        };
+        let Ok(back) = tokio::task::spawn_blocking(look).await else { return };
         probe = back;
         tokio::time::sleep(PROBE_EVERY).await;
     }

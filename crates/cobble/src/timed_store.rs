@@ -1,4 +1,4 @@
-//! Times the store's commits, which is how a slow, hung or full disk under `meta/` shows, and keeps room for them.
+//! Times the store's commits, which is how a slow or full disk under `meta/` shows, and keeps room for them.
 
 use std::{sync::Arc, time::Duration};
 
@@ -16,7 +16,8 @@ const MEMORY: Duration = Duration::from_secs(600);
 /// Each commit, or each look at the reads' queue, moves the mean by one part in this many, so that one hiccup names no
 /// disk.
 const SMOOTHING: u32 = 16;
-const HUNG_AFTER: Duration = Duration::from_secs(5);
+/// A commit that takes this long is shown before it has ended.
+const VERY_SLOW: Duration = Duration::from_secs(5);
 
 pub struct TimedStore {
     store: Arc<RocksStore>,
@@ -41,12 +42,12 @@ impl TimedStore {
         Self { store, reserve, commits: Arc::default(), read_time: Mutex::default(), dead: Mutex::default() }
     }
 
-    /// How long commits have lately taken, or how long the present one has, if it hangs.
+    /// How long commits have lately taken, or how long the present one has, if that is very long.
     pub fn sync_time(&self) -> Duration {
         let commits = self.commits.lock();
         let mean = commits.last_ended.filter(|ended| ended.elapsed() < MEMORY).map(|_| commits.mean);
-        let hung = commits.under_way.map(|start| start.elapsed()).filter(|&so_far| so_far > HUNG_AFTER);
-        hung.or(mean).unwrap_or_default()
+        let present = commits.under_way.map(|start| start.elapsed()).filter(|&so_far| so_far > VERY_SLOW);
+        present.or(mean).unwrap_or_default()
     }
 
     pub fn inner(&self) -> &RocksStore {
@@ -67,12 +68,13 @@ impl TimedStore {
         *self.dead.lock() = outcome.err().map(|error| DiskError::Io(error.to_string()));
     }
 
-    /// Why the last commit failed, or else why the disk cannot be read.
+    /// That the disk has hung, or why the last commit failed, or what the probe has found.
     pub fn problem(&self) -> Option<String> {
         if self.store.has_vanished_files() {
             return Some("something has deleted its files: make room to write them again, and do not restart".into());
         }
-        let failed = self.commits.lock().last_error.clone();
+        let failed =
+            self.store.has_hung().then_some(DiskError::Hung).or_else(|| self.commits.lock().last_error.clone());
         failed.or_else(|| self.dead.lock().clone()).as_ref().map(DiskError::to_string)
     }
 }
@@ -109,7 +111,7 @@ impl Store for TimedStore {
     }
 
     fn is_failing(&self) -> bool {
-        self.problem().is_some() || self.sync_time() > HUNG_AFTER
+        self.problem().is_some()
     }
 
     fn reclaim(&self) -> DiskFuture<()> {

@@ -9,6 +9,7 @@ mod rows;
 mod scheduler;
 mod staged;
 mod stopwatch;
+mod watchdog;
 
 pub use blocks::{BlockDisks, DiskState, Owner, is_labelled, is_one_disk};
 pub use mounts::MountNote;
@@ -16,3 +17,4 @@ pub use probe::Probe;
 pub use reserve::Reserve;
 pub use rows::RocksStore;
 pub use staged::StagedBlocks;
+pub use watchdog::unless_it_hangs;

@@ -1,17 +1,25 @@
-//! Noticing that a disk has died while nothing is asked of it.
+//! Noticing that a disk has died, hung or turned read-only while nothing is asked of it.
 //!
 //! A probe reads one of a few small files, past the page cache. Any of them will do, so a bad sector is no dead disk.
+//! Now and then it also syncs a page. If either never returns, the [watchdog](crate::watchdog) notices.
 
 use std::{
-    fs::File,
-    io::{self, Read},
+    fs::{self, File},
+    io::{self, Read, Write},
     path::{Path, PathBuf},
 };
 
-use rustix::fs::{Advice, fadvise};
+use rustix::{
+    fs::{Advice, fadvise},
+    io::Errno,
+};
+
+use crate::watchdog::next_step;
 
 /// A single error may be a cable's, and pass.
 const FAILURES_IN_A_ROW: u32 = 3;
+/// A trial takes about 4 of the 1,500 operations that a spinning disk does in this many seconds.
+const LOOKS_PER_TRIAL: u32 = 10;
 /// RocksDB keeps these in every index.
 const FILES: [&str; 2] = ["CURRENT", "IDENTITY"];
 
@@ -25,12 +33,14 @@ pub(crate) fn read(path: &Path) -> io::Result<()> {
 pub struct Probe {
     index: PathBuf,
     failures: u32,
+    /// Since the last trial write that did not fail.
+    looks: u32,
 }
 
 impl Probe {
     /// For the disk of this index.
     pub fn new(index: &Path) -> Self {
-        Self { index: index.into(), failures: 0 }
+        Self { index: index.into(), failures: 0, looks: 0 }
     }
 
     /// Call it every second, from a thread that may block. It fails once nothing could be read for a while.
@@ -38,5 +48,22 @@ impl Probe {
         let outcome = read(&self.index.join(FILES[0])).or_else(|_| read(&self.index.join(FILES[1])));
         self.failures = if outcome.is_ok() { 0 } else { self.failures.saturating_add(1) };
         if self.failures < FAILURES_IN_A_ROW { Ok(()) } else { outcome }
+    }
+
+    /// Call it every second too. It fails once the disk has refused writes for a while, other than for lack of room.
+    pub(crate) fn try_writing(&mut self) -> io::Result<()> {
+        self.looks = self.looks.saturating_add(1);
+        if self.looks < LOOKS_PER_TRIAL {
+            return Ok(());
+        }
+        let path = self.index.with_file_name("probe");
+        // It loses its name at once, so that no backup meets it.
+        let outcome = File::create(&path)
+            .and_then(|mut file| fs::remove_file(&path).and(file.write_all(&[1; 4096])).and(file.sync_data()));
+        next_step();
+        if !matches!(outcome.as_ref().err().and_then(Errno::from_io_error), Some(Errno::ROFS | Errno::IO)) {
+            self.looks = 0;
+        }
+        if self.looks < LOOKS_PER_TRIAL + FAILURES_IN_A_ROW - 1 { Ok(()) } else { outcome }
     }
 }

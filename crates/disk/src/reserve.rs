@@ -22,6 +22,7 @@ const MAX_RESERVE: u64 = 1 << 30;
 /// The ballast grows by whole steps, so that it seldom has to.
 const STEP: u64 = 1 << 20;
 
+#[derive(Default)]
 pub struct Reserve {
     folder: PathBuf,
     /// Of the file system, as last measured.
@@ -41,16 +42,25 @@ impl Reserve {
 
     /// The same, with a ballast of which only [`Self::release_all`] frees the last `bytes`.
     pub fn keeping_back(folder: &Path, bytes: u64) -> Self {
-        let (size, available, ballast, changing_ballast) = Default::default();
-        let mut reserve = Self { folder: folder.into(), size, available, ballast, kept_back: 0, changing_ballast };
+        let mut reserve = Self::unmeasured(folder);
         reserve.measure();
         reserve.kept_back = bytes.min(reserve.reserve() / 8);
-        let held = fs::metadata(folder.join(BALLAST)).map_or(0, |file| file.len());
-        reserve.ballast = held.saturating_sub(reserve.kept_back).into();
-        if reserve.measure() {
-            reserve.release();
-        }
+        reserve.find_ballast();
         reserve
+    }
+
+    /// It has not touched the disk, which may be absent or hung. [`Self::find_ballast`] must follow.
+    pub(crate) fn unmeasured(folder: &Path) -> Self {
+        Self { folder: folder.into(), ..Self::default() }
+    }
+
+    /// Takes up the ballast that lies in the folder, and releases it if it is time to.
+    pub(crate) fn find_ballast(&self) {
+        let held = fs::metadata(self.folder.join(BALLAST)).map_or(0, |file| file.len());
+        self.ballast.store(held.saturating_sub(self.kept_back), Relaxed);
+        if self.measure() {
+            self.release();
+        }
     }
 
     pub fn disk_size(&self) -> u64 {

@@ -32,7 +32,7 @@ use tokio::{
     time::timeout,
 };
 
-use crate::stopwatch::timed;
+use crate::{stopwatch::timed, watchdog::next_step};
 
 /// What a spinning disk transfers in the time of one seek. Background work reads and writes this much at once.
 pub const CHUNK: usize = 1 << 20;
@@ -220,9 +220,11 @@ impl Scheduler {
 
     /// Runs `write`, which writes and syncs this many bytes, and learns from its time how slow the disk is.
     pub fn sync<T>(&self, bytes: usize, write: impl FnOnce() -> T) -> T {
+        next_step();
         let mut pace = self.pace.lock();
         (pace.last_sync, pace.syncs_under_way) = (Some(Instant::now()), pace.syncs_under_way + 1);
         let (outcome, took) = MutexGuard::unlocked(&mut pace, || timed(write));
+        next_step();
         pace.syncs_under_way -= 1;
         pace.learn(bytes, took);
         self.freed.notify_all();

@@ -9,14 +9,17 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::{BlockStore, DiskError, Rows, Scan, Space, disk::DiskFuture};
+use cobble_host::{
+    BlockStore, DiskError, Rows, Scan, Space,
+    disk::{DiskFuture, DiskHealth},
+};
 use cobble_model::{BlockHash, PartitionId};
 use futures::{
     FutureExt,
     future::{join_all, ready},
 };
 use parking_lot::Mutex;
-use tokio::sync::RwLock;
+use tokio::sync::{RwLock, Semaphore};
 
 use crate::{BlockDisks, RocksStore, rows::STAGED_TABLE};
 
@@ -24,6 +27,8 @@ use crate::{BlockDisks, RocksStore, rows::STAGED_TABLE};
 const LARGEST: usize = 64 << 10;
 /// Ten times what the peak brings between two moves. Beyond it blocks go straight into the packs.
 const MAX_BYTES: usize = 8 << 20;
+/// Each may hold a thread while it waits for its commit, and a hung disk must leave threads for the others.
+const MAX_COMMITTING: usize = 128;
 const MOVE_EVERY: Duration = Duration::from_secs(2);
 
 type StagedName = (PartitionId, BlockHash);
@@ -38,6 +43,7 @@ pub struct StagedBlocks {
     deleting_rows: Arc<RwLock<()>>,
     /// Held from copying a staged block into a pack until it is unstaged, and by whoever removes a staged block.
     moving: Arc<tokio::sync::Mutex<()>>,
+    committing: Arc<Semaphore>,
 }
 
 fn row_key((partition, hash): StagedName) -> Bytes {
@@ -52,7 +58,14 @@ fn name_in(key: &[u8]) -> Option<StagedName> {
 impl StagedBlocks {
     /// A block whose row is damaged is missing from here on, and the node fetches it again like any other.
     pub async fn open(rows: Arc<RocksStore>, packs: Arc<BlockDisks>) -> Result<Self, DiskError> {
-        let this = Self { rows, packs, staged: Arc::default(), deleting_rows: Arc::default(), moving: Arc::default() };
+        let this = Self {
+            rows,
+            packs,
+            staged: Arc::default(),
+            deleting_rows: Arc::default(),
+            moving: Arc::default(),
+            committing: Semaphore::new(MAX_COMMITTING).into(),
+        };
         let (mut from, until) = (Bytes::from_static(&[STAGED_TABLE]), Bytes::from_static(&[STAGED_TABLE + 1]));
         loop {
             let next = Scan { from, until: until.clone(), max_rows: 1, max_bytes: usize::MAX };
@@ -127,10 +140,10 @@ impl StagedBlocks {
         if bytes.len() > LARGEST || total > MAX_BYTES || total as u64 > self.packs.space().free {
             return false;
         }
-        let (this, bytes) = (self.clone(), bytes.clone());
+        let (this, bytes, turn) = (self.clone(), bytes.clone(), self.committing.clone().acquire_owned().await);
         // In a task, so that the row is noted even if the caller goes away.
         let staging = tokio::spawn(async move {
-            let _shared = this.deleting_rows.read().await;
+            let (_turn, _shared) = (turn, this.deleting_rows.read().await);
             let committed = this.rows.commit_along(vec![(row_key(name), Some(bytes.clone()))]).await;
             committed.inspect(|()| this.set(name, Some(bytes))).is_ok()
         });
@@ -192,6 +205,10 @@ impl BlockStore for StagedBlocks {
     fn space(&self) -> Space {
         let (packs, staged) = (self.packs.space(), self.staged.lock().1 as u64);
         Space { used: packs.used + staged, free: packs.free.saturating_sub(staged) }
+    }
+
+    fn health(&self) -> DiskHealth {
+        self.packs.health()
     }
 
     fn surprises(&self) -> u64 {

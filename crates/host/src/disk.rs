@@ -44,6 +44,10 @@ pub enum DiskError {
     /// A folder of blocks is another node's or another cluster's, and this says how.
     #[error("{NOT_ITS_OWN}: {0}")]
     NotItsOwn(String),
+    /// The disk has kept some work waiting for [`HUNG_AFTER`]. A change that fails so may yet take effect, but only
+    /// before the disk takes any other.
+    #[error("it has hung, with no answer for {} s", HUNG_AFTER.as_secs())]
+    Hung,
     #[error("the disk failed: {0}")]
     Io(String),
 }
@@ -56,6 +60,9 @@ impl From<Undecodable> for DiskError {
 
 /// How [`DiskError::NotItsOwn`] begins, for those who get only its text.
 pub const NOT_ITS_OWN: &str = "it is not this node's, and is left untouched";
+
+/// A disk that takes longer than this for one read, write or sync counts as failed until it answers again.
+pub const HUNG_AFTER: Duration = Duration::from_secs(10);
 
 pub type DiskFuture<T> = BoxFuture<'static, Result<T, DiskError>>;
 
@@ -139,7 +146,7 @@ pub trait Store: Rows {
         true
     }
 
-    /// Whether the last commit failed, or the present one hangs.
+    /// Whether the last commit failed, or the disk is dead, hung or read-only.
     fn is_failing(&self) -> bool {
         false
     }
@@ -186,6 +193,24 @@ pub struct Space {
     pub free: u64,
 }
 
+/// How many of a node's data disks are in each state. A sound disk that is being drained is in none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskHealth {
+    /// Those that take blocks, or are only full.
+    pub working: usize,
+    /// Those that are dead, hung, read-only, not mounted or not this node's.
+    pub failed: usize,
+    /// Those of the failed ones that have hung.
+    pub hung: usize,
+}
+
+impl DiskHealth {
+    /// Whether a disk has hung, and no other can take its blocks.
+    pub fn is_stalled(self) -> bool {
+        self.working == 0 && self.hung > 0
+    }
+}
+
 /// Stores blocks as given. Hashing and compression are the caller's business.
 pub trait BlockStore: Send + Sync + 'static {
     /// Replaces any block of that name. Resolves once the block would survive a power cut.
@@ -201,7 +226,11 @@ pub trait BlockStore: Send + Sync + 'static {
     /// Leaves out what lies on a disk that has failed, so that it is fetched again.
     fn list(&self, partition: PartitionId) -> DiskFuture<Vec<BlockHash>>;
 
+    /// Leaves out the disks that cannot be read.
     fn space(&self) -> Space;
+
+    /// Answered from memory.
+    fn health(&self) -> DiskHealth;
 
     /// A counter that rises whenever blocks may have vanished or appeared by themselves, as when a disk fails or
     /// returns.

@@ -11,13 +11,16 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     Batch, BlockStore, DiskError, Row, Rows, Scan, Space, Store,
-    disk::{DiskFuture, LARGE_TABLE},
+    disk::{DiskFuture, DiskHealth, HUNG_AFTER, LARGE_TABLE},
 };
 use cobble_model::{BlockHash, PartitionId, ranges::only};
 use futures::FutureExt;
 use imbl::{OrdMap, OrdSet};
 use parking_lot::Mutex;
-use tokio::{sync::watch, time::sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
 
 use super::{Dice, Process, arm::Arm, damage::Damage};
 
@@ -109,6 +112,7 @@ struct State {
     /// The disk's size and its reserve, if it is a small one.
     small: Option<(u64, u64)>,
     blocks_unreadable: bool,
+    hung_since: Option<Instant>,
     has_had_damage: bool,
     surprises: u64,
     rows_scanned: u64,
@@ -199,11 +203,13 @@ impl Disk {
     /// Nothing finishes until [`Disk::mend`].
     pub fn hang(&self) {
         self.hung.send_replace(true);
+        self.state.lock().hung_since.get_or_insert_with(Instant::now);
     }
 
     /// Reads go on, but no write is synced until [`Disk::mend`].
     pub fn stall_syncs(&self) {
         self.stalled.send_replace(true);
+        self.state.lock().hung_since.get_or_insert_with(Instant::now);
     }
 
     /// Refuses commits and new blocks until [`Disk::mend`].
@@ -232,7 +238,7 @@ impl Disk {
         self.hung.send_replace(false);
         self.stalled.send_replace(false);
         let mut state = self.state.lock();
-        (state.slowness, state.full, state.small) = (1, false, None);
+        (state.slowness, state.full, state.small, state.hung_since) = (1, false, None, None);
         state.surprises += u64::from(std::mem::take(&mut state.blocks_unreadable));
     }
 
@@ -498,6 +504,13 @@ impl BlockStore for Mount {
         let state = self.view.disk.state.lock();
         let used = state.block_bytes();
         Space { used, free: if state.full { 0 } else { state.room().1.min(CAPACITY - used) } }
+    }
+
+    fn health(&self) -> DiskHealth {
+        let state = self.view.disk.state.lock();
+        let has_hung = state.hung_since.is_some_and(|since| since.elapsed() > HUNG_AFTER);
+        let has_failed = has_hung || state.blocks_unreadable;
+        DiskHealth { working: (!has_failed).into(), failed: has_failed.into(), hung: has_hung.into() }
     }
 
     fn surprises(&self) -> u64 {

@@ -343,10 +343,6 @@ impl Blocks {
         notes.ledgers.iter().filter(|(_, ledger)| ledger.has_unnamed).map(|(&partition, _)| partition).collect()
     }
 
-    pub fn block_disk_time(&self) -> Duration {
-        self.holdings.disk_time()
-    }
-
     /// Some of the objects with a block that no node can read.
     pub fn lost_objects(&self) -> BTreeSet<Key> {
         self.backlog.notes.lock().ledgers.values().flat_map(|ledger| ledger.lost_objects.clone()).collect()

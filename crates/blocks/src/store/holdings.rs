@@ -200,6 +200,8 @@ impl Blocks {
             Ok(None) => Ok(None),
             Err(DiskError::Busy) => return None,
             Err(DiskError::Corrupt(_)) => Err(BlockDamage::WrongBytes),
+            // Its own sector may be what stalls the disk, and would do so at every read.
+            Err(DiskError::Hung) => Err(BlockDamage::Unreadable),
             // What the store does not claim to have is missing already.
             Err(_) if !self.lists(partition, hash).await => return None,
             Err(_) => Err(BlockDamage::Unreadable),

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::{POLL_LIMIT, voter::AskLife};
-use crate::{Cluster, Error, Result, problems::HUNG};
+use crate::{Cluster, Error, Result};
 
 /// How often nodes are checked within the time that one may stay dead. The interval keeps within the bounds below.
 const LOOKS_PER_DELAY: u32 = 20;
@@ -231,7 +231,7 @@ pub(super) async fn until_disks_work(cluster: &Cluster, tick: Duration) {
         }
         sleep(tick).await;
     }
-    while cluster.blocks.block_disk_time() > HUNG {
+    while cluster.host.blocks.health().is_stalled() {
         sleep(tick).await;
     }
 }

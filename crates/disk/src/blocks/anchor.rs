@@ -15,6 +15,7 @@ use std::{
 };
 
 use super::{index::Index, owner::label};
+use crate::watchdog::next_step;
 
 const PREFIX: &str = "anchor.";
 const NUMBER: usize = size_of::<u32>();
@@ -40,10 +41,14 @@ pub fn renew(root: &Path, index: &Index) -> io::Result<()> {
     let number = rand::random();
     let new = path(root, number);
     File::create_new(&new)?;
-    let synced = File::open(&new).and_then(|file| file.sync_all()).and_then(|()| File::open(root)?.sync_all());
+    let synced = File::open(&new)
+        .and_then(|file| file.sync_all())
+        .inspect(|()| next_step())
+        .and_then(|()| File::open(root)?.sync_all());
     let described = synced.and_then(|()| describe(root, number)).inspect_err(|_| _ = fs::remove_file(&new))?;
     index.set_anchor(&described)?;
     for file in fs::read_dir(root)?.flatten() {
+        next_step();
         if label(root, &file.file_name().to_string_lossy(), PREFIX).is_some() && file.path() != new {
             fs::remove_file(file.path())?;
         }

@@ -12,7 +12,7 @@ use cobble_model::{BLOCK_SIZE, BlockHash, PartitionId};
 use futures::{StreamExt, future::ready, stream};
 use tokio::time::{Instant, sleep};
 
-use super::{BlockDisks, disk::Disk, shelf::Shelf};
+use super::{BlockDisks, disk::Disk, remove_copy};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// The pause after a round in which no block could be moved, since those that are left cannot be read.
@@ -41,7 +41,7 @@ impl BlockDisks {
             }
             let disks = self.all();
             let elsewhere = move || {
-                let is_elsewhere = |disk: &&Arc<Disk>| !is_one_disk(disks[0].path(), disk.path());
+                let is_elsewhere = |disk: &&Arc<Disk>| has_room(disk) && !is_one_disk(disks[0].path(), disk.path());
                 Vec::from_iter(disks[1..].iter().filter(is_elsewhere).cloned())
             };
             let others = tokio::task::spawn_blocking(elsewhere).await.unwrap_or_default();
@@ -71,6 +71,7 @@ impl BlockDisks {
     ) -> usize {
         let mut count = 0;
         for partition in (0..partitions).map(PartitionId) {
+            until_awake(from).await;
             let hashes = from.run(move |shelf| shelf.list(partition)).await.unwrap_or_default();
             let began = Instant::now();
             let wanted = stream::iter(hashes).take_while(|_| ready(goes_on()));
@@ -92,6 +93,7 @@ impl BlockDisks {
         hash: BlockHash,
         to: &[Arc<Disk>],
     ) -> Result<(), DiskError> {
+        until_awake(from).await;
         let lock = self.lock_of(hash);
         let Ok(alone) = lock.try_write_owned() else { return Ok(()) };
         let Some(bytes) = from.get(partition, hash).await? else { return Ok(()) };
@@ -106,15 +108,17 @@ impl BlockDisks {
         }
         for disk in others {
             if disk.put(partition, hash, bytes.clone()).await.is_ok() {
-                // A removal outlives a drain that is called off, and so must its lock.
-                let remove = move |shelf: &Shelf| {
-                    let _alone = &alone;
-                    shelf.remove(partition, hash)
-                };
-                return from.run(remove).await;
+                return remove_copy(from.clone(), (partition, hash), alone).await;
             }
         }
         Err(DiskError::Full)
+    }
+}
+
+/// A bad sector may stall a disk for a minute. The blocks that come after it must still get their turn.
+async fn until_awake(disk: &Disk) {
+    while disk.watchdog.has_hung() {
+        sleep(LOOK_EVERY).await;
     }
 }
 

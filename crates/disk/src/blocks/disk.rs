@@ -1,13 +1,15 @@
 //! One data disk: its share of the threads, its free space, and its way back from failures.
 //!
 //! Invariant: no failure is final. A disk that failed a write is **set aside** until it takes a trial write, and one
-//! that cannot be opened or read is **closed** until it can be. [`Disk::tend`] keeps trying both.
+//! that cannot be opened or read is **closed** until it can be. [`Disk::tend`] keeps trying both. One that has
+//! [hung](crate::watchdog) is closed until it answers, and then set aside until it takes a trial write in time.
 
 use std::{
     fs::{self, File},
     io::{self, Write},
     os::unix::ffi::OsStrExt,
     path::{Path, PathBuf},
+    pin::pin,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
@@ -18,16 +20,23 @@ use std::{
 use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{BlockHash, PartitionId, id::short_hash};
-use parking_lot::{Mutex, RwLock};
+use futures::future::{Either, select};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockUpgradableReadGuard};
 use tokio::sync::Semaphore;
 
 use super::{
+    drain_mark::DrainMark,
     faults::Faults,
     index::{self, Index, Trouble},
     owner::Owner,
     shelf::Shelf,
 };
-use crate::{Probe, Reserve, mounts::NOT_MOUNTED, scheduler::Scheduler};
+use crate::{
+    Probe, Reserve,
+    mounts::NOT_MOUNTED,
+    scheduler::Scheduler,
+    watchdog::{Watchdog, next_step, untimed},
+};
 
 /// Enough for concurrent writes to share their syncs, and few enough that a hung disk leaves threads for the others.
 const MAX_THREADS: usize = 32;
@@ -46,8 +55,6 @@ const MAX_BALLAST: u64 = 16 << 20;
 /// Rows need room beyond their share for logs, compactions and their ballast, and while blocks are moved out of their way.
 const HEADROOM: u64 = 1 << 30;
 const INDEX: &str = "index";
-/// An empty file, which is there while the disk is being drained.
-const DRAINING: &str = "draining";
 
 /// What an operator sees of one data disk.
 #[derive(Clone, Debug)]
@@ -64,6 +71,7 @@ pub struct DiskState {
     /// The last of them, if it came within a day.
     pub recent_error: Option<String>,
     pub is_draining: bool,
+    pub has_hung: bool,
 }
 
 pub struct Disk {
@@ -73,7 +81,14 @@ pub struct Disk {
     claim: Mutex<Option<File>>,
     /// Whether the log has said that the folder is not this node's.
     has_refused: AtomicBool,
-    is_draining: AtomicBool,
+    drain_mark: DrainMark,
+    is_retired: AtomicBool,
+    /// Whether nothing was mounted at the last attempt to open it.
+    is_absent: AtomicBool,
+    is_opening: AtomicBool,
+    pub watchdog: Arc<Watchdog>,
+    /// The watchdog's turns at the last trial write that succeeded.
+    proven_at: AtomicU64,
     /// Locked for writing only while the disk is closed.
     shelf: RwLock<Option<Shelf>>,
     closed: Mutex<Option<DiskError>>,
@@ -93,7 +108,7 @@ pub struct Disk {
     threads: Arc<Semaphore>,
     reads: Semaphore,
     /// If the rows lie on this disk too, their syncs leave time for its work.
-    scheduler: Arc<Scheduler>,
+    scheduler: Mutex<Arc<Scheduler>>,
 }
 
 /// What [`Disk::tend`] keeps between its calls.
@@ -117,13 +132,19 @@ impl Retry {
 }
 
 impl Disk {
-    pub fn open(path: &Path, owner: Option<Owner>) -> Self {
-        let disk = Self {
+    /// Blocks until the disk is open, has failed or has hung.
+    pub fn open(path: &Path, owner: Option<Owner>) -> Arc<Self> {
+        let disk = Arc::new(Self {
             path: path.into(),
             owner,
             claim: None.into(),
             has_refused: false.into(),
-            is_draining: path.join(DRAINING).exists().into(),
+            drain_mark: DrainMark::default(),
+            is_retired: false.into(),
+            is_absent: false.into(),
+            is_opening: false.into(),
+            watchdog: Watchdog::start(format!("the disk {}", path.display())),
+            proven_at: 0.into(),
             unreadable: None.into(),
             shelf: None.into(),
             closed: None.into(),
@@ -133,42 +154,66 @@ impl Disk {
             reopening_since: None.into(),
             used: Arc::default(),
             faults: Arc::new(Faults::new(path)),
-            reserve: Reserve::open(path),
+            reserve: Reserve::unmeasured(path),
             for_rows: OnceLock::new(),
-            scheduler: Scheduler::of(path),
+            scheduler: Mutex::default(),
             threads: Arc::new(Semaphore::new(MAX_THREADS)),
             reads: Semaphore::new(MAX_READS),
-        };
-        disk.reopen(|_| true);
+        });
+        let opened = disk.clone();
+        let _ = disk.watchdog.wait_for(move || opened.reopen(|_| true));
         disk
     }
 
+    fn shelf(&self) -> RwLockReadGuard<'_, Option<Shelf>> {
+        untimed(|| self.shelf.read())
+    }
+
     pub fn why_closed(&self) -> Option<DiskError> {
-        let closed = self.closed.lock().clone();
+        let closed = self.watchdog.has_hung().then(has_hung).or_else(|| self.closed.lock().clone());
         closed.or_else(|| self.unreadable.lock().clone())
     }
 
-    pub fn is_draining(&self) -> bool {
-        self.is_draining.load(Relaxed)
+    /// Whether it hangs, or has yet to show that it no longer does.
+    pub fn has_hung(&self) -> bool {
+        self.watchdog.turns() != self.proven_at.load(Relaxed)
     }
 
-    /// A disk that takes no writes forgets this at a restart.
-    pub fn set_draining(&self, is_draining: bool) {
-        self.is_draining.store(is_draining, Relaxed);
-        self.mark_as_draining(is_draining);
+    /// Whether it is not mounted or has hung, and so may well come by itself.
+    pub fn is_late(&self) -> bool {
+        self.is_absent.load(Relaxed) || self.has_hung()
+    }
+
+    /// A disk has not failed if it is only full, or while its index is made again.
+    pub fn has_failed(&self) -> bool {
+        self.has_hung() || !(self.is_opening.load(Relaxed) || matches!(self.refusal(), None | Some(DiskError::Full)))
+    }
+
+    /// See [`cobble_host::BlockStore::surprises`].
+    pub fn surprises(&self) -> u64 {
+        self.faults.surprises() + self.watchdog.turns()
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.drain_mark.is_set() || self.is_retired.load(Relaxed)
+    }
+
+    /// A restart forgets this unless the disk has taken a write since.
+    pub fn set_draining(self: &Arc<Self>, is_draining: bool) {
+        self.drain_mark.set(is_draining);
+        let disk = self.clone();
+        let _ = self.watchdog.wait_for(move || disk.save_drain_mark());
     }
 
     /// From now on it takes no block from a write that is still on its way.
-    pub fn retire(&self) {
-        self.is_draining.store(true, Relaxed);
-        self.mark_as_draining(false);
+    pub fn retire(self: &Arc<Self>) {
+        self.is_retired.store(true, Relaxed);
+        self.set_draining(false);
     }
 
-    fn mark_as_draining(&self, is_marked: bool) {
+    fn save_drain_mark(&self) {
         if self.why_closed().is_none() {
-            let mark = self.path.join(DRAINING);
-            let changed = if is_marked { File::create(mark).map(drop) } else { fs::remove_file(mark) };
-            let _ = changed.and_then(|()| File::open(&self.path)?.sync_all());
+            self.drain_mark.save(&self.path);
         }
     }
 
@@ -178,14 +223,15 @@ impl Disk {
     }
 
     pub fn refusal(&self) -> Option<DiskError> {
-        self.why_closed().or_else(|| self.set_aside.lock().clone())
+        self.why_closed().or_else(|| self.has_hung().then(has_hung)).or_else(|| self.set_aside.lock().clone())
     }
 
-    /// Bytes that blocks take, and that they may still take.
+    /// Bytes that blocks take, and that they may still take. Blocks that cannot be read are fetched again, and take none.
     pub fn space(&self) -> (u64, u64) {
         let takes_none = self.refusal().is_some() || self.is_draining();
         let free = if takes_none { 0 } else { self.reserve.free_beside_rows(self.kept_for_rows()) };
-        (self.used.load(Relaxed), free)
+        let is_unreadable = self.why_closed().is_some() && self.has_failed();
+        (if is_unreadable { 0 } else { self.used.load(Relaxed) }, free)
     }
 
     fn kept_for_rows(&self) -> u64 {
@@ -210,6 +256,7 @@ impl Disk {
             errors: self.faults.errors(),
             recent_error: self.faults.recent(),
             is_draining: self.is_draining(),
+            has_hung: self.watchdog.has_hung(),
         }
     }
 
@@ -229,7 +276,7 @@ impl Disk {
             return Err(DiskError::Full);
         }
         self.run(move |shelf| shelf.put(partition, hash, bytes.clone())).await.inspect_err(|error| {
-            if !matches!(error, DiskError::Full) {
+            if !matches!(error, DiskError::Full) && !self.has_hung() {
                 *self.set_aside.lock() = Some(error.clone());
             }
         })
@@ -248,7 +295,7 @@ impl Disk {
         }
     }
 
-    /// Runs blocking work on one of this disk's threads.
+    /// Runs blocking work on one of this disk's threads. Only work that a hang overtakes fails as [`DiskError::Hung`].
     pub async fn run<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl Fn(&Shelf) -> io::Result<T> + Send + 'static,
@@ -257,27 +304,37 @@ impl Disk {
         if let Some(error) = self.why_closed() {
             return Err(error);
         }
-        let thread = self.threads.clone().acquire_owned().await;
-        let disk = self.clone();
-        let done = tokio::task::spawn_blocking(move || {
-            let _thread = thread;
-            // An index that fails is first opened again, and then made again.
-            let attempt = || {
-                let openings = disk.openings.load(Relaxed);
-                disk.scheduler.beside_syncs(|| disk.attempt(&work)).map_err(|error| (error, openings))
-            };
-            let again = |(error, openings)| {
-                // Another thread may have been first to reopen it.
-                disk.reopen_if_troubled();
-                if disk.openings.load(Relaxed) > openings { attempt() } else { Err((error, openings)) }
-            };
-            attempt().or_else(again).or_else(again).map_err(|(error, _)| error)
-        });
-        done.await.map_err(|error| DiskError::Io(error.to_string()))?
+        let ((job, hang), disk) = (self.watchdog.admit().ok_or_else(has_hung)?, self.clone());
+        let done = async {
+            let thread = self.threads.clone().acquire_owned().await;
+            let done = tokio::task::spawn_blocking(move || {
+                let _thread = thread;
+                job.run(|| disk.attempt_and_mend(work))
+            });
+            done.await.map_err(|error| DiskError::Io(error.to_string()))?
+        };
+        match select(pin!(hang), pin!(done)).await {
+            Either::Left(_) => Err(DiskError::Hung),
+            Either::Right((outcome, _)) => outcome,
+        }
+    }
+
+    /// An index that fails is first opened again, and then made again.
+    fn attempt_and_mend<T>(&self, work: impl Fn(&Shelf) -> io::Result<T>) -> Result<T, DiskError> {
+        let attempt = || {
+            let (openings, scheduler) = (self.openings.load(Relaxed), self.scheduler.lock().clone());
+            scheduler.beside_syncs(|| self.attempt(&work)).map_err(|error| (error, openings))
+        };
+        let again = |(error, openings)| {
+            // Another thread may have been first to reopen it.
+            self.reopen_if_troubled();
+            if self.openings.load(Relaxed) > openings { attempt() } else { Err((error, openings)) }
+        };
+        attempt().or_else(again).or_else(again).map_err(|(error, _)| error)
     }
 
     pub fn attempt<T>(&self, work: impl FnOnce(&Shelf) -> io::Result<T>) -> Result<T, DiskError> {
-        let shelf = self.shelf.read();
+        let shelf = self.shelf();
         let shelf = shelf.as_ref().ok_or_else(|| self.why_closed().unwrap_or(DiskError::Full))?;
         work(shelf).map_err(|error| self.failed(&error))
     }
@@ -304,25 +361,32 @@ impl Disk {
             return;
         }
         self.check_for_death(probe);
+        if self.refusal().is_none()
+            && let Err(error) = probe.try_writing()
+        {
+            *self.set_aside.lock() = Some(self.failed(&error));
+        }
+        self.save_drain_mark();
         self.reserve.tend(MAX_BALLAST.min(self.used.load(Relaxed) / 16));
         if retry.is_due(self.refusal().is_some(), LAST_RETRY) {
-            let takes_writes = self.trial_write().is_ok();
-            if takes_writes {
+            let (turns, takes_writes) = (self.watchdog.turns(), self.trial_write().is_ok());
+            if takes_writes && !self.watchdog.has_hung() {
+                self.proven_at.store(turns, Relaxed);
                 *self.set_aside.lock() = None;
             }
             self.reopen(|shelf| shelf.is_none_or(|shelf| takes_writes && shelf.index().is_read_only()));
         }
-        let has_unread = self.shelf.read().as_ref().is_some_and(Shelf::has_unread_packs);
+        let has_unread = self.shelf().as_ref().is_some_and(Shelf::has_unread_packs);
         if reread.is_due(has_unread, LAST_REREAD) && self.attempt(Shelf::read_unread_packs).is_err() {
             self.reopen_if_troubled();
         }
-        if self.refusal().is_none() && self.shelf.read().as_ref().is_some_and(Shelf::needs_new_anchor) {
+        if self.refusal().is_none() && self.shelf().as_ref().is_some_and(Shelf::needs_new_anchor) {
             let _ = self.attempt(Shelf::renew_anchor);
         }
     }
 
     fn check_for_death(&self, probe: &mut Probe) {
-        let is_open = || self.shelf.read().is_some();
+        let is_open = || self.shelf().is_some();
         let mut error = is_open().then(|| probe.look().err()).flatten();
         // The index has gone, and perhaps its disk. Or the disk is sound, and these files are not.
         if error.as_ref().is_some_and(|it| it.kind() == io::ErrorKind::NotFound || self.takes_writes_and_reads()) {
@@ -344,7 +408,9 @@ impl Disk {
     }
 
     fn write_trial(&self, path: &Path) -> io::Result<()> {
-        File::create(path).and_then(|mut file| file.write_all(&[1; 4096]).and(file.sync_all()))
+        File::create(path)
+            .and_then(|mut file| file.write_all(&[1; 4096]).and(file.sync_all()))
+            .inspect(|()| next_step())
     }
 
     fn trial_write(&self) -> io::Result<()> {
@@ -357,39 +423,46 @@ impl Disk {
         let is_troubled = |shelf: Option<&Shelf>| {
             shelf.map(Shelf::index).is_some_and(|index| !index.is_read_only() && index.trouble().is_some())
         };
-        let was_troubled = is_troubled(self.shelf.read().as_ref());
+        let was_troubled = is_troubled(self.shelf().as_ref());
         if was_troubled {
             self.reopen(is_troubled);
         }
     }
 
     fn reopen(&self, is_needed: impl Fn(Option<&Shelf>) -> bool) {
-        let mut shelf = self.shelf.upgradable_read();
+        let shelf = untimed(|| self.shelf.upgradable_read());
         if !is_needed(shelf.as_ref()) {
             return;
         }
         let was_open = shelf.is_some();
         *self.reopening_since.lock() = was_open.then(Instant::now);
+        // An attempt to get back a disk that has failed does not yet make it a working one.
+        self.is_opening.store(!self.has_failed(), Relaxed);
         self.closed.lock().get_or_insert(DiskError::Io("its index is being opened, or made again".into()));
-        let closed = shelf.with_upgraded(|shelf| {
-            // The old index has to be closed before it can be opened or deleted.
-            let trouble = shelf.take().and_then(|shelf| shelf.index().trouble());
-            if let Err(error) = self.claim() {
-                return Some(error);
-            }
-            let opened = self
-                .open_index(trouble)
-                .and_then(|index| Shelf::open(&self.path, index, self.used.clone(), self.faults.clone()));
-            self.openings.fetch_add(opened.is_ok().into(), Relaxed);
-            opened.map(|opened| *shelf = Some(opened)).err().map(|error| self.failed(&error))
-        });
+        let mut shelf = untimed(|| RwLockUpgradableReadGuard::upgrade(shelf));
+        // The old index has to be closed before it can be opened or deleted.
+        let trouble = shelf.take().and_then(|shelf| shelf.index().trouble());
+        let closed = self.open_shelf(trouble).map(|opened| *shelf = Some(opened)).err();
         self.reserve.measure();
         let has_changed = was_open || closed.is_none();
         *self.closed.lock() = closed;
         *self.reopening_since.lock() = None;
+        self.is_opening.store(false, Relaxed);
         if has_changed {
             self.faults.note_surprise();
         }
+    }
+
+    fn open_shelf(&self, trouble: Option<Trouble>) -> Result<Shelf, DiskError> {
+        self.claim()?;
+        self.reserve.find_ballast();
+        self.drain_mark.load(&self.path);
+        let scheduler = Scheduler::of(&self.path);
+        *self.scheduler.lock() = scheduler;
+        let index = self.open_index(trouble);
+        let shelf = index.and_then(|index| Shelf::open(&self.path, index, self.used.clone(), self.faults.clone()));
+        self.openings.fetch_add(shelf.is_ok().into(), Relaxed);
+        shelf.map_err(|error| self.failed(&error))
     }
 
     /// Comes before each opening, since another disk may have been mounted meanwhile.
@@ -397,6 +470,7 @@ impl Disk {
         let Some(owner) = &self.owner else { return Ok(()) };
         *self.claim.lock() = None;
         let claimed = owner.claim(&self.path).inspect_err(|_| self.used.store(0, Relaxed));
+        self.is_absent.store(claimed.as_ref().is_err_and(|error| error.kind() == NOT_MOUNTED), Relaxed);
         let explain = |error: io::Error| match error.kind() {
             NOT_MOUNTED => DiskError::Io(error.to_string()),
             _ => self.failed(&error),
@@ -443,6 +517,11 @@ impl Disk {
             }
         }
     }
+}
+
+/// What work is told that comes after a hang, and so never reaches the disk.
+fn has_hung() -> DiskError {
+    DiskError::Io(DiskError::Hung.to_string())
 }
 
 fn is_full(error: &io::Error) -> bool {

@@ -10,7 +10,7 @@ use cobble_host::BlockStore;
 use cobble_model::{BlockHash, PartitionId};
 use tokio::time::{Instant, sleep};
 
-use super::{BlockDisks, shelf::Shelf};
+use super::{BlockDisks, remove_copy};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LOCK_TRIED_EVERY: Duration = Duration::from_millis(20);
@@ -56,13 +56,7 @@ impl BlockDisks {
         for disk in disks {
             let Ok(Some(bytes)) = disk.get(partition, hash).await else { continue };
             if kept.as_ref() == Some(&bytes) {
-                // A removal may outlive this task, and so must its lock.
-                let alone = alone.clone();
-                let remove = move |shelf: &Shelf| {
-                    let _alone = &alone;
-                    shelf.remove(partition, hash)
-                };
-                let _ = disk.run(remove).await;
+                let _ = remove_copy(disk, (partition, hash), alone.clone()).await;
             }
             kept.get_or_insert(bytes);
         }

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a drain is done only when no write to the disk is under way, and all of it has been listed and found empty.
 //!
-//! Errors here are for the operator who asked. All but [`BlockDisks::drain`] block their thread.
+//! Errors here are for the operator who asked. All but [`BlockDisks::drain`] block their thread, but not
+//! beyond a hang.
 
 use std::{fs, path::Path, sync::Arc, sync::atomic::Ordering::Relaxed, time::Duration};
 
@@ -10,7 +11,7 @@ use cobble_model::PartitionId;
 use tokio::time::sleep;
 
 use super::{BlockDisks, disk::Disk, owner::is_labelled, start_tender};
-use crate::MountNote;
+use crate::{MountNote, unless_it_hangs};
 
 /// All that a new file system holds.
 const MADE_BY_MKFS: &str = "lost+found";
@@ -26,12 +27,15 @@ impl BlockDisks {
 
     /// The folder must be empty, or one that a node of this cluster has used.
     pub fn add(&self, folder: &Path) -> Result<(), String> {
-        let has_files =
-            fs::read_dir(folder).into_iter().flatten().flatten().any(|file| file.file_name() != MADE_BY_MKFS);
-        if has_files && !is_labelled(folder) {
+        let path = folder.to_owned();
+        let holds_other_files = move || {
+            fs::read_dir(&path).into_iter().flatten().flatten().any(|file| file.file_name() != MADE_BY_MKFS)
+                && !is_labelled(&path)
+        };
+        if unless_it_hangs(holds_other_files).map_err(|why| format!("{}: {why}", folder.display()))? {
             return Err(format!("{} holds other files: name an empty folder", folder.display()));
         }
-        let disk = Arc::new(Disk::open(folder, self.owner.clone()));
+        let disk = Disk::open(folder, self.owner.clone());
         disk.why_closed().map_or(Ok(()), |why| Err(why.to_string()))?;
         disk.set_draining(false);
         self.tenders.lock().push((folder.into(), start_tender(&disk)));
@@ -87,7 +91,7 @@ impl BlockDisks {
         let (disk, _) = self.find(folder)?;
         self.disks.write().retain(|other| !Arc::ptr_eq(other, &disk));
         self.tenders.lock().retain(|(path, _)| path != folder);
-        self.former_surprises.fetch_add(disk.faults.surprises() + 1, Relaxed);
+        self.former_surprises.fetch_add(disk.surprises() + 1, Relaxed);
         // It may have hung.
         let owner = self.owner.clone();
         std::thread::spawn(move || {

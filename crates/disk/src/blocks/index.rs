@@ -16,7 +16,10 @@ use parking_lot::Mutex;
 use rust_rocksdb::{DB, ErrorKind, WriteBatch, WriteOptions};
 
 use super::pack::{self, Name, Place};
-use crate::rows::{engine_error, options, precheck::precheck};
+use crate::{
+    rows::{engine_error, options, precheck::precheck},
+    watchdog::next_step,
+};
 
 /// The first byte of a row's key. The values are part of the disk format.
 const BLOCK: u8 = b'b';
@@ -132,6 +135,7 @@ impl Index {
         rows.seek([BLOCK]);
         while let Some(&[BLOCK, high, low, ..]) = rows.key() {
             found.push(PartitionId(u16::from_be_bytes([high, low])));
+            next_step();
             rows.seek([&[BLOCK, high, low][..], &[u8::MAX; size_of::<Name>()]].concat());
         }
         self.checked(rows.status()).map(|()| found)
@@ -170,6 +174,7 @@ impl Index {
         }
         let mut options = WriteOptions::default();
         options.set_sync(sync);
+        next_step();
         let written = self.db.write_opt(&batch, &options);
         self.halted.store(written.is_err(), Relaxed);
         self.checked(written)
@@ -188,6 +193,7 @@ impl Index {
         rows.seek(prefix);
         while let Some((rest, value)) = rows.item().and_then(|(key, value)| Some((key.strip_prefix(prefix)?, value))) {
             found.extend([self.understood(read(rest, value))?]);
+            next_step();
             rows.next();
         }
         self.checked(rows.status()).map(|()| found)
@@ -198,6 +204,7 @@ impl Index {
     }
 
     fn checked<T>(&self, outcome: Result<T, rust_rocksdb::Error>) -> io::Result<T> {
+        next_step();
         outcome.map_err(|error| self.noted(io_error(error)))
     }
 

@@ -8,8 +8,11 @@ mod anchor;
 mod clearing;
 mod disk;
 mod doubles;
+mod drain_mark;
 mod draining;
 mod faults;
+#[cfg(test)]
+mod hang_tests;
 mod index;
 mod owner;
 mod pack;
@@ -30,7 +33,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_host::{BlockStore, DiskError, Space, disk::DiskFuture};
+use cobble_host::{
+    BlockStore, DiskError, Space,
+    disk::{DiskFuture, DiskHealth},
+};
 use cobble_model::{BlockHash, PartitionId};
 use futures::{FutureExt, future::join_all};
 use tokio::sync::RwLock;
@@ -62,7 +68,9 @@ fn start_tender(disk: &Arc<Disk>) -> Tender {
     let (disk, (stop, stopped), mut upkeep) = (disk.clone(), mpsc::channel(), disk.upkeep());
     let tend = move || {
         while stopped.recv_timeout(TEND_EVERY) == Err(RecvTimeoutError::Timeout) {
-            disk.tend(&mut upkeep);
+            if let Some((job, _)) = disk.watchdog.admit() {
+                job.run(|| disk.tend(&mut upkeep));
+            }
         }
     };
     (stop, thread::spawn(tend))
@@ -70,9 +78,12 @@ fn start_tender(disk: &Arc<Disk>) -> Tender {
 
 impl Drop for BlockDisks {
     fn drop(&mut self) {
-        for (_, (stop, tender)) in self.tenders.get_mut().drain(..) {
+        for (path, (stop, tender)) in self.tenders.get_mut().drain(..) {
             drop(stop);
-            let _ = tender.join();
+            let has_hung = || self.disks.read().iter().any(|disk| disk.path() == path && disk.watchdog.has_hung());
+            while !tender.is_finished() && !has_hung() {
+                thread::sleep(TEND_EVERY / 1000);
+            }
         }
     }
 }
@@ -93,13 +104,12 @@ impl BlockDisks {
         Self::open_as(folders, None)
     }
 
-    /// Opens a store in each folder. It fails only if none can be opened, and not just for want of room.
+    /// Opens a store in each folder. It fails only if none can be opened, and none is merely full, hung or not mounted.
     pub fn open_as(folders: &[PathBuf], owner: Option<Owner>) -> Result<Self, DiskError> {
         // The first is labelled last, so that its label vouches for the others'.
-        let mut disks: Vec<_> =
-            folders.iter().rev().map(|folder| Arc::new(Disk::open(folder, owner.clone()))).collect();
+        let mut disks: Vec<_> = folders.iter().rev().map(|folder| Disk::open(folder, owner.clone())).collect();
         disks.reverse();
-        if !disks.iter().any(|disk| matches!(disk.why_closed(), None | Some(DiskError::Full))) {
+        if !disks.iter().any(|disk| disk.is_late() || matches!(disk.why_closed(), None | Some(DiskError::Full))) {
             let reason = disks.first().and_then(|disk| disk.why_closed());
             return Err(reason.unwrap_or_else(|| DiskError::Io("no folder was given for blocks".into())));
         }
@@ -138,6 +148,20 @@ impl BlockDisks {
         disks.sort_by(|(a, _), (b, _)| b.total_cmp(a));
         disks.into_iter().map(|(_, disk)| disk).collect()
     }
+}
+
+/// Removes one of a block's two copies. The removal may outlive its caller, and so must the block's lock. Only a hang
+/// frees that sooner: the disk then shows no block until the removal has ended.
+async fn remove_copy(
+    disk: Arc<Disk>,
+    (partition, hash): (PartitionId, BlockHash),
+    alone: impl Send + 'static,
+) -> Result<(), DiskError> {
+    let removal = tokio::spawn(async move {
+        let _alone = alone;
+        disk.run(move |shelf| shelf.remove(partition, hash)).await
+    });
+    removal.await.map_err(|error| DiskError::Io(error.to_string()))?
 }
 
 impl BlockStore for BlockDisks {
@@ -230,7 +254,17 @@ impl BlockStore for BlockDisks {
         each.fold(Space::default(), |all, (used, free)| Space { used: all.used + used, free: all.free + free })
     }
 
+    fn health(&self) -> DiskHealth {
+        let disks = self.disks.read();
+        let count = |is_so: fn(&Disk) -> bool| disks.iter().filter(|disk| is_so(disk)).count();
+        DiskHealth {
+            working: count(|disk| !disk.has_failed() && !disk.is_draining()),
+            failed: count(Disk::has_failed),
+            hung: count(Disk::has_hung),
+        }
+    }
+
     fn surprises(&self) -> u64 {
-        self.former_surprises.load(Relaxed) + self.disks.read().iter().map(|disk| disk.faults.surprises()).sum::<u64>()
+        self.former_surprises.load(Relaxed) + self.disks.read().iter().map(|disk| disk.surprises()).sum::<u64>()
     }
 }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use super::pack;
-use crate::MountNote;
+use crate::{MountNote, watchdog::next_step};
 
 const CLUSTER: &str = "cluster-";
 const NODE: &str = "node-";
@@ -28,7 +28,10 @@ pub struct Owner {
 
 /// The names of the files in the folder.
 fn names_in(folder: &Path) -> io::Result<Vec<String>> {
-    fs::read_dir(folder)?.map(|file| Ok(file?.file_name().to_string_lossy().into_owned())).collect()
+    fs::read_dir(folder)?
+        .inspect(|_| next_step())
+        .map(|file| Ok(file?.file_name().to_string_lossy().into_owned()))
+        .collect()
 }
 
 /// What follows `kind` in the name of a file that is only a name. The folder may hold an operator's own files too.

@@ -18,6 +18,8 @@ use rustix::{
     io::Errno,
 };
 
+use crate::watchdog::next_step;
+
 const PAGE: u32 = 4096;
 /// A record is the block's name, its length, a checksum of all the rest, and its bytes.
 const HEADER: usize = size_of::<Name>() + 2 * size_of::<u32>();
@@ -88,6 +90,7 @@ fn header(name: &Name, bytes: &[u8]) -> Vec<u8> {
 cobble_model::fixture!("header in a pack", bytes header(&name(PartitionId(258), BlockHash([3; 32])), b"block"));
 
 pub fn write(file: &File, place: Place, name: &Name, bytes: &[u8]) -> io::Result<()> {
+    next_step();
     file.write_all_at(&header(name, bytes), place.offset.into())?;
     file.write_all_at(bytes, place.body())
 }
@@ -158,6 +161,7 @@ impl Iterator for Records<'_> {
 
     fn next(&mut self) -> Option<Self::Item> {
         loop {
+            next_step();
             let data = match seek(self.file, SeekFrom::Data(self.at.offset.into())) {
                 Ok(data) => u32::try_from(data).ok()?,
                 Err(Errno::NXIO) => return None,

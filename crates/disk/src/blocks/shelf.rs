@@ -23,7 +23,7 @@ use std::{
 use bytes::Bytes;
 use cobble_model::mutation::rule;
 use cobble_model::{BlockHash, PartitionId};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::{
     anchor,
@@ -31,6 +31,7 @@ use super::{
     index::{Changes, Index},
     pack::{self, Name, Place, Records},
 };
+use crate::watchdog::{next_step, untimed};
 
 /// A disk of 4 TB then has 60,000 files, and a lost one costs seconds to fetch again.
 const PACK_SIZE: u32 = 64 << 20;
@@ -68,6 +69,7 @@ impl Shelf {
         let mut packs = BTreeSet::new();
         for file in fs::read_dir(root)? {
             packs.extend(pack::number(&file?.path()));
+            next_step();
         }
         let (covered, mut live, marked) = (index.end()?, index.live()?, index.unread()?);
         live.retain(|pack, _| packs.contains(pack));
@@ -115,12 +117,16 @@ impl Shelf {
         &self.index
     }
 
+    fn lock_end(&self) -> MutexGuard<'_, Place> {
+        untimed(|| self.end.lock())
+    }
+
     pub fn needs_new_anchor(&self) -> bool {
         self.needs_new_anchor.load(Relaxed) && !self.index.is_read_only()
     }
 
     pub fn renew_anchor(&self) -> io::Result<()> {
-        let _alone = self.end.lock();
+        let _alone = self.lock_end();
         self.replace_anchor()
     }
 
@@ -153,7 +159,7 @@ impl Shelf {
             bytes: Some(bytes),
             done: done.clone(),
         };
-        self.apply(&mut self.end.lock(), &blocks.map(wait).collect::<Vec<_>>())
+        self.apply(&mut self.lock_end(), &blocks.map(wait).collect::<Vec<_>>())
     }
 
     pub fn remove(&self, partition: PartitionId, hash: BlockHash) -> io::Result<()> {
@@ -206,7 +212,7 @@ impl Shelf {
     /// which then has holes where blocks were freed.
     pub fn doubt(&self) -> io::Result<()> {
         let doubted = self.index.partitions()?.into_iter().map(|partition| (partition, true)).collect();
-        self.index.commit(&Changes { doubted, ..Changes::default() }, *self.end.lock(), true)
+        self.index.commit(&Changes { doubted, ..Changes::default() }, *self.lock_end(), true)
     }
 
     /// A record that cannot be read is left to the scrub.
@@ -216,7 +222,7 @@ impl Shelf {
         for (name, place) in blocks.into_iter().map(|(hash, place)| (pack::name(partition, hash), place)) {
             let Ok(Some(file)) = self.open_pack(place.pack) else { continue };
             if pack::holds(&file, place, &name).is_ok_and(|holds| !holds) {
-                let end = self.end.lock();
+                let end = self.lock_end();
                 // Otherwise it was stored again meanwhile.
                 if self.index.place(&name)? == Some(place) {
                     self.record([(name, None)].into(), *end)?;
@@ -224,12 +230,13 @@ impl Shelf {
             }
         }
         let checked = Changes { doubted: [(partition, false)].into(), ..Changes::default() };
-        self.index.commit(&checked, *self.end.lock(), false)
+        self.index.commit(&checked, *self.lock_end(), false)
     }
 
     /// Whether the pack is long enough for the record. A backup may have taken the index later than the pack.
     fn reaches(&self, place: Place) -> bool {
         let look = || {
+            next_step();
             let length = fs::metadata(pack::path(&self.root, place.pack)).ok()?.len();
             self.lengths.lock().insert(place.pack, length);
             Some(length)
@@ -240,6 +247,7 @@ impl Shelf {
 
     /// A pack that has vanished takes its blocks with it.
     fn open_pack(&self, pack: u32) -> io::Result<Option<File>> {
+        next_step();
         match File::open(pack::path(&self.root, pack)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 if self.live.lock().contains_key(&pack) {
@@ -256,7 +264,7 @@ impl Shelf {
     fn change(&self, name: Name, bytes: Option<Bytes>) -> io::Result<()> {
         let (done, outcome) = mpsc::channel();
         self.waiting.lock().push(Waiting { name, bytes, done });
-        let mut end = self.end.lock();
+        let mut end = self.lock_end();
         let outcome = outcome.try_recv().unwrap_or_else(|_| {
             let group = std::mem::take(&mut *self.waiting.lock());
             let outcome = self.apply(&mut end, &group).map_err(Arc::new);
@@ -301,6 +309,7 @@ impl Shelf {
             if rule("disk_syncs") {
                 file.sync_data()?;
             }
+            next_step();
             if is_new { File::open(&self.root)?.sync_all() } else { Ok(()) }
         };
         // Nobody was told of these records, and on a full disk their room is needed.
@@ -330,6 +339,7 @@ impl Shelf {
             let _ = self.replace_anchor();
         }
         for &place in &replaced {
+            next_step();
             let file = File::options().write(true).open(pack::path(&self.root, place.pack));
             if let Err(error) = file.and_then(|file| pack::punch(&file, place)) {
                 self.faults.note(format_args!("cannot free a block in pack {}: {error}", place.pack));
@@ -385,7 +395,7 @@ impl Shelf {
                 self.faults.note(format_args!("cannot read all of pack {pack}, which is kept: {error}"));
                 continue;
             }
-            let end = self.end.lock();
+            let end = self.lock_end();
             self.mark(pack, false, *end)?;
             self.unread.lock().remove(&pack);
             self.delete_if_empty(pack, *end);
@@ -399,7 +409,7 @@ impl Shelf {
         let mut found_any = false;
         loop {
             // Nothing may punch a record out between its being read and indexed.
-            let end = self.end.lock();
+            let end = self.lock_end();
             let Some((name, place)) = records.next() else { break };
             if !was_live || self.index.place(&name)? != Some(place) {
                 self.record([(name, Some(place))].into(), *end)?;

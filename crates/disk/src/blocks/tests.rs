@@ -7,14 +7,14 @@ use tempfile::TempDir;
 
 use super::*;
 
-const PARTITION: PartitionId = PartitionId(7);
+pub const PARTITION: PartitionId = PartitionId(7);
 
-fn block(number: u16) -> (BlockHash, Bytes) {
+pub fn block(number: u16) -> (BlockHash, Bytes) {
     let bytes = Bytes::from(number.to_be_bytes().repeat(500 + usize::from(number)));
     (BlockHash::of(&[0; 32], &bytes), bytes)
 }
 
-fn folders(root: &TempDir, count: usize) -> Vec<PathBuf> {
+pub fn folders(root: &TempDir, count: usize) -> Vec<PathBuf> {
     (0..count).map(|disk| root.path().join(format!("disk{disk}"))).collect()
 }
 

@@ -44,7 +44,7 @@ use super::{
     salvage::{self, ALL_KEYS},
     tasks::Task,
 };
-use crate::{Reserve, scheduler::Scheduler};
+use crate::{Reserve, scheduler::Scheduler, watchdog::Watchdog};
 
 /// The last file that is kept for its **orphans**: values whose rows were lost.
 const KEPT_ROW: &[u8] = b"\0kept";
@@ -73,6 +73,9 @@ pub struct Engine {
     pub index_folder: PathBuf,
     pub files: Files,
     pub spare: Spare,
+    /// They are apart, so that a disk on which only syncs hang still serves reads.
+    pub reads: Arc<Watchdog>,
+    pub writes: Arc<Watchdog>,
     /// Only to be measured. The ballast belongs to whoever owns the folder above.
     pub room: Reserve,
     pub disk: Arc<Scheduler>,
@@ -150,6 +153,8 @@ impl Engine {
             files,
             room: Reserve::open(dir),
             disk: Scheduler::of(dir),
+            reads: Watchdog::start(format!("reading from {}", dir.display())),
+            writes: Watchdog::start(format!("writing to {}", dir.display())),
             values: ValueCache::new(SMALLEST_CACHES - SMALLEST_INDEX_CACHE),
             lookups: LookupCache::new(),
             index_cache: index_cache.into(),
@@ -251,7 +256,8 @@ impl Engine {
             return Ok(());
         }
         batch.rows.extend(self.marks.claim());
-        let outcome = self.append(&mut log, batch).inspect(|()| self.marks.advance());
+        // A commit that hangs is never given up, since it may yet take effect.
+        let outcome = self.writes.watch(|| self.append(&mut log, batch)).inspect(|()| self.marks.advance());
         riders.into_iter().for_each(|rider| drop(rider.send(outcome.clone())));
         outcome
     }
@@ -289,7 +295,7 @@ impl Engine {
     pub fn repeat_last_commit(&self) -> Result<(), DiskError> {
         let log = self.log.try_lock().filter(|log| log.idle_for().is_some_and(|idle| idle > REPEAT_AFTER));
         let log = log.filter(|_| self.files.unsettled_log.load(Relaxed) == 0);
-        log.map_or(Ok(()), |mut log| self.append(&mut log, Batch::default()))
+        log.map_or(Ok(()), |mut log| self.writes.watch(|| self.append(&mut log, Batch::default())))
     }
 
     pub fn commit_along(self: Arc<Self>, rows: Vec<(Bytes, Option<Bytes>)>) -> DiskFuture<()> {

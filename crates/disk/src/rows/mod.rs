@@ -52,6 +52,7 @@ use futures::FutureExt;
 use rust_rocksdb::ErrorKind;
 
 use self::{engine::Engine, upkeep::Upkeep, view::View};
+use crate::Probe;
 
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT: &str = "cobble rows 2\n";
@@ -117,6 +118,17 @@ impl RocksStore {
     /// Whether an error that has passed still stops all commits until the store is opened again, or a clean-up calls for that.
     pub fn is_stuck(&self) -> bool {
         self.engine.is_stuck.load(Relaxed) || self.engine.needs_reopening.load(Relaxed) && !self.has_vanished_files()
+    }
+
+    /// Whether a read or a commit has waited too long for the disk, and still does.
+    pub fn has_hung(&self) -> bool {
+        self.engine.reads.has_hung() || self.engine.writes.has_hung()
+    }
+
+    /// Call it every second, from a thread that may block. It fails if the disk is dead or read-only.
+    pub fn probe(&self, probe: &mut Probe) -> io::Result<()> {
+        self.engine.reads.watch(|| probe.look())?;
+        self.engine.writes.watch(|| probe.try_writing())
     }
 
     /// Whether its folder has gone, or another has taken its place. No commit succeeds from then on.

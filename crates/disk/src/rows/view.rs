@@ -4,7 +4,14 @@
 //! filters and the caches without a hop between threads. Only the rest waits its turn with the
 //! [scheduler](crate::scheduler).
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use cobble_host::{
@@ -13,7 +20,7 @@ use cobble_host::{
 };
 use futures::{
     FutureExt,
-    future::{ready, try_join_all},
+    future::{Either, ready, select, try_join_all},
 };
 use rust_rocksdb::{ReadOptions, ReadTier, Snapshot};
 
@@ -87,13 +94,31 @@ impl View {
         options
     }
 
+    /// A hang fails the reads that have not reached the disk.
     fn schedule<T: Send + 'static>(
         &self,
         [for_members, for_background]: [Lane; 2],
         read: impl FnOnce(&Self) -> Result<T, DiskError> + Send + 'static,
     ) -> DiskFuture<T> {
-        let view = self.clone();
-        self.engine().disk.run(if self.is_background { for_background } else { for_members }, move || read(&view))
+        let (view, watchdog) = (self.clone(), self.engine().reads.clone());
+        let turns = watchdog.turns();
+        if watchdog.has_hung() {
+            return ready(Err(DiskError::Hung)).boxed();
+        }
+        let is_taken = Arc::new(AtomicBool::new(false));
+        let take = is_taken.clone();
+        let read = self.engine().disk.run(if self.is_background { for_background } else { for_members }, move || {
+            take.store(true, Relaxed);
+            view.engine().reads.watch(|| read(&view))
+        });
+        Box::pin(async move {
+            match select(read, pin!(watchdog.until_turn_after(turns.next_multiple_of(2)))).await {
+                Either::Left((outcome, _)) => outcome,
+                // A bad sector can stall a read for a minute, and is mended only if somebody hears how that ended.
+                Either::Right(((), read)) if is_taken.load(Relaxed) => read.await,
+                Either::Right(_) => Err(DiskError::Hung),
+            }
+        })
     }
 
     /// What the index has for the key.

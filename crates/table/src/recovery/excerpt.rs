@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cobble_host::Class;
+use cobble_host::DiskError;
 use cobble_model::{
     Entry, NodeId, PartitionId, Stamp, Watermark,
     mutation::Limit,
@@ -132,6 +133,7 @@ async fn serve(table: Arc<Table>, asker: NodeId, call: ReadExcerpt) -> Result<Ex
                         bytes += content.as_ref().map_or(0, |content| content.head.len() + content.body.len());
                         excerpt.entries.insert(key.name, Entry { stamp: head.stamp, content });
                     }
+                    Err(hung @ DiskError::Hung) => return Err(hung.into()),
                     Err(_) => excerpt.damaged.extend([only(&key.name)]),
                 }
             }
