@@ -383,6 +383,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Sites that fail together count as one | `named_sites_are_one_fault` | `sites_that_were_said_to_fail_together_are_replaced_like_one` |
 | A node's time stands still while its site is away | `absence_of_a_site_pauses_its_nodes` | `a_site_that_returns_within_its_limit_keeps_the_nodes_that_boot_late` |
 | Its site's return does not reset it | `only_an_answer_ends_a_silence` | `a_site_that_flaps_keeps_its_live_node_and_not_its_dead_one` |
+| A gateway does not wait for its disk to save a layout | `gateway_goes_by_the_newest_layout` | `requests_pass_through_a_node_that_cannot_save_the_new_layout` |
 | A hung disk counts as dead | `hung_node_is_replaced` | `a_node_whose_disk_has_hung_is_replaced_and_then_says_that_it_cannot_serve` |
 | A silent node gets stand-ins | `silent_node_gets_stand_ins` | `by_default_a_node_that_died_an_hour_ago_and_any_absent_site_cost_no_request` |
 | One stand-in leaves old blocks for later | `stand_in_defers_old_blocks` | `old_blocks_wait_until_a_second_node_dies_and_then_nobody_has_to_act` |

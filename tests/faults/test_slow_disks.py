@@ -4,7 +4,7 @@ import time
 from contextlib import suppress
 
 from checked_load import Load, fill, make_buckets, summary, wrong_answers
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from layouts import join
 from small_machines import HANGS, NEAR, set_disk, small_cluster  # noqa: F401
 from steps import FOUR_SITES, kill
@@ -37,7 +37,6 @@ def assert_bounded(node, seen):
 
 
 @slow
-@known_issue(438, "MiB every 5 s")
 @with_control
 def test_a_node_with_a_hung_disk_outlives_a_change_of_layout(small_cluster, control):  # noqa: F811
     """porto's syncs hang, and the operator adds a node in a fourth site, except in the control. The cluster has the
@@ -58,7 +57,6 @@ def test_a_node_with_a_hung_disk_outlives_a_change_of_layout(small_cluster, cont
 
 
 @slow
-@known_issue(438, "uploads failed or took over 10 s")
 @with_control
 def test_uploads_pass_through_a_node_with_a_slow_disk_after_a_change_of_layout(small_cluster, control):  # noqa: F811
     """Each sync takes 3 s in porto, one of four sites. The operator adds a fifth, except in the control."""

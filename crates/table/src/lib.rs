@@ -23,12 +23,8 @@ cobble_model::mutant! { mod mutants; }
 use std::{sync::Arc, time::Duration};
 
 use cobble_host::{DiskError, Room, Store};
-use cobble_model::Epoch;
 use cobble_peers::{Peers, rpc::Router};
-use tokio::{
-    sync::{Mutex, watch},
-    time::{Instant, sleep},
-};
+use tokio::{sync::watch, time::sleep};
 
 #[cfg(feature = "fuzz")]
 pub use self::repair::fuzz_packed;
@@ -71,9 +67,7 @@ pub struct Table {
     taken_from_reserve: parking_lot::Mutex<replica::room::Taken>,
     observer: Arc<dyn Observer>,
     pub replica: Replica,
-    fetching_layout: Mutex<()>,
-    /// The epoch of the oldest layout that may not be saved yet, and when it came.
-    awaited_layout: parking_lot::Mutex<Option<(Epoch, Instant)>>,
+    arriving: replica::layout::Arriving,
     wrong_partitions: watch::Sender<Option<DiskError>>,
     pub witness: Witness,
     scrub_requests: ScrubRequests,
@@ -115,8 +109,7 @@ impl Table {
             witness: Witness::load(&*replica.store).await?,
             room: Box::new(room),
             taken_from_reserve: replica::room::Taken::load(&*replica.store).await.into(),
-            fetching_layout: Mutex::default(),
-            awaited_layout: Default::default(),
+            arriving: Default::default(),
             wrong_partitions: watch::Sender::default(),
             scrub_requests: ScrubRequests::default(),
             resyncing: Resyncing::default(),

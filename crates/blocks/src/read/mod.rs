@@ -80,7 +80,7 @@ impl Blocks {
                 it.holders().any(|node| self.is_in_site(node) && !it.is_absent(node) && !it.defers_blocks(node))
             })
         };
-        self.table.layout().is_some_and(is_held) || self.cache.0.peek(&block.hash).is_some()
+        self.table.newest_layout().is_some_and(is_held) || self.cache.0.peek(&block.hash).is_some()
     }
 
     pub(super) async fn read_verified(self: &Arc<Self>, block: BlockRef) -> Result<Verified> {
@@ -96,8 +96,8 @@ impl Blocks {
         let relay = self.relay_for(block.hash).filter(|_| mutation::rule("site_cache"));
         let sources = near.into_iter().map(BlockSource::Holder).chain(relay.map(BlockSource::Relay));
         let sources = sources.chain(far.into_iter().chain(near_but_late).map(BlockSource::Holder));
-        let (epoch, found) = (self.table.epoch(), self.block_from(block, sources.collect()).await);
-        if found.is_err() && self.table.epoch() != epoch {
+        let (epoch, found) = (self.table.newest_epoch(), self.block_from(block, sources.collect()).await);
+        if found.is_err() && self.table.newest_epoch() != epoch {
             // The block may have moved on while it was being looked for.
             return Box::pin(self.read_verified(block)).await;
         }
@@ -114,7 +114,7 @@ impl Blocks {
     }
 
     fn holders(self: &Arc<Self>, block: BlockRef) -> Result<Vec<NodeId>> {
-        let layout = self.table.layout().ok_or(Error::NoLayout)?;
+        let layout = self.table.newest_layout().ok_or(Error::NoLayout)?;
         let placement = layout.placement(block.partition).ok_or(Error::MissingBlock)?;
         let mut holders = self.soonest_first(placement.holders(), Direction::In, block.len as usize);
         if !placement.stand_ins.is_empty() {

@@ -74,11 +74,11 @@ impl Blocks {
                 .ok_or(Error::MissingBlock);
         }
         loop {
-            let (epoch, relay) = (self.table.epoch(), self.relay_for(block.hash).map(BlockSource::Relay));
+            let (epoch, relay) = (self.table.newest_epoch(), self.relay_for(block.hash).map(BlockSource::Relay));
             let sources = relay.into_iter().chain(self.holders(*block)?.into_iter().map(BlockSource::Holder));
             match self.piece_from(*block, &piece, sources.collect()).await {
                 // The block may have moved on while it was being looked for.
-                Err(_) if self.table.epoch() != epoch => {}
+                Err(_) if self.table.newest_epoch() != epoch => {}
                 found => return Ok(found?.bytes),
             }
         }

@@ -255,7 +255,9 @@ impl Blocks {
     /// disks, then by how soon another site would have it, and by how near its bucket they are.
     pub(crate) fn rank_candidates(self: &Arc<Self>, hash: BlockHash, len: usize, near: &Near) -> Vec<PartitionId> {
         let mut candidates = hash.candidates(self.table.partitions());
-        let Some(layout) = self.table.layout().filter(|_| mutation::rule("steer_blocks")) else { return candidates };
+        let Some(layout) = self.table.newest_layout().filter(|_| mutation::rule("steer_blocks")) else {
+            return candidates;
+        };
         let (mut known, fullest) = (BTreeMap::new(), self.steering.mean_fill() + FILL_MARGIN);
         candidates.sort_by_cached_key(|&partition| {
             let voters = layout.placement(partition).into_iter().flat_map(|placement| placement.voters());

@@ -295,7 +295,7 @@ impl Attempt<'_, '_> {
             let reply = blocks.peers.call(node, &hold).await;
             match &reply {
                 Ok(voted) => blocks.steering.heard(node, voted.answer.condition),
-                Err(Failure::Refused(Refusal::NewerLayout(epoch))) => blocks.table.reach_epoch(node, *epoch).await,
+                Err(Failure::Refused(Refusal::NewerLayout(epoch))) => blocks.table.learn_epoch(node, *epoch).await,
                 Err(Failure::Unreachable) => blocks.peers.missed(node),
                 Err(failure) => blocks.steering.refused(node, failure),
             }

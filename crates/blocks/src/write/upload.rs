@@ -166,7 +166,7 @@ impl Upload {
     #[must_use]
     pub fn near(mut self, home: Site, shards: impl IntoIterator<Item = PartitionId>) -> Self {
         let Blocks { table, peers, .. } = &*self.claims.blocks;
-        if let Some(layout) = table.layout().filter(|_| mutation::rule("blocks_lie_near_their_home")) {
+        if let Some(layout) = table.newest_layout().filter(|_| mutation::rule("blocks_lie_near_their_home")) {
             let nodes = shards.into_iter().filter_map(|shard| layout.placement(shard)).flat_map(|it| it.replicas);
             (self.near.home, self.near.sites) = (Some(home), nodes.filter_map(|node| peers.site_of(node)).collect());
         }

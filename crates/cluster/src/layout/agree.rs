@@ -47,10 +47,11 @@ impl Call for Announce {
 
 pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, from, Announce { base, step, relay }| async move {
-        match cluster.layout().unwrap_or_default() {
-            held if held.epoch == base => cluster.table.adopt_layout(step.take_from(&held)).await?,
-            _ => cluster.table.reach_epoch(from, base.next()).await,
+        let known = cluster.table.newest_layout().unwrap_or_default();
+        if known.epoch == base {
+            cluster.table.learn_layout(step.take_from(&known))?;
         }
+        cluster.table.reach_epoch(from, base.next()).await;
         if relay {
             cluster.poll(cluster.site_mates(), &Announce { base, step, relay: false }).await;
         }

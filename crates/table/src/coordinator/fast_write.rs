@@ -121,7 +121,7 @@ impl Table {
 
     /// The replica in another site whose vote would make a quorum with that of one in this site, if both are well.
     pub fn partner_of_own_site(&self, key: &Key) -> Option<NodeId> {
-        let layout = self.layout()?;
+        let layout = self.newest_layout()?;
         let placement = layout.placement(key.partition).filter(|placement| placement.old.is_none())?;
         let mut ranked = self.peers.health.rank_for(placement.voters(), Some(DiskWork::Sync));
         ranked.sort_by_key(|&(node, _)| !self.peers.lines.is_in_site(node));

@@ -62,7 +62,7 @@ impl Table {
             return None;
         }
         let site = self.peers.membership.in_site(self.peers.site());
-        if self.layout()?.placement(key.partition)?.voters().any(|node| site.contains(&node)) {
+        if self.newest_layout()?.placement(key.partition)?.voters().any(|node| site.contains(&node)) {
             return None;
         }
         let cache_node = site[short_hash(&[&key.name]).checked_rem(site.len() as u64)? as usize];

@@ -29,7 +29,9 @@ impl Table {
     /// A later gateway hears of it from most sites, or if it is cut off from those, from the replicas.
     fn is_covered(&self, partition: PartitionId, time: Date) -> bool {
         let is_witness = |node| self.peers.site_of(node).is_some_and(|site| self.peers.is_witnessed_by(&site, time));
-        let by_replicas = || self.replica.state().placement(partition).is_some_and(|it| is_quorum(it, is_witness));
+        let by_replicas = || {
+            self.newest_layout().is_some_and(|it| it.placement(partition).is_some_and(|it| is_quorum(it, is_witness)))
+        };
         self.peers.clock.stamps().covers(time) && (by_replicas() || !rule("replicas_sites_are_witnesses"))
     }
 

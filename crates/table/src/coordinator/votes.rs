@@ -128,9 +128,10 @@ impl<A> Votes<A> {
 }
 
 impl Table {
-    /// No votes yet, under the placement that this node holds.
+    /// No votes yet, under the newest placement that this node knows.
     pub fn no_votes<A>(&self, partition: PartitionId) -> Result<Votes<A>> {
-        let layout = self.layout().filter(|layout| layout.placement(partition).is_some()).ok_or(Error::NoLayout)?;
+        let layout =
+            self.newest_layout().filter(|layout| layout.placement(partition).is_some()).ok_or(Error::NoLayout)?;
         let votes = Votes::new(layout, partition);
         Ok(Votes { sites: self.peers.sites_unless_all_differ(votes.placement().voters()), ..votes })
     }

@@ -12,7 +12,7 @@ mod guard;
 pub(crate) mod index;
 mod invariants;
 mod jobs;
-mod layout;
+pub(crate) mod layout;
 mod losses;
 mod merkle;
 pub(crate) mod positions;

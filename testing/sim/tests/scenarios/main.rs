@@ -31,6 +31,7 @@ mod forgeries;
 mod forgetting;
 mod gossip;
 mod housekeeping;
+mod hung_disks;
 mod invitations;
 mod joins;
 mod large_buckets;

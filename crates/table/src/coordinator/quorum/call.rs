@@ -56,7 +56,7 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
                         table.peers.health.note_disk(node, DiskWork::Sync, disk.spent());
                     }
                 }
-                Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(table.reach_epoch(node, epoch)).await,
+                Err(Failure::Refused(Refusal::NewerLayout(epoch))) => Box::pin(table.learn_epoch(node, epoch)).await,
                 Err(Failure::Refused(Refusal::Busy)) => table.peers.health.refused(node, Some(priority)),
                 Err(Failure::Refused(Refusal::DiskBusy)) => {
                     table.peers.health.answered(node, None);
