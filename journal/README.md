@@ -299,6 +299,12 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-561-full-learner.md](bug-561-full-learner.md): while a joining node is full, no node frees a block of its partitions
 - [bug-562-full-node-that-refills.md](bug-562-full-node-that-refills.md): a full node that must refill its entries never votes, and no node frees anything
 - [bug-564-drain-of-a-hung-disk.md](bug-564-drain-of-a-hung-disk.md): a plain `disk drain` of a hung disk makes `drain --force` and `disk add` hang too (open)
+- [bug-560-full-node-never-returns.md](bug-560-full-node-never-returns.md): a full node that has had stand-ins never returns, and frees nothing (open)
+- [bug-561-full-learner.md](bug-561-full-learner.md): while a joining node is full, no node frees a block of its partitions (open)
+- [bug-562-full-node-that-refills.md](bug-562-full-node-that-refills.md): a full node that must refill its entries never votes, and no node frees anything (open)
+- [bug-347-433-436-564-hung-disks.md](bug-347-433-436-564-hung-disks.md): a hung disk was not a failed one
+- [bug-438-layouts-behind-a-hung-disk.md](bug-438-layouts-behind-a-hung-disk.md): a change of layout made a node with a hung disk grow until it was killed
+- [bug-620-only-data-disk-not-mounted.md](bug-620-only-data-disk-not-mounted.md): a node whose only data disk was not mounted did not start
 - [bug-565-upgrade-beside-a-newcomer.md](bug-565-upgrade-beside-a-newcomer.md): `upgrade finish` shuts out an older node that is not yet in the layout (open)
 - [bug-316-563-leavers-blocks.md](bug-316-563-leavers-blocks.md): a removed node erased the last copies of blocks
 - [bug-332-507-safety-beside-stand-ins.md](bug-332-507-safety-beside-stand-ins.md): `status` could spare a site that had the last copy of blocks

@@ -38,6 +38,6 @@ class BadDisk:
         node.env["LD_PRELOAD"] = f"{library} {node.env['LD_PRELOAD']}"
         node.env |= {"BAD_FOLDER": str(folder), "BAD_STATE": str(self.state)}
 
-    def set(self, state: Literal["hangs", "syncs_hang", "read_only", "errors"]) -> None:
+    def set(self, state: Literal["hangs", "syncs_hang", "read_only", "errors", "well"]) -> None:
         with self.state.open("r+b") as file:
             file.write(state[0].encode())

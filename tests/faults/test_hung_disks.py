@@ -8,10 +8,11 @@ import time
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
+import pytest
 from absences import id_of
 from data_disks import QUICK_COLLECTION, BadDisk, packed
 from harness import eventually, need, slow, with_control
-from injector import findings, hold_the_same
+from injector import hold_the_same
 from steps import FOUR_SITES, doctors_findings, entries, kill, run
 
 
@@ -119,6 +120,55 @@ def test_a_sites_contact_is_told_of_a_data_disk_that_hangs(new_cluster, control)
     assert messages, f"nobody is told. {lyon.headline()} `doctor` finds {doctors_findings(lyon)}"
 
 
+@pytest.mark.parametrize(("folder", "state"), [("meta", "hangs"), ("blocks", "read_only")])
+def test_status_names_a_disk_that_goes_bad_in_an_idle_cluster_until_it_is_well(new_cluster, folder, state):
+    cluster = new_cluster()
+    lyon, _, porto = cluster.nodes
+    disk = BadDisk(porto, porto.dir / folder)
+    porto.restart()
+    objects = lyon.store("photo", 5, 200_000)
+    is_named = lambda: f"The disk {porto.dir / folder} of" in lyon.cli("status")
+    disk.set(state)
+    assert eventually(lambda: is_named() and lyon.status()["safety"] != "safe", 90), lyon.cli("status")
+    objects |= porto.store("meanwhile", 5, 200_000)
+    disk.set("well")
+    assert eventually(lambda: not is_named() and cluster.is_whole(), 120), lyon.cli("status")
+    assert not porto.wrong_reads(objects)
+
+
+@slow
+def test_a_frozen_file_system_is_a_hung_disk(new_cluster):
+    """Here the kernel itself holds up every change, also through a restart of the node."""
+    cluster = new_cluster(partitions=64)
+    lyon, gent, porto = cluster.nodes
+    image, point = cluster.root / "image", cluster.root / "disk"
+    point.mkdir()
+    run("mkfs.ext4", image, "1G")
+    with ExitStack() as cleanup:
+        run("mount", "-o", "loop", image, point)
+        cleanup.callback(subprocess.run, ["umount", "--lazy", point])
+        cleanup.callback(subprocess.run, ["fsfreeze", "--unfreeze", point])
+        need(porto.cli("disk", "add", point) and porto.cli("disk", "drain", porto.dir / "blocks"), "a second disk")
+        objects = lyon.store("before", 20, 200_000)
+        need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
+        need(porto.cli("disk", "add", porto.dir / "blocks"), "the first disk to take blocks again")
+        for restarts in (False, True):
+            if restarts:
+                porto.stop()
+            run("fsfreeze", "--freeze", point)
+            if restarts:
+                porto.start()
+            objects |= lyon.store(f"meanwhile-{restarts}", 20, 200_000)
+            assert eventually(lambda: "it has hung" in lyon.cli("status"), 60), lyon.cli("status")
+            assert eventually(lambda: hold_the_same(cluster.nodes), 90), "its other disk does not take the blocks"
+            run("fsfreeze", "--unfreeze", point)
+            assert eventually(lambda: "it has hung" not in lyon.cli("status"), 60), lyon.cli("status")
+        assert eventually(lambda: packed(point, porto.dir / "blocks") < 13e6, 60), "it keeps blocks twice"
+        assert hold_the_same(cluster.nodes)
+        kill(gent)
+        assert eventually(lambda: not porto.wrong_reads(objects), 30)
+
+
 def exit_code(node, seconds, *args):
     """None if the command had to be interrupted."""
     command = [os.environ["COBBLE"], *map(str, args), "--dir", node.dir]
@@ -149,9 +199,9 @@ def test_a_hung_disk_can_be_let_go_after_a_plain_drain_was_tried(new_cluster, co
 
 
 @slow
-@with_control
-def test_a_removed_node_with_a_dead_data_disk_becomes_safe_to_stop(new_cluster, control):
-    """graz's data disk dies, except in the control, and the operator removes the node."""
+@pytest.mark.parametrize("state", ["errors", "hangs", None], ids=["errors", "hangs", "control"])
+def test_a_removed_node_with_a_dead_data_disk_becomes_safe_to_stop(new_cluster, state):
+    """graz's data disk dies or hangs, except in the control, and the operator removes the node."""
     cluster = new_cluster(zones=FOUR_SITES, tuning=QUICK_COLLECTION)
     lyon, *_, graz = cluster.nodes
     disk = BadDisk(graz, graz.dir / "blocks")
@@ -159,13 +209,13 @@ def test_a_removed_node_with_a_dead_data_disk_becomes_safe_to_stop(new_cluster, 
     objects = graz.store("photo", 20, 300_000)
     need(eventually(lambda: packed(graz.dir / "blocks") > 5e6, 30), "blocks on graz")
     time.sleep(3)
-    if not control:
-        disk.set("errors")
+    if state:
+        disk.set(state)
         need(eventually(lambda: lyon.status()["safety"] != "safe", 30), "the disk to be noticed")
     need(lyon.cli("layout", "remove", id_of(graz)) and lyon.cli("layout", "apply", "--yes"), "a new layout")
     need(eventually(lambda: lyon.status()["moving_partitions"] == 0, 60), "the move to end")
     is_safe = eventually(lambda: "safe to stop" in lyon.cli("status"), 30)
     assert is_safe, [line for line in lyon.cli("status").splitlines() if "graz" in line]
-    assert any("set aside" in it["problem"] for it in findings(lyon)), "nobody says that its disk was not read"
+    assert ("is set aside" in lyon.cli("status")) == bool(state), "the operator must hear that its disk was not read"
     kill(graz)
     assert not lyon.wrong_reads(objects)

@@ -159,6 +159,9 @@ pub struct NodeStatus {
     pub addresses: Vec<String>,
     /// Absent unless the node answered, and knows that it lacks something.
     pub behind: Option<Behind>,
+    /// Its disks that are dead, hung, read-only, not mounted or another node's.
+    #[serde(default)]
+    pub failed_disks: Vec<Disk>,
 }
 
 /// What a node has yet to fetch from other replicas.

@@ -412,6 +412,7 @@ mod tests {
             partitions: 1,
             addresses: Vec::new(),
             behind: None,
+            failed_disks: Vec::new(),
         };
         let status = Status {
             clock_jump_seconds: 0,

@@ -233,6 +233,11 @@ impl Admin {
         let is_gone = |id| retired.contains(&id) || !held.contains_key(&id) && was_never_needed(id);
         nodes.retain(|node| !is_gone(node.id) || self.cluster.is_up(node.id));
         nodes.sort_by(|a, b| a.site.cmp(&b.site));
+        let failed_disks =
+            |node| reports.get(&node).and_then(|it| Some(it.as_ref()?.failed_disks())).unwrap_or_default();
+        let lacks_copies = reports.values().flatten().any(|report| report.problems.blocks_endangered > 0);
+        // Nobody has read a failed disk, which may come back with the very blocks that are missing.
+        let may_leave = |node| retired.contains(&node) && (!lacks_copies || failed_disks(node).is_empty());
         let describe = async |node: cobble_cluster::NodeRecord| NodeStatus {
             id: node.id.to_string(),
             site: node.site.to_string(),
@@ -240,7 +245,7 @@ impl Admin {
             up: self.cluster.is_up(node.id),
             last_seen: self.last_seen(node.id).map(date),
             in_layout: held.contains_key(&node.id),
-            safe_to_stop: retired.contains(&node.id) && self.cluster.safe_to_stop(node.id).await,
+            safe_to_stop: may_leave(node.id) && self.cluster.safe_to_stop(node.id).await,
             newest_format: node.release.as_ref().map(|release| release.newest_format.0),
             release: node.release.map(|release| release.version),
             capacity: node.capacity,
@@ -249,6 +254,7 @@ impl Admin {
             quorums_needing_it: needed.get(&node.id).copied().unwrap_or(0),
             behind: reports.get(&node.id).and_then(|report| report.as_ref()?.behind),
             addresses: node.addresses,
+            failed_disks: failed_disks(node.id),
         };
         futures::future::join_all(nodes.into_iter().map(describe)).await
     }

@@ -4,13 +4,14 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use cobble_cluster::{Depth, Survey};
+use cobble_host::DiskError;
 use cobble_model::{Date, Format, record, safety::Problems};
 use serde::{Deserialize, Serialize};
 
 use super::{AilingDisk, RELEASE, Reports};
 use crate::{
     Admin,
-    api::{Behind, LateCopies, Link, Vitals},
+    api::{Behind, Disk, LateCopies, Link, Vitals},
 };
 
 const DAMAGE_SHOWN_FOR: Duration = Duration::from_secs(24 * 3600);
@@ -27,7 +28,7 @@ record!(const TAIL: Tail = "tail of a survey report");
 pub(super) struct Report {
     pub problems: Problems,
     pub behind: Option<Behind>,
-    /// Only at [`Depth::Full`].
+    /// At [`Depth::Full`]. Otherwise they hold only the disks, and come only if one has failed.
     pub details: Option<Details>,
     /// It follows as a record of its own, from format 8 on.
     #[serde(skip)]
@@ -41,7 +42,17 @@ pub(super) struct Tail {
     pub uncollected_bytes: u64,
 }
 
+/// A disk that is only full has not.
+fn has_failed(disk: &Disk) -> bool {
+    disk.problem.as_ref().is_some_and(|problem| *problem != DiskError::Full.to_string())
+}
+
 impl Report {
+    /// Those that are dead, hung, read-only, not mounted or not the node's, the disk of `meta/` included.
+    pub fn failed_disks(&self) -> Vec<Disk> {
+        self.details.iter().flat_map(|details| &details.vitals.disks).filter(|disk| has_failed(disk)).cloned().collect()
+    }
+
     fn encode(&self) -> Bytes {
         REPORT
             .encode_with_tail(self, &if self.tail == Tail::default() { Bytes::new() } else { TAIL.encode(&self.tail) })
@@ -87,8 +98,16 @@ impl Admin {
                 ailing_disks: self.machine.ailing_disks(),
                 uncollected_bytes: self.cluster.uncollected_bytes(),
             },
-            details: (depth == Depth::Full).then(|| Details { vitals: self.vitals(), links: self.own_links() }),
+            details: self.details(depth),
         }
+    }
+
+    fn details(&self, depth: Depth) -> Option<Details> {
+        if depth == Depth::Full {
+            return Some(Details { vitals: self.vitals(), links: self.own_links() });
+        }
+        let vitals = Vitals { disks: self.machine.disks(), ..Vitals::default() };
+        vitals.disks.iter().any(has_failed).then_some(Details { vitals, links: Vec::new() })
     }
 
     fn late_copies(&self) -> Option<LateCopies> {

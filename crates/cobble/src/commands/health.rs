@@ -68,6 +68,15 @@ impl Status {
         if let more @ 1.. = status.moving_buckets.len().saturating_sub(MOVES_SHOWN) {
             here += &format!("\n`--json` lists {}.", counted(more, "more move"));
         }
+        for node in &status.nodes {
+            for api::Disk { path, problem, .. } in &node.failed_disks {
+                let (id, problem) = (short(&node.id), problem.as_deref().unwrap_or_default());
+                here += &format!(
+                    "\n{}",
+                    style(format!("The disk {path} of {id} in {} is set aside: {problem}.", node.site)).red()
+                );
+            }
+        }
         if let Some(late) = status.late_copies {
             here += &format!("\n{}", style(late.sentence()).yellow());
         }
