@@ -9,7 +9,7 @@ about promotions. But the PUT also takes a version out of the archive, and puts 
 **The fix.** The second look also notices another `null` version, if the old one lay in the archive and the page lacks it. The page then ends before that key, or begins again if it
 is the first. A key whose current `null` version is rewritten all the time sets off nothing, since that one is shown from its head.
 
-**What is left.** If a page ends within a key, the new `null` version lies where the listing has been. docs/s3.md says so.
+**What is left.** If a page ends within a key, the new `null` version lies where the listing has been. That became [bug 345](bug-345-null-version-between-pages.md).
 
 **The cost.** Such a page is shorter, or takes its three trips again.
 

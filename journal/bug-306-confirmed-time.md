@@ -28,11 +28,16 @@ The command is refused unless the node's own clock is within a minute of the med
 | Count the skip against all that exists | The command would then end no delay, which is its purpose |
 
 **The cost.** Locks that were given between a blackout and its confirmation end late by the blackout's length. The register is of format 9, so the command is refused until an upgrade has finished. Small requests do not pass this code.
-A blackout that release 0.4 lived through was not noted. If no later one is, the skip reaches back to the last confirmation, which only delays.
 
-**What a second model found in the fix.** A skip from a mistaken confirmation stayed after its correction. A later confirmation now takes the overshoot back. Two things stay open, with marked tests:
+**What a second model found in the fix.** A skip from a mistaken confirmation stayed after its correction. A later confirmation now takes the overshoot back.
 
-- 306: if a blackout under 0.4 left the clocks behind, and a later one is noted before the confirmation, the skip begins too late. Noting the epoch at the switch would end that, at the price of 567 for every upgraded cluster.
-- 567: a skip begins at the first blackout since the last confirmation, however short that was. Noting each blackout with the lag that was seen after it should end both.
+If a blackout under 0.4 left the clocks behind, and a later one was noted before the confirmation, the skip began too late. Now a node that starts in an older format notes, after the switch, that a blackout may have come at any time.
+So the first confirmation of an upgraded cluster leaves all that is stored late, by the length that it confirms. Doing that only where the calendar lags at the switch would miss clocks that are still behind then.
 
 **Tests.** `tests/faults/test_skipped_time.py`, which also demands that the command succeeds and that the lock ends. The property test `nothing_counts_as_older_than_it_is` is the model of the rule. The scenario is `confirming_the_right_time_expires_only_what_is_older_than_the_blackout`.
+
+## What must remain
+
+Known issue 567: a skip begins at the first blackout since the last confirmation, however short that was. We guessed that noting the lag after each blackout would end it. It cannot.
+Take a first cut of one second, an upload, and a second cut of 40 days. Then take a first cut of 40 days after which the clocks go on from where they stopped, an upload, and a cut of one second after which NTP sets them.
+Every clock and oscillator reads the same in both. The upload is 40 days old in one and seconds old in the other, so it must be kept in both. The marked test of 567 and the control of the upgrade's test stage just these two.

@@ -16,6 +16,8 @@ Models found them on 0.4.0, with real clients and by reading other stores' repor
 | 467 | Nobody could sign in through Auth0 | It writes `updated_at` as a date | The library takes that, and booleans as text | |
 | 470 | Through s3fs, `cp -p` got 501 and left an empty file | It sends `x-amz-metadata-directive: REPLACE` with a PUT | That is taken. `COPY` is still refused | |
 
-**Still open of 341:** a form whose file holds a well-formed field with the form's own boundary is stored cut short. Its bytes are those of a form with a field after the file, which the manual says is passed over.
+**The form of 341.** A file that held a well-formed field with the form's own boundary was stored cut short. Its bytes are those of a form with a field after the file, so such forms are now refused.
+A browser's are not: it draws its boundaries at random, and pages often have a named button last. It is known by `Origin`. Allowing the name `submit` to everybody would have left the bug for that name.
+The cost is that a script which sends a field after its file, to no effect, now gets 400.
 
 The tests are in `tests/faults/`, in `test_what_tools_send.py`, `test_nodes_of_2_gb.py` and `test_providers_tokens.py`, and in `tests/test_s3_policies.py`.

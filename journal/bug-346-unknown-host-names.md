@@ -14,7 +14,8 @@ Now (`s3/src/http/names.rs`) a bucket before a site's name is served. These get 
 The last rule first held for every host. A model that tested the fix found that it refused ListBuckets with `max-keys` at an address, which can hide no bucket.
 
 Refusing every unlisted name would stop all clusters that have no domain. Counting everybody's buckets would let one member make an endpoint useless, by a bucket of its name.
-So another member's bucket before an unlisted name is still overlooked, which is known issue 540.
+So another member's bucket before an unlisted name is still overlooked, which is known issue 540. A member who means the endpoint `friends.example.net` sends the same bytes as one who means the bucket `friends`.
+Counting only buckets that grant the signer something, or that are older than the bucket in the path, was weighed too. Each still lets one member lock others out of such an endpoint.
 
 **Cost:** the owner of the bucket `backup` is refused at `backup.example.net` until that name is in `s3_domains`. Each request under an unlisted name looks up a few buckets in memory.
 

@@ -6,7 +6,7 @@ A model found these, as a tester of [the fix of bug 310](bug-305-319-310-given-u
 |---|---|---|
 | 531 | Behind nginx, Caddy, or HAProxy in `mode http`, a signed request that had been given up for 15 or 60 s undid later writes | Mended |
 | 532 | Behind nginx with `keepalive`, an upload of over 4 s got 503 at every attempt. No release had this | Mended |
-| 533 | Behind a proxy, a presigned PUT that replaces its own object after a pause gets 503. So do writers that wait for a versioned key's turn | Open |
+| 533 | Behind a proxy, a presigned PUT that replaces its own object after a pause gets 503. So do writers that wait for a versioned key's turn | The first is mended |
 
 ## The cause
 
@@ -30,7 +30,8 @@ The new age is kept apart from the client's silence. As one, they would have ref
 
 **Known issue 530.** A presigned request has no date of sending, so nothing bounds its age behind a proxy that speaks HTTP. A conditional or versioned write is held against its date at its first step only, since a later one may meet the first.
 
-**Known issue 533.** Neither cure was built, since each trades a 503 for a possible loss. Closing the connection after an undated change takes away its idle time, the only bound on the next request's age.
+**Known issue 533.** For the presigned PUT we first weighed closing the connection after each, which takes away its idle time, the only bound on the next request's age. The cause was simpler: the 2 s that allow for a rounded date were added where there is none.
+An undated request now replaces what is older than its connection's last answer. The writers that wait for their turn stay refused.
 Not counting a rival's write needs proof that the rival is the older request, and a key's age does not give that.
 
 ## Tests

@@ -450,6 +450,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | | `housekeeping_completes_deletions` | `housekeeping_frees_the_blocks_of_a_deletion_that_never_reached_the_archive` |
 | No reader misses a version | `reader_follows_a_promotion` | `a_read_finds_a_version_that_is_promoted_between_its_two_trips`, `a_listing_shows_once_a_version_that_is_promoted_or_archived_between_its_trips` |
 | Nor a listing the null version | `listing_follows_the_null_version` | `a_listing_shows_a_null_version_that_is_replaced_between_its_trips` |
+| Also between two pages | `marker_remembers_the_null_version` | `a_listing_shows_one_null_version_between_whichever_pages_it_is_replaced` |
 | A key has one null version | `null_version_replaces_the_last` | `while_versioning_is_suspended_a_key_has_one_null_version` |
 | LIST shows no marker | `listing_hides_delete_markers` | `a_delete_marker_hides_its_key_and_its_folder_but_keeps_its_bucket` |
 | Versions move | `move_copies_old_versions` | `versions_move_with_their_bucket` |
@@ -577,6 +578,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Invariant or trap | Rule | Scenario |
 |---|---|---|
 | No content leaves under a stamp or ballot that was fixed after its client had left | `last_look` | `a_fast_write_that_was_given_up_takes_no_new_stamp`, and the others in `last_look.rs` |
+| Only an object makes a bucket not empty | `empty_bucket_is_tried_again` | `a_deletion_that_meets_a_change_of_versioning_does_not_call_its_bucket_not_empty` |
 | The deletion of a bucket takes another look before it ends | `deletion_looks_again` | `a_deletion_that_was_given_up_takes_no_later_settings_with_it` |
 | A change that was withdrawn before it was proposed gives its holding back | `withdrawn_change_holds_nothing` | `changes_that_were_given_up_take_none_of_their_owners_budget` |
 

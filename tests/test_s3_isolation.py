@@ -172,7 +172,9 @@ def test_a_form_does_only_what_its_policy_says(cluster, s3, victim, thief, versi
         ({"key": "diary"}, b"x", "AccessDenied"),
     ]:
         assert post_form(victim.url, sent, file).code == code, sent
-    assert post_form(victim.url, fields, after={"key": "diary", "submit": "Upload"}).status == 204
+    after = {"key": "diary", "submit": "Upload"}
+    assert post_form(victim.url, fields, after=after).code == "MalformedPOSTRequest"
+    assert post_form(victim.url, fields, after=after, headers={"Origin": "https://example.org"}).status == 204
     assert read(s3, victim.bucket, "inbox/cat.jpg") == b"hello"
     s3.delete_object(Bucket=victim.bucket, Key="inbox/cat.jpg")
 

@@ -158,7 +158,7 @@ class Key:
                     view(request, "GET", self.ids[name], etag=name, digest=digest, size=maker.size if size is None else size)
                     shown.add(self.ids[name])
             if sighting.whole:
-                # Between two pages a new null version may replace the old one, and lie where the listing has been.
+                # In an upgrade, a node of 0.4 misses a null version that is replaced between two pages.
                 is_split = self.own[0].key in request.split
                 is_split &= any(write.start < request.end and write.latest > request.start for write in nameless)
                 for version in {*self.ids.values()} - shown - ({NULL} if is_split else set()):
@@ -182,8 +182,10 @@ class Key:
         for sighting in self.sightings:
             request = sighting.request
             names = [version if etag == MARKER else etag for version, etag, _ in sighting.versions]
-            # The version without an id may be replaced between two pages. A marker without one has no name.
-            for new, old in itertools.pairwise(name for name in names if name != NULL):
+            # A null version that is replaced between two pages is shown late. A marker without an id has no name.
+            is_split = self.own[0].key in request.split
+            placed = (name for name in names if name != NULL and not (is_split and self.ids.get(name) == NULL))
+            for new, old in itertools.pairwise(placed):
                 older[new].setdefault(old, request)
             there = [n for n, life in self.lives.items() if life.born < request.start and request.end < life.threatened]
             if sighting.whole and (missing := set(there) - set(names)):

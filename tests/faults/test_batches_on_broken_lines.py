@@ -5,7 +5,7 @@ import hashlib
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import known_issue, slow, with_control
+from harness import slow, with_control
 from steps import run, timed
 
 
@@ -22,7 +22,6 @@ def send(node, body):
 
 
 @slow
-@known_issue(572, "a batch of one key got")
 @with_control
 def test_batches_on_a_broken_line_hold_up_no_other_client(new_cluster, control):
     """A member's server sends three batches, and her laptop three more. The laptop's line breaks, except in the

@@ -52,7 +52,6 @@ def test_a_refused_deletion_lifts_no_other_operators_suspension(new_cluster, kin
 
 
 @slow
-@known_issue(349, "BucketNotEmpty", by_chance=True)
 @pytest.mark.parametrize("setting", ["versioning", "object-lock", "tagging"], ids=["versioning", "lock", "control"])
 def test_a_bucket_that_never_held_an_object_is_not_called_not_empty(new_cluster, setting):
     """Each DeleteBucket meets a change of a setting through another node."""
@@ -70,7 +69,7 @@ def test_a_bucket_that_never_held_an_object_is_not_called_not_empty(new_cluster,
         return "BucketNotEmpty" if b"BucketNotEmpty" in reply.body else reply.status
 
     answers = Counter(each(race, range(30), 5))
-    assert "BucketNotEmpty" not in answers, dict(answers)
+    assert set(answers) == {204}, dict(answers)
 
 
 @slow

@@ -11,7 +11,6 @@ from test_the_name import named_cluster, output_of  # noqa: F401
 
 
 @slow
-@known_issue(342, "DeleteDomain got 200", by_chance=True)
 @with_control
 def test_a_domain_whose_removal_is_acknowledged_is_no_longer_served(new_cluster, control):
     """The domain is added while porto is cut off. Its owner removes it through porto as the line returns, or in the

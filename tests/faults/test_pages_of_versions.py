@@ -2,11 +2,10 @@
 
 from urllib.parse import quote
 
-from harness import each, known_issue, with_control
+from harness import each, with_control
 from steps import answered, done, put, set_versioning, texts
 
 
-@known_issue(345, "the two pages show")
 @with_control
 def test_a_listing_shows_a_null_version_that_is_replaced_between_its_pages(lyon, control):
     """A key has a null version and two newer ones, and versioning is suspended. After the first page of two it is
@@ -17,7 +16,10 @@ def test_a_listing_shows_a_null_version_that_is_replaced_between_its_pages(lyon,
     done(answered(lambda: set_versioning(lyon, "Suspended")))
     first = lyon.s3("GET", "/photos?versions&max-keys=2")
     put(lyon, "/photos/notes", b"newer")
-    [key], [version] = texts(first, "NextKeyMarker"), texts(first, "NextVersionIdMarker")
-    second = lyon.s3("GET", f"/photos?versions&key-marker={key}&version-id-marker={quote(version, safe='')}")
-    ids = texts(first, "VersionId") + texts(second, "VersionId")
-    assert ids.count("null") == 1, f"the two pages show {ids}"
+    page, ids = first, texts(first, "VersionId")
+    while texts(page, "IsTruncated") == ["true"]:
+        [key], [version] = texts(page, "NextKeyMarker"), texts(page, "NextVersionIdMarker")
+        page = lyon.s3("GET", f"/photos?versions&key-marker={key}&version-id-marker={quote(version, safe='')}")
+        ids += texts(page, "VersionId")
+        assert ids.count("null") == 1, f"the pages show {ids}"
+    assert sorted(ids) == sorted(texts(lyon.s3("GET", "/photos?versions"), "VersionId"))

@@ -91,7 +91,6 @@ def test_behind_a_proxy_a_request_that_was_given_up_after_a_second_undoes_nothin
 
 
 @slow
-@known_issue(533, "the saves got")
 @with_control
 def test_a_link_replaces_its_own_object_after_a_pause_behind_the_guides_proxy(lyon, proxy, control):
     """The control has no proxy."""

@@ -209,7 +209,6 @@ def test_an_uploads_own_compliance_retention_holds_although_clocks_were_ahead(ne
 
 
 @slow
-@known_issue(306, "two days ended within minutes")
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS must name a build of 0.4")
 @with_control
 def test_a_lock_from_after_a_blackout_of_the_last_release_lasts_its_period(new_cluster, monkeypatch, control):

@@ -1,10 +1,9 @@
 """Lifecycle rules that are put without an id."""
 
-from harness import known_issue, need, with_control
+from harness import need, with_control
 from test_nodes_of_2_gb import answer, client
 
 
-@known_issue(504, "InvalidArgument")
 @with_control
 def test_a_rule_without_an_id_gets_one_that_is_free(lyon, control):
     """The rules are read, the first is dropped, and one is added. The control drops none."""
@@ -18,3 +17,6 @@ def test_a_rule_without_an_id_gets_one_that_is_free(lyon, control):
     rules = s3.get_bucket_lifecycle_configuration(Bucket="photos")["Rules"]
 
     assert (got := put(rules[0 if control else 1 :] + [rule("c/")])) == 200, got
+    rules = s3.get_bucket_lifecycle_configuration(Bucket="photos")["Rules"]
+    assert put([rule("d/"), *rules]) == 200
+    assert s3.get_bucket_lifecycle_configuration(Bucket="photos")["Rules"][1:] == rules

@@ -10,7 +10,7 @@ from urllib.parse import unquote
 
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
-from harness import STRANGER, eventually, finish, known_issue, need, slow, with_control
+from harness import STRANGER, eventually, finish, need, slow, with_control
 from locks import WITH_LOCK
 from packages import needs_program
 from steps import done
@@ -34,7 +34,6 @@ def test_a_transfer_coding_is_undone_or_refused(lyon, control):
     assert is_refused or (status, stored) == (200, (200, body)), f"{status}, and the object begins {stored.body[:4]}"
 
 
-@known_issue(341, "bytes were stored")
 @with_control
 def test_a_file_that_holds_a_field_of_its_form_is_stored_whole_or_refused(lyon, control):
     """The file is the record of an earlier form, with the same boundary or in the control another."""

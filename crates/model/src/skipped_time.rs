@@ -43,6 +43,15 @@ impl SkippedTime {
         Self { restarted: Some(self.restarted.map_or(date, |earlier| earlier.min(date))), ..self }
     }
 
+    /// After a time in which blackouts were not noted.
+    pub fn after_unknown_restarts(self) -> Self {
+        self.after_restart(self.last_confirmed())
+    }
+
+    fn last_confirmed(self) -> Date {
+        self.skips[0].map_or(Date::UNIX_EPOCH, |last| last.until)
+    }
+
     /// Every node goes by the confirmed time from `until` on. Without a blackout, the clocks may have been behind ever since the
     /// last confirmation. Doing it twice changes nothing.
     pub fn after_confirmation(self, length: Duration, until: Date) -> Self {
@@ -54,7 +63,7 @@ impl SkippedTime {
         for skip in skips.iter_mut().flatten().filter(|skip| skip.until > until) {
             *skip = Skip { until, length: skip.length.saturating_sub(skip.until.since(until)), ..*skip };
         }
-        let since = self.restarted.or(skips[0].map(|last| last.until)).unwrap_or(Date::UNIX_EPOCH);
+        let since = self.restarted.unwrap_or(Self { skips, ..self }.last_confirmed());
         skips.rotate_right(1);
         let oldest = skips[0].replace(Skip { since, until, length });
         skips[KEPT_APART - 1] = skips[KEPT_APART - 1].into_iter().chain(oldest).reduce(Skip::merge);
@@ -135,6 +144,13 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn a_noted_blackout_hides_no_earlier_one_that_went_unnoted() {
+        let skipped = SkippedTime::default().after_unknown_restarts().after_restart(hour(10));
+        let now = Proven { time: hour(200), skipped: skipped.after_confirmation(Duration::from_hours(72), hour(90)) };
+        assert_eq!([9, 91].map(|it| now.for_retention(hour(it))), [128, 200].map(hour));
     }
 
     #[test]

@@ -8,7 +8,7 @@ use axum::{
 };
 use bytes::Bytes;
 use cobble_cluster::requester::urgently;
-use cobble_objects::{AccountState, Acl, Census, Document, MAX_SHARDS, Rights, Standing};
+use cobble_objects::{AccountState, Acl, Census, Document, MAX_HOST, MAX_SHARDS, Rights, Standing};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -22,9 +22,6 @@ use crate::{
     },
     words::date,
 };
-
-/// What DNS allows.
-const MAX_HOST: usize = 253;
 
 pub(super) fn routes() -> Routes {
     let changes = Routes::new().routes(routes!(set_bucket_quota)).routes(routes!(grant)).routes(routes!(set_domain));
@@ -168,13 +165,15 @@ async fn set_domain(
     if host.len() > MAX_HOST || !host.split('.').all(is_label) {
         return Err(Refusal::bad_request("give the host alone, such as www.example.org"));
     }
-    if !domain.served && !admin.objects.domains_of(&bucket).contains(&host) {
+    if !domain.served && !admin.objects.may_serve(&host, &bucket).await? {
         return Err(Refusal::not_found(format!("{host} is not a domain of {name}: `cobble bucket show` lists them")));
     }
     if domain.served && admin.front.names.is_own_host(&host) {
         return Err(Refusal::bad_request(format!("{host} is one of the cluster's own names: choose another host")));
     }
-    if let Some(other) = admin.objects.set_domain(&host, &bucket, domain.served).await? {
+    if !domain.served {
+        admin.objects.remove_domain(&host, &bucket).await?;
+    } else if let Some(other) = admin.objects.add_domain(&host, &bucket).await? {
         let advice = format!("`cobble bucket domain {other} {host} --remove` frees it");
         return Err(Refusal::bad_request(format!("{host} serves the website of {other}: {advice}")));
     }

@@ -87,6 +87,12 @@ impl Cluster {
         self.format() >= format
     }
 
+    /// Whether the cluster is known to be in an older format. A new one is in none yet.
+    pub fn is_before(&self, format: Format) -> bool {
+        let state = self.peers.formats.state();
+        state.is_confirmed && state.format < format
+    }
+
     /// Until the result is dropped, this node does not say that it is ready for a newer format.
     pub fn hold_switch(&self) -> impl Send + use<> {
         self.layouts.holds_on_the_switch.subscribe()

@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Bucket, Error, Objects, Result, record::Registered};
 
+/// The longest name that DNS has.
+pub const MAX_HOST: usize = 253;
+
 #[derive(Serialize, Deserialize)]
 struct Domain {
     host: String,
@@ -20,6 +23,12 @@ struct Domain {
 }
 
 cobble_model::record!(const DOMAIN: Domain = "domain");
+
+impl Domain {
+    fn points_at(&self, bucket: &Bucket) -> bool {
+        self.bucket.as_ref().is_some_and(|(_, id)| *id == bucket.id)
+    }
+}
 
 impl Registered for Domain {
     const PREFIX: &str = "domain/";
@@ -34,16 +43,16 @@ impl Registered for Domain {
 }
 
 impl Objects {
-    /// Points a host name in lower case at this bucket, or with `is_served` false at nothing. If the host belongs to
-    /// another bucket that still exists, it changes nothing, and returns that bucket's name.
-    pub async fn set_domain(&self, host: &str, bucket: &Bucket, is_served: bool) -> Result<Option<String>> {
+    /// Points a host name in lower case at this bucket. If the host belongs to another bucket that still exists, it
+    /// changes nothing, and returns that bucket's name.
+    pub async fn add_domain(&self, host: &str, bucket: &Bucket) -> Result<Option<String>> {
         let seen = self.lookup::<Domain>(host).await?.and_then(|domain| domain.bucket);
         if let Some((name, id)) = seen.as_ref().filter(|(_, id)| *id != bucket.id)
             && self.lookup::<Bucket>(name).await?.is_some_and(|other| other.exists() && other.id == *id)
         {
             return Ok(Some(name.clone()));
         }
-        let target = is_served.then(|| (bucket.name.clone(), bucket.id));
+        let target = Some((bucket.name.clone(), bucket.id));
         let edit = |held: Option<Domain>| {
             let held = held.and_then(|domain| domain.bucket);
             (held == seen || held == target).then(|| Domain { host: host.into(), bucket: target.clone() })
@@ -52,10 +61,21 @@ impl Objects {
         Ok(holder.filter(|(_, id)| *id != bucket.id).map(|(name, _)| name))
     }
 
-    /// The host names that point at this bucket.
+    /// Whether any node may serve the bucket under this name, as one can after a removal that failed halfway.
+    pub async fn may_serve(&self, host: &str, bucket: &Bucket) -> Result<bool> {
+        let domain = if host.len() <= MAX_HOST { self.lookup::<Domain>(host).await? } else { None };
+        Ok(domain.is_some_and(|domain| domain.points_at(bucket) || domain.bucket.is_none()))
+    }
+
+    /// Once it has succeeded, no node serves the bucket under this name.
+    pub async fn remove_domain(&self, host: &str, bucket: &Bucket) -> Result<()> {
+        let edit = |held: Option<Domain>| Some(Domain { bucket: None, ..held.filter(|it| it.points_at(bucket))? });
+        self.change_rights(host, edit).await.map(drop)
+    }
+
+    /// The host names that point at this bucket, as far as this node has heard.
     pub fn domains_of(&self, bucket: &Bucket) -> Vec<String> {
-        let points_here = |domain: &Domain| domain.bucket.as_ref().is_some_and(|(_, id)| *id == bucket.id);
-        self.all_cached().filter(points_here).map(|domain| domain.host).collect()
+        self.all_cached().filter(|domain: &Domain| domain.points_at(bucket)).map(|domain| domain.host).collect()
     }
 
     /// Every host name that points at a bucket.

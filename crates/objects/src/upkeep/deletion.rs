@@ -13,19 +13,30 @@ use cobble_model::{Kind, mutation::rule};
 
 use crate::{Bucket, Error, Objects, Result, schema::bucket_state::State};
 
+/// Of one request to delete a bucket that it finds empty each time.
+const ATTEMPTS: usize = 3;
+
 impl Objects {
     /// Deletes a bucket if it holds no object. Its unfinished uploads go with it.
     pub async fn delete_bucket(&self, bucket: &Bucket) -> Result<()> {
+        for _ in 0..ATTEMPTS {
+            if self.attempt_deletion(bucket).await? {
+                return Ok(());
+            }
+        }
+        Err(Error::Contended)
+    }
+
+    /// Says whether the bucket is gone. If not, the attempt saw no object, and a write or a change of settings ended it.
+    async fn attempt_deletion(&self, bucket: &Bucket) -> Result<bool> {
         // Most refusals are found here, before any seal makes other gateways consult the register.
         if self.holds_objects(bucket, None).await? {
             return self.current(bucket).await.and(Err(Error::BucketNotEmpty));
         }
         let begun = self.change_bucket(bucket, |held| held.state.begin()).await?;
         let State::Deleting { attempt } = begun.state else { return Err(Error::NoSuchBucket) };
-        let outcome = match self.holds_objects(&begun, Some(attempt)).await? {
-            true => State::Alive { steps: attempt },
-            false => State::Deleted { at: self.now() },
-        };
+        let is_empty = !self.holds_objects(&begun, Some(attempt)).await?;
+        let outcome = if is_empty { State::Deleted { at: self.now() } } else { State::Alive { steps: attempt } };
         let ended = self.change_bucket(bucket, |held| {
             held.state.end(attempt, outcome);
             if !held.exists() {
@@ -34,12 +45,13 @@ impl Objects {
         });
         // Settings and uploads may have been stored since the attempt began. If it is refused now, it stays open as after
         // a gateway's death, until the first object makes it fail.
-        let takes_a_look = matches!(outcome, State::Deleted { .. }) && rule("deletion_looks_again");
+        let takes_a_look = is_empty && rule("deletion_looks_again");
         match if takes_a_look { ended.await } else { regardless(ended).await } {
             // A move has made the attempt fail, and the bucket may well be empty.
             Ok(ended) if ended.exists() && takes_a_look && begun.moving.is_none() && ended.moving.is_some() => {
                 return Err(Error::StillMoving);
             }
+            Ok(ended) if ended.exists() && is_empty && rule("empty_bucket_is_tried_again") => return Ok(false),
             Ok(ended) if ended.exists() => return Err(Error::BucketNotEmpty),
             Ok(_) | Err(Error::BucketReplaced | Error::NoSuchBucket) => {}
             Err(error) => return Err(error),
@@ -47,7 +59,7 @@ impl Objects {
         if let Err(error) = regardless(self.clear_deleted(&begun)).await {
             tracing::debug!(bucket = bucket.name, %error, "left a deleted bucket's uploads to housekeeping");
         }
-        Ok(())
+        Ok(true)
     }
 
     async fn holds_objects(&self, bucket: &Bucket, seal: Option<u64>) -> Result<bool> {

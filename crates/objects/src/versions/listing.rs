@@ -3,6 +3,8 @@
 //! Invariant: a version that exists all through a listing is shown exactly once. One that has entered the archive since
 //! its head was read is shown from the head. One that has left it for the head is noticed by the second look. So
 //! is a null version that has left it because a new one replaced it: a page that covers its whole key shows one of the two.
+//! A page that ends within a key [tells the next](super::markers) whether the null version is still to come. If that has been
+//! replaced meanwhile, it lies where the listing has been, and gets a page of its own.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,6 +15,7 @@ use cobble_model::{
     versions::Number,
 };
 
+use super::markers;
 use crate::{
     Bucket, Error, ListRequest, Objects, Page, Result, Summary, VersionId,
     entries::{scan::Scan, seals::Shows},
@@ -137,7 +140,7 @@ impl Objects {
         self.page_of_versions(bucket, request, after_version, true).await
     }
 
-    /// Unless it `is_bounded`, a page that has a next one is never empty.
+    /// Unless it `is_bounded`, a page that has a next one is never empty, and versions are strictly in order.
     pub(crate) async fn page_of_versions(
         &self,
         bucket: &Bucket,
@@ -173,13 +176,13 @@ impl Objects {
         );
         let mut second_look = heads.clone();
         // One more than is wanted tells whether the page is the last.
-        let wanted = request.limit.saturating_add(1);
+        let (mut limit, mut wanted) = (request.limit, request.limit.saturating_add(1));
         let listed = heads.take(wanted.saturating_add(resumes.into())).await?;
         heads.confirm(Shows::an_object_if(!listed.is_empty())).await?;
 
         let mut archive = Archive { bucket, scan: scan(ARCHIVED), fetched: VecDeque::new() };
         let (mut items, mut walked, mut looked_at) = (Vec::new(), BTreeMap::new(), 0);
-        let mut stopped = None;
+        let (mut stopped, mut detour) = (None, None);
         for item in listed {
             if items.len() >= wanted || stopped.is_some() {
                 break;
@@ -193,10 +196,16 @@ impl Objects {
             let head = Head::decode(&head)?;
             let history = head.history.as_deref().cloned().unwrap_or_else(History::unversioned);
             // If the null version that it names has gone, it is better to repeat versions than to skip some.
-            let marker = after_version.filter(|_| key == request.after).and_then(|id| match id {
+            let mut marker = after_version.filter(|_| key == request.after).and_then(|id| match id {
                 VersionId::Null => history.null,
                 VersionId::Numbered(number) => Some(number),
             });
+            if let Some((at, null)) = marker.zip(history.null).filter(|&(at, null)| markers::has_missed(at, null))
+                && limit > 0
+            {
+                (marker, detour) = (Some(markers::before(null)), Some(markers::without_debt(at)));
+                (limit, wanted) = (1, 1);
+            }
             if marker.is_none_or(|marker| history.current < marker) {
                 let (summary, number, promotions) = (head.summary(stamp), history.current, history.promotions);
                 items.push(Item::Version(key.clone(), ListedVersion { summary, is_current: true, number, promotions }));
@@ -212,8 +221,13 @@ impl Objects {
         }
 
         let stopped = stopped.or_else(|| Some(Stopped::At(request.marker_for(heads.position()?), None)));
-        let mut has_more = items.len() > request.limit || stopped.is_some();
-        items.truncate(request.limit);
+        let mut has_more = items.len() > limit || stopped.is_some() || detour.is_some();
+        items.truncate(limit);
+        if detour.is_some()
+            && !matches!(&items[..], [Item::Version(key, it)] if *key == request.after && it.summary.version == VersionId::Null)
+        {
+            return Ok(None);
+        }
         if let Some(key) = first_outdated(&mut second_look, looked_at, &walked).await? {
             reached("version_listing_met_a_promotion");
             items.retain(|(Item::Version(name, _) | Item::Prefix(name))| *name < key);
@@ -227,6 +241,12 @@ impl Objects {
         if let Some(Stopped::At(marker, last)) = stopped.filter(|_| listed.page.len() == 0 && request.limit > 0) {
             listed.page.end_early(marker);
             listed.next_version = last.map(VersionId::Numbered);
+        }
+        if let Some(VersionId::Numbered(last)) = &mut listed.next_version
+            && is_bounded
+        {
+            let null = listed.page.next.as_ref().and_then(|key| walked.get(key)?.history.null);
+            *last = detour.unwrap_or(markers::after(*last, null));
         }
         Ok(Some(listed))
     }

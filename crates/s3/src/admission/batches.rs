@@ -5,16 +5,19 @@
 
 use std::{
     collections::HashMap,
+    pin::pin,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::timeout};
 
 use super::{Admission, Payer};
 
 /// While work waits for the node's processor, more deletions at once would only lengthen that queue.
 const WEIGHT_WHEN_BUSY: u32 = 4;
+const LOOK_EVERY: Duration = Duration::from_millis(250);
 
 /// Of the payers that have a batch in progress.
 #[derive(Default)]
@@ -40,9 +43,38 @@ impl Admission {
 }
 
 impl BatchWindow<'_> {
-    pub(crate) async fn run<F: Future>(&self, deletion: impl FnOnce() -> F) -> F::Output {
+    /// A deletion gives its room up once its client has fallen silent, since it then waits for that and loads no replica.
+    pub(crate) async fn run<F: Future>(&self, deletion: impl FnOnce() -> F, is_silent: impl Fn() -> bool) -> F::Output {
         let weight = if self.admission.cpu.pace().is_zero() { 1 } else { WEIGHT_WHEN_BUSY };
-        let _turn = self.room.acquire_many(weight).await;
-        deletion().await
+        let turn = self.room.acquire_many(weight).await;
+        let mut deletion = pin!(deletion());
+        while !is_silent() {
+            if let Ok(outcome) = timeout(LOOK_EVERY, &mut deletion).await {
+                return outcome;
+            }
+        }
+        drop(turn);
+        deletion.await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::{pending, ready};
+
+    use super::{super::tests::admission, *};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_deletion_keeps_its_room_unless_its_client_is_silent() {
+        let admission = admission(8 << 30);
+        let window = admission.batch_window(&Payer::Member("ada".into()), WEIGHT_WHEN_BUSY as usize);
+        for is_silent in [false, true] {
+            let stuck = (0..WEIGHT_WHEN_BUSY).map(|_| window.run(pending::<()>, || is_silent));
+            tokio::select! {
+                biased;
+                _ = futures::future::join_all(stuck) => unreachable!(),
+                next = timeout(8 * LOOK_EVERY, window.run(|| ready(()), || false)) => assert_eq!(next.is_ok(), is_silent),
+            }
+        }
     }
 }

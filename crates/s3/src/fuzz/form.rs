@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 use futures::{TryStreamExt, executor::block_on, stream};
-use hyper::HeaderMap;
+use hyper::{
+    HeaderMap,
+    header::{CONTENT_TYPE, HeaderValue, ORIGIN},
+};
 
 use super::SeedKey;
 use crate::{error::Result, http::form::Form};
@@ -11,8 +14,10 @@ use crate::{error::Result, http::form::Form};
 fn read(body: &[u8], piece: usize) -> Result<(Option<String>, String, HeaderMap, Vec<u8>)> {
     let pieces: Vec<_> = body.chunks(piece).map(|piece| Ok(Bytes::copy_from_slice(piece))).collect();
     let keys = SeedKey::new();
+    let headers = [(CONTENT_TYPE, "multipart/form-data; boundary=edge"), (ORIGIN, "https://example.org")];
+    let headers = HeaderMap::from_iter(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
     block_on(async {
-        let form = Form::read(stream::iter(pieces), "multipart/form-data; boundary=edge", "photos", &keys);
+        let form = Form::read(stream::iter(pieces), &headers, "photos", &keys);
         let Form { signer, key, headers, file, .. } = form.await?;
         Ok((signer, key, headers, file.map_ok(Vec::from).try_concat().await?))
     })

@@ -199,11 +199,11 @@ pub(crate) struct Form {
 impl Form {
     pub(crate) async fn read(
         body: impl Stream<Item = Result<Bytes, s3s::StdError>> + Send + Unpin + 'static,
-        content_type: &str,
+        sent_with: &HeaderMap,
         bucket: &str,
         keys: &impl Keys,
     ) -> Result<Self> {
-        let (fields, file) = open(body, content_type).await?;
+        let (fields, file) = open(body, sent_with).await?;
         let mut fields = Fields(fields);
         let (key, file_name) = (fields.required("key")?, file.name.rsplit(['/', '\\']).next().unwrap_or_default());
         // The name can be asked for many times over.
@@ -248,9 +248,8 @@ pub(super) async fn upload(
     exchange.name("PostObject");
     let length = hyper::body::Body::size_hint(&body).exact();
     exchange.hold(context.admission.enter(&stranger, Some(2 * MAX_FIELDS as u64)).await?);
-    let content_type = text(&request.headers, CONTENT_TYPE).unwrap_or_default();
     let keys = Keyring::new(context, &stranger);
-    let Form { signer, key, headers, file, fields } = Form::read(body, content_type, &bucket, &keys).await?;
+    let Form { signer, key, headers, file, fields } = Form::read(body, &request.headers, &bucket, &keys).await?;
     let (payer, signing_key) = match keys.signer(signer)? {
         Some(signer) => (Payer::Links(signer.account), Some(signer.key.into())),
         None => (stranger, None),

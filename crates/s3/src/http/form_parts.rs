@@ -1,16 +1,24 @@
 //! Cutting a form into its fields and its file.
 //!
 //! The file ends at the first line that begins with the boundary, and a careless client may have sent such a line as part
-//! of it. So the file is whole only if all that follows it is the well-formed rest of a form.
+//! of it. So the file is whole only if the form ends with it. A browser's form may go on, as with its button,
+//! since a browser draws each boundary at random.
 
 use std::{collections::BTreeMap, fmt::Display};
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future::ready, stream::BoxStream};
+use hyper::{
+    HeaderMap,
+    header::{CONTENT_TYPE, ORIGIN},
+};
 use s3s_multipart::{Boundary, Error, Multipart, parse_content_disposition};
 use transform_stream::{AsyncTryStream, Yielder};
 
-use crate::error::{Refusal, Result};
+use crate::{
+    error::{Refusal, Result},
+    headers::text,
+};
 
 /// Of everything but the file. What precedes it is held in memory, and S3 allows 20 KiB of that.
 pub(super) const MAX_FIELDS: usize = 64 << 10;
@@ -46,13 +54,14 @@ pub(super) fn utf8(bytes: impl Into<Vec<u8>>) -> Result<String> {
 /// Reads up to the start of the file.
 pub(super) async fn open(
     body: impl Stream<Item = Result<Bytes, s3s::StdError>> + Send + Unpin + 'static,
-    content_type: &str,
+    headers: &HeaderMap,
 ) -> Result<(Fields, File)> {
-    let kind: mime::Mime = content_type.parse().map_err(malformed)?;
+    let is_from_a_browser = headers.contains_key(ORIGIN);
+    let kind: mime::Mime = text(headers, CONTENT_TYPE).unwrap_or_default().parse().map_err(malformed)?;
     let boundary = kind.get_param(mime::BOUNDARY).map_or("", |boundary| boundary.as_str());
     let boundary = Boundary::new(boundary.as_bytes()).map_err(malformed)?;
     let form = Multipart::new(with_plain_end(body.map_err(Error::stream_read_failed)), &boundary, MAX_FIELDS);
-    let mut found = AsyncTryStream::new(|found| walk(form, found)).boxed();
+    let mut found = AsyncTryStream::new(|found| walk(form, is_from_a_browser, found)).boxed();
     let Some(Found::FileBegins { fields, name }) = found.try_next().await? else {
         return Err(refusal!(InvalidArgument, "The form has no file."));
     };
@@ -61,9 +70,10 @@ pub(super) async fn open(
     Ok((fields, File { name, pieces: pieces.boxed() }))
 }
 
-/// Goes through the whole form. Fields after the file are passed over.
+/// Goes through the whole form. A browser's fields after the file are passed over.
 async fn walk(
     mut form: Multipart<BoxStream<'static, Result<Bytes, Error>>>,
+    is_from_a_browser: bool,
     mut found: Yielder<Result<Found>>,
 ) -> Result<()> {
     let (mut before_file, mut size) = (Some(Fields::new()), 0);
@@ -97,6 +107,11 @@ async fn walk(
             }
             continue;
         }
+        require!(
+            before_file.is_some() || is_from_a_browser,
+            MalformedPOSTRequest,
+            "The file must be the last field of its form, and must not hold the form's boundary."
+        );
         while let Some(piece) = part.next_data().await.map_err(malformed)? {
             count(piece.len())?;
             value.extend_from_slice(&piece);
@@ -140,9 +155,16 @@ mod tests {
     }
 
     fn read(body: &[u8], piece: usize) -> Result<(Fields, Vec<u8>)> {
+        read_from(Some("https://example.org"), body, piece)
+    }
+
+    fn read_from(origin: Option<&str>, body: &[u8], piece: usize) -> Result<(Fields, Vec<u8>)> {
+        let headers =
+            [(CONTENT_TYPE, "multipart/form-data; boundary=edge")].into_iter().chain(Some(ORIGIN).zip(origin));
+        let headers = headers.map(|(name, value)| (name, value.parse().unwrap())).collect();
         let pieces: Vec<_> = body.chunks(piece).map(|piece| Ok(Bytes::copy_from_slice(piece))).collect();
         futures::executor::block_on(async {
-            let (fields, file) = open(stream::iter(pieces), "multipart/form-data; boundary=edge").await?;
+            let (fields, file) = open(stream::iter(pieces), &headers).await?;
             Ok((fields, file.pieces.map_ok(Vec::from).try_concat().await?))
         })
     }
@@ -162,6 +184,14 @@ mod tests {
             let body = [part("file", format!("first\r\n{line}{rest}").as_bytes()), b"--edge--\r\n".into()].concat();
             assert!([1, 7, usize::MAX].iter().all(|&piece| read(&body, piece).is_err()), "{line:?} {rest:?}");
         }
+    }
+
+    #[test]
+    fn only_a_browsers_form_may_go_on_after_its_file() {
+        let body = [part("file", b"one"), part("submit", b"go"), b"--edge--".into()].concat();
+        assert_eq!(read(&body, usize::MAX).unwrap().1, b"one");
+        assert!(read_from(None, &body, usize::MAX).is_err());
+        assert!(read_from(None, &[part("file", b"one"), b"--edge--".into()].concat(), usize::MAX).is_ok());
     }
 
     #[test]

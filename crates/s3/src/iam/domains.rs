@@ -49,7 +49,7 @@ impl Call<'_> {
         let add = async {
             objects.count_domain(&self.signer.id, &host).await?;
             let taken = Error::BadKey("another bucket has this domain; remove it there, or ask an operator to");
-            objects.set_domain(&host, &bucket, true).await?.map_or(Ok(()), |_| Err(taken))
+            objects.add_domain(&host, &bucket).await?.map_or(Ok(()), |_| Err(taken))
         };
         self.record("add domain", &format!("{host} for {}", bucket.name), add).await
     }
@@ -57,11 +57,10 @@ impl Call<'_> {
     pub(super) async fn remove_domain(&self) -> Result<String> {
         let (objects, bucket, given) = (&self.context.objects, self.own_bucket().await?, self.get("Host")?);
         let host = &cobble_names::host(given).unwrap_or_else(|_| given.into());
-        // Any other host would get a record that nothing bounds.
-        if !objects.domains_of(&bucket).iter().any(|own| own == host) {
+        if !objects.may_serve(host, &bucket).await? {
             return Ok(String::new());
         }
-        let remove = async { objects.set_domain(host, &bucket, false).await.map(drop) };
+        let remove = async { objects.remove_domain(host, &bucket).await.map(drop) };
         self.record("remove domain", &format!("{host} of {}", bucket.name), remove).await
     }
 }

@@ -14,6 +14,7 @@ use crate::{
     conditions,
     dates::from_timestamp,
     error::{Refusal, Result},
+    pending::Pending,
     strict::grammar::MAX_BATCH,
     versions,
 };
@@ -152,7 +153,9 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
     let _turn = admission.admit_many(&call.payer, at_once)?;
     let groups: Vec<_> = groups.into_values().collect();
     let window = admission.batch_window(&call.payer, MAX_BATCH);
-    let deletions: Vec<_> = groups.iter().map(|group| window.run(|| delete(call, bucket, group))).collect();
+    let presence = Pending::presence();
+    let is_silent = || presence.as_ref().is_some_and(|it| it.leaves_a_probe_waiting());
+    let deletions: Vec<_> = groups.iter().map(|group| window.run(|| delete(call, bucket, group), is_silent)).collect();
     // One refused call would waste all the others, so a batch is shed at the door or not at all.
     let outcomes: Vec<_> =
         Urgency::new(Priority::VITAL).scope(stream::iter(deletions).buffered(at_once).collect()).await;

@@ -145,10 +145,12 @@ impl Line {
             moved: Mutex::new(Age::of(delay.min(idle).max(waited))),
             heard: is_proxied.then(|| Mutex::new(Age::of(longest_delay.unwrap_or(idle).max(waited)))),
             old_date: (by_date > SILENT_AFTER).then(|| Age::of(by_date)),
+            is_dated: lag.is_some(),
             came_late: held_up.max(waited) > SILENT_AFTER,
             mark: Mutex::new((Age::of(Duration::ZERO), 0)),
             last_piece: Mutex::new(Instant::now()),
             last_probe: Default::default(),
+            unanswered_probe: Mutex::new(None),
             has_passed: AtomicBool::new(false),
         }
     }
@@ -222,6 +224,7 @@ pub(crate) struct Presence {
     heard: Option<Mutex<Age>>,
     /// Only behind a proxy: since its signed date, if that was long ago when it came. A clock that is behind gives the same.
     old_date: Option<Age>,
+    is_dated: bool,
     /// Whether the request was held up on its way, or in the kernel.
     came_late: bool,
     /// A moment, and how many bytes have been read since.
@@ -229,6 +232,7 @@ pub(crate) struct Presence {
     last_piece: Mutex<Instant>,
     /// When it began, and whether the client took it. The keys of a batch share one.
     last_probe: tokio::sync::Mutex<Option<(Age, bool)>>,
+    unanswered_probe: Mutex<Option<Age>>,
     /// Whether a step has passed, which the next may take for a newer write.
     has_passed: AtomicBool,
 }
@@ -268,6 +272,11 @@ impl Presence {
         self.has_passed.load(Relaxed)
     }
 
+    /// Whether the client takes longer to acknowledge than on any sound line.
+    pub(crate) fn leaves_a_probe_waiting(&self) -> bool {
+        self.unanswered_probe.lock().is_some_and(|probe| probe.get() > DOUBTED_AFTER)
+    }
+
     pub(crate) fn is_doubted(&self) -> bool {
         self.sent.get() > DOUBTED_AFTER
     }
@@ -299,6 +308,8 @@ impl Presence {
         match self.silence() {
             None => is_overtaken(moved, OVERDUE_AFTER),
             Some(_) if self.came_late || commit.node_was_away => true,
+            // No date was rounded, so what is older than the connection's last answer is older than the request.
+            Some(_) if !self.is_dated && commit.unchanged_for >= self.sent.get() => false,
             Some(silence) if meets_only_others => is_overtaken(silence, SILENT_AFTER),
             Some(_) => is_overtaken(moved, OLD_AFTER),
         }
@@ -327,7 +338,9 @@ impl Presence {
             Some((began, is_there)) if asked.get() > began.get() || !is_there => is_there,
             _ => {
                 let began = Age::of(Duration::ZERO);
+                *self.unanswered_probe.lock() = Some(began);
                 let is_there = timeout(limit, self.line.probe(self.sender.manner)).await == Ok(Some(()));
+                self.unanswered_probe.lock().take();
                 last_probe.insert((began, is_there)).1
             }
         }

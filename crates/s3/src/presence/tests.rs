@@ -152,3 +152,11 @@ async fn behind_a_proxy_each_key_of_a_batch_is_held_against_its_date() {
     let swap = |age| Commit { unchanged_for: seconds(age), is_plain: false, node_was_away: false };
     assert!(presence.is_overdue(&swap(5)) && !presence.is_overdue(&swap(60)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_proxy_a_link_replaces_only_what_is_older_than_its_connections_last_answer() {
+    let line = line();
+    advance(seconds(6)).await;
+    let presence = line.presence(None, PROXY);
+    assert!(is_overdue(&presence, 5) && !is_overdue(&presence, 6));
+}

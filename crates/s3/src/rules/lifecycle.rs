@@ -28,8 +28,10 @@ pub(crate) struct Lifecycle {
 pub(crate) fn interpret(rules: &mut [LifecycleRule]) -> Result<Lifecycle> {
     require!(!rules.is_empty(), MalformedXML, "Give at least one rule.");
     let (mut ids, mut enabled) = (BTreeSet::new(), Lifecycle::default());
-    for (number, rule) in (1..).zip(rules) {
-        let id = rule.id.get_or_insert_with(|| format!("unnamed-rule-{number}"));
+    let given: BTreeSet<String> = rules.iter().filter_map(|rule| rule.id.clone()).collect();
+    let mut free = (1..).map(|number: u32| format!("unnamed-rule-{number}")).filter(|id| !given.contains(id));
+    for rule in rules {
+        let id = rule.id.get_or_insert_with(|| free.next().unwrap_or_default());
         let is_fit = id.len() <= MAX_ID && !id.contains(char::is_control);
         require!(
             is_fit && ids.insert(id.clone()),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{Entry, Key, NodeId};
-use cobble_objects::{Bucket, Error};
+use cobble_objects::{Bucket, Error, Versioning};
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 
 use crate::staging::{missing_writes, without};
@@ -51,6 +51,24 @@ fn a_put_that_one_replica_took_before_its_seal_and_an_unsealed_one_takes_later_k
             second_copy.release();
             put.await.unwrap();
             assert!(matches!(deletion, Err(Failure::Objects(Error::BucketNotEmpty))), "{deletion:?}");
+        })
+    });
+}
+
+#[test]
+fn a_deletion_that_meets_a_change_of_versioning_does_not_call_its_bucket_not_empty() {
+    needs_rule("empty_bucket_is_tried_again", || {
+        with_a_bucket(async |w, bucket, [a, b, _]| {
+            let first_look = w.net().hold(Calls::named("Prepare").from(a));
+            let deletion = w.delete_bucket(a, bucket);
+            first_look.catches(1).await;
+            let sealed = w.net().hold(Calls::named("Range").from(a).replies());
+            first_look.release();
+            sealed.catches(1).await;
+
+            w.set_versioning(b, bucket, Versioning::Enabled).await.unwrap();
+            sealed.release();
+            deletion.await.unwrap();
         })
     });
 }
@@ -242,5 +260,20 @@ fn a_bucket_moves_although_a_deletion_is_open_that_has_sealed_nothing() {
                 w.delete_bucket(b, bucket).await.unwrap();
             })
         }
+    });
+}
+
+#[test]
+fn a_domain_is_removed_through_a_node_that_has_not_heard_of_it() {
+    with_a_bucket(async |w, bucket, [a, _, c]| {
+        let host = "www.example.org";
+        let _unheard = [Calls::named("PushRecords").to(c), Calls::named("Missing").from(c)].map(|it| w.net().lose(it));
+        let _ = without(w, c, async || w.objects(a).add_domain(host, bucket).await).await;
+        assert_eq!([a, c].map(|node| w.objects(node).domains_of(bucket).len()), [1, 0]);
+
+        assert!(w.objects(c).may_serve(host, bucket).await.unwrap());
+        assert!(!w.objects(c).may_serve("other.example.org", bucket).await.unwrap());
+        w.objects(c).remove_domain(host, bucket).await.unwrap();
+        assert!(w.objects(a).bucket_at(host).await.is_none());
     });
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_objects::{VersionId, Versioning};
+use cobble_objects::{ListRequest, VersionId, Versioning};
 use cobble_sim::{Calls, fake::Trap, needs_rule};
 
 use super::{Scene, calm, scene, scene_in};
@@ -195,6 +195,40 @@ fn a_listing_shows_a_null_version_that_is_replaced_between_its_trips() {
             })
         });
     }
+}
+
+#[test]
+fn a_listing_shows_one_null_version_between_whichever_pages_it_is_replaced() {
+    needs_rule("marker_remembers_the_null_version", || {
+        for (pages_before, is_covered) in (1..5).flat_map(|pages| [(pages, false), (pages, true)]) {
+            scene_in(calm(), async |s| {
+                let put_null = async || {
+                    s.set(Versioning::Suspended).await;
+                    assert_eq!(s.put().await, VersionId::Null);
+                    s.set(Versioning::Enabled).await
+                };
+                let mut all = vec![s.put().await, s.put().await, VersionId::Null];
+                let bucket = put_null().await;
+                all.extend([s.put().await, s.put().await]);
+                let (mut shown, mut next) = (Vec::new(), Some((String::new(), None)));
+                while let Some((after, version)) = next {
+                    let request = ListRequest { after, limit: 1, ..ListRequest::default() };
+                    let listed = s.w.objects(s.far).list_versions(&bucket, request, version).await.unwrap();
+                    shown.extend(listed.page.items.iter().map(|(_, it)| it.summary.version));
+                    next = listed.page.next.map(|key| (key, listed.next_version));
+                    if shown.len() == pages_before {
+                        put_null().await;
+                        if is_covered {
+                            s.put().await;
+                        }
+                    }
+                }
+                all.sort();
+                shown.sort();
+                assert_eq!(shown, all);
+            })
+        }
+    });
 }
 
 #[test]

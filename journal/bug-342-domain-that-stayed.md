@@ -1,0 +1,14 @@
+# Removing a domain succeeded, and removed nothing
+
+A model found it on real nodes of 774372d.
+
+**How it showed.** A domain is added while a node is cut off. DeleteDomain through that node, just after its return, gets 200, and visitors are still served.
+
+**The cause.** The node asked only its own gossip whether the bucket had the host. So did the operators' command, which said that it had not. A repetition after a 503 stopped there too.
+
+**The fix** (`objects/src/buckets/domain.rs`). Both look the host up by quorum. If it names this bucket or none, the removal is spread as a change of rights. A host without a record still gets none.
+The lists of a bucket's domains still come from gossip, and are behind for as long as that is.
+
+**The cost.** One more trip for each removal. An operator's second removal of a host succeeds, where it got 404.
+
+**Tests.** `a_domain_is_removed_through_a_node_that_has_not_heard_of_it`, and `tests/faults/test_domains.py`.
