@@ -4,7 +4,7 @@ import re
 import time
 
 import pytest
-from harness import STRANGER, eventually, known_issue, need, slow, with_control
+from harness import STRANGER, eventually, need, slow, with_control
 from iam_calls import call, fields
 from steps import PUBLIC, cut_off, done
 from test_the_name import named_cluster, output_of  # noqa: F401
@@ -49,7 +49,6 @@ def served_or_refused(cluster, setting, host, path):
     return lyon.s3("GET", path, headers={"Host": host}, key=STRANGER) if lyon.process.poll() is None else None
 
 
-@known_issue(468, "a bucket's host name gets")
 @pytest.mark.parametrize(
     "domain", ["s3.example.org.", "https://s3.example.org", pytest.param("s3.example.org", id="control")]
 )
@@ -61,7 +60,6 @@ def test_a_domain_in_a_nodes_file_works_or_is_refused(lyon, domain):
     assert read in (None, (200, b"a photo")), f"the node starts, and a bucket's host name gets {read}"
 
 
-@known_issue(468, "the bit is missing")
 def test_the_name_server_copies_the_dnssec_bit_of_a_query(named_cluster):  # noqa: F811
     """RFC 3225, section 3. It holds for a zone that is not signed, too."""
     lyon = named_cluster().nodes[0]
@@ -73,7 +71,6 @@ def test_the_name_server_copies_the_dnssec_bit_of_a_query(named_cluster):  # noq
 
 
 @slow
-@known_issue(468, "SERVFAIL")
 def test_the_name_server_does_not_fail_for_a_site_that_never_was(named_cluster):  # noqa: F811
     """A SERVFAIL has the resolver ask every other name server, and count each as broken."""
     lyon = named_cluster().nodes[0]

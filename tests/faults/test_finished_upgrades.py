@@ -4,12 +4,10 @@ import os
 
 import pytest
 from absences import row_of
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, with_control
 from layouts import apply_and_wait, join
 
 
-@slow
-@known_issue(565, "Graz runs the last release")
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 @with_control
 def test_finishing_an_upgrade_shuts_out_no_node_that_answers(new_cluster, monkeypatch, control):
@@ -30,3 +28,7 @@ def test_finishing_an_upgrade_shuts_out_no_node_that_answers(new_cluster, monkey
     assert not said, (
         f"{said} Graz runs the last release: {eventually(lambda: graz.status().get('format_mismatch'), 15)}"
     )
+    graz.stop()
+    if control:
+        graz.start()
+    assert eventually(lambda: lyon.cli("upgrade", "finish", "--yes"), 60), "the upgrade cannot end"

@@ -5,16 +5,14 @@ import socketserver
 import threading
 import time
 
-from harness import Node, eventually, known_issue, need, slow, with_control
+import pytest
+from harness import Node, eventually, need, slow, with_control
 from steps import kill, run
 
 
-@slow
-@known_issue(411, "they keep coming")
-@with_control
-def test_a_slow_mail_server_gets_one_message(new_cluster, control):
-    """It takes 22 s to confirm each message, which it has kept. SMTP allows it ten minutes. In the control it takes 1
-    s."""
+@pytest.mark.parametrize("seconds", [22, pytest.param(200, marks=slow), pytest.param(1, marks=slow, id="control")])
+def test_a_slow_mail_server_gets_one_message(new_cluster, seconds):
+    """It takes so long to confirm each message, which it has kept. SMTP allows it ten minutes."""
     cluster = new_cluster(tuning='contact_after = "2s"')
     lyon, _, porto = cluster.nodes
     messages = []
@@ -26,7 +24,7 @@ def test_a_slow_mail_server_gets_one_message(new_cluster, control):
                 if line.startswith(b"DATA"):
                     self.wfile.write(b"354 go on\r\n")
                     messages.append(b"".join(iter(lambda: self.rfile.readline() or b".\r\n", b".\r\n")))
-                    time.sleep(22 if not control else 1)
+                    time.sleep(seconds)
                 self.wfile.write(b"221 bye\r\n" if line.startswith(b"QUIT") else b"250 ok\r\n")
 
     class Server(socketserver.ThreadingTCPServer):
@@ -39,16 +37,11 @@ def test_a_slow_mail_server_gets_one_message(new_cluster, control):
         need(lyon.cli("settings", "set", *settings, "site.porto.email=porto@example.org"), "a contact")
         kill(porto)
         assert eventually(lambda: messages, 60)
-        # Turns are 3 s here and a minute by default, so only what comes after the first confirmation counts.
-        time.sleep(30)
-        early = len(messages)
-        eventually(lambda: len(messages) > early, 30)
+        eventually(lambda: len(messages) > 1, seconds + 10)
         server.shutdown()
-        assert len(messages) == early, f"{len(messages)} messages, and they keep coming"
+        assert len(messages) == 1, f"{len(messages)} messages, and they keep coming"
 
 
-@slow
-@known_issue(464, "the upload got")
 @with_control
 def test_nodes_serve_through_a_tunnel_that_carries_ipv6(new_cluster, monkeypatch, control):
     """The link has WireGuard's usual MTU. In the control the nodes use IPv4 on it."""

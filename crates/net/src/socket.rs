@@ -7,9 +7,12 @@ use std::{
     time::Duration,
 };
 
-use nix::sys::socket::{setsockopt, sockopt::ReceiveTimestampns};
+use nix::sys::socket::{
+    setsockopt,
+    sockopt::{Ipv6DontFrag, ReceiveTimestampns},
+};
 use noq_udp::{RecvMeta, Transmit, UdpSocketState};
-use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery};
+use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use tokio::{io::Interest, net::UdpSocket};
 
 use crate::{
@@ -75,6 +78,11 @@ impl Socket {
         state.set_send_buffer_size((&io).into(), BUFFER_BYTES)?;
         // Our packets fit nearly every path. On a narrower one, fragments are better than silence.
         sockopt::set_ip_mtu_discover(&io, Ipv4PathMtuDiscovery::DONT)?;
+        if address.is_ipv6() {
+            // Its routers make no fragments, so the kernel must learn the path's limit and make them here.
+            sockopt::set_ipv6_mtu_discover(&io, Ipv6PathMtuDiscovery::WANT)?;
+            setsockopt(&io, Ipv6DontFrag, &false)?;
+        }
         // Without the time of arrival, waiting for the processor looks like a queue on the line. Among what comes with
         // a packet, it takes the place of the type of service, for which there is then no room.
         let _ = (sockopt::set_ip_recvtos(&io, false), sockopt::set_ipv6_recvtclass(&io, false));

@@ -11,6 +11,8 @@ use lettre::{
 use ureq::http::Uri;
 
 const DELIVERY_TIME: Duration = Duration::from_secs(20);
+/// What RFC 5321 allows a server for confirming a message, which it may have kept already.
+const CONFIRMATION_TIME: Duration = Duration::from_secs(10 * 60);
 /// ntfy turns a text of over 4,096 bytes into an attachment.
 const MAX_PUSHED: usize = 4000;
 
@@ -86,6 +88,9 @@ fn mail(server: &MailSettings, to: &str, subject: String, text: String) -> Resul
     let id = format!("<{:032x}@{}>", rand::random::<u128>(), from.domain());
     let message = Message::builder().from(Mailbox::new(Some("Cobble".into()), from)).to(address(to)?.into());
     let message = message.message_id(Some(id)).subject(subject).header(ContentType::TEXT_PLAIN).body(text);
+    // A node that cannot reach the server must soon leave the message to another.
+    transport.clone().build().test_connection().map_err(|error| error.to_string())?;
+    let transport = transport.timeout(Some(CONFIRMATION_TIME));
     transport.build().send(&message.map_err(|error| error.to_string())?).map(drop).map_err(|error| error.to_string())
 }
 

@@ -1,7 +1,7 @@
 //! Telling each site's **contact** of trouble with that site's own nodes and disks, once.
 //!
 //! Three nodes in three sites are the **watchers**, and take turns by the cluster's time, since any of them may die or be
-//! kept from sending by its provider. What was sent is in the gossip map. So a message is repeated only if its sender
+//! kept from sending by its provider. What was sent is in the gossip map, and so is who is sending. So a message is repeated only if its sender
 //! dies, or is cut off, just as it has sent it. `journal/contacts.md` has the alternatives.
 
 use std::{
@@ -26,6 +26,7 @@ const WATCHERS: usize = 3;
 const TURN: (Duration, Duration) = (Duration::from_secs(3), Duration::from_secs(60));
 
 record!(const TOLD: BTreeSet<String> = "findings that a contact was told");
+record!(const SENDER: Option<NodeId> = "node that is telling a contact");
 
 /// The first node that is up in each of three sites. There are none on the small side of a cut, where all others seem away.
 fn watchers(admin: &Admin) -> Vec<NodeId> {
@@ -114,19 +115,34 @@ async fn tell_all(
     for site in status.sites.iter().map(|site| &site.site) {
         for channel in Channel::all_of(&settings, &admin.front.names.label(site)) {
             let (way, gossip) = (channel.name(), admin.cluster.gossip());
-            let name = format!("told/{site}/{way}").into_bytes();
+            let [name, claim] = ["told", "telling"].map(|it| format!("{it}/{site}/{way}").into_bytes());
+            let sender = gossip.get(&claim).and_then(|sender| SENDER.decode(&sender).ok()?);
+            if sender.is_some_and(|node| node != admin.cluster.id() && watchers(admin).contains(&node)) {
+                continue;
+            }
+            let publish =
+                |name: &[u8], value| admin.cluster.publish_soon(name, gossip.version(name).saturating_add(1), value);
             let before = gossip.get(&name).and_then(|told| TOLD.decode(&told).ok()).unwrap_or_default();
             let mut told: BTreeSet<String> = before.iter().filter(|name| !is_over(name)).cloned().collect();
             let own = lasting.iter().copied().filter(|finding| finding.site(status) == Some(site));
             let news: Vec<&Finding> = own.filter(|finding| told.insert(finding.name.clone())).collect();
             let text = (!news.is_empty()).then(|| describe(&news, status));
-            deliveries.extend((told != before).then_some(async move {
+            deliveries.extend((told != before || sender.is_some()).then_some(async move {
+                let name_sender = |node| {
+                    if admin.cluster.format() >= Format::RELEASE_0_5 {
+                        publish(&claim, SENDER.encode(&node));
+                    }
+                };
+                let mut sent = Ok(());
                 if let Some(text) = text {
-                    let sent = channel.send(format!("Cobble needs you in {site}"), text).await;
-                    sent.map_err(|why| format!("cannot tell the contact of {site} by {way}: {why}"))?;
+                    name_sender(Some(admin.cluster.id()));
+                    sent = channel.send(format!("Cobble needs you in {site}"), text).await;
                 }
-                admin.cluster.publish_soon(&name, gossip.version(&name).saturating_add(1), TOLD.encode(&told));
-                Ok(())
+                if sent.is_ok() {
+                    publish(&name, TOLD.encode(&told));
+                }
+                name_sender(None);
+                sent.map_err(|why| format!("cannot tell the contact of {site} by {way}: {why}"))
             }));
         }
     }

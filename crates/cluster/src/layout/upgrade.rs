@@ -60,7 +60,9 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         let answers = cluster.poll(nodes.iter().copied(), &AskRelease).await;
         let is_complete = answers.len() == nodes.len() || !rule("absent_node_holds_the_switch_back");
         let are_ready = answers.iter().all(|(_, it)| it.has_finished_trial) || !rule("switch_waits_a_day");
-        let common = answers.iter().map(|(_, it)| it.newest).min().filter(|_| is_complete && are_ready);
+        let newcomers = cluster.newcomers_to(&layout).await;
+        let common =
+            answers.iter().chain(&newcomers).map(|(_, it)| it.newest).min().filter(|_| is_complete && are_ready);
         if let Some(format) = common.filter(|&common| common > cluster.format() && common <= cluster.newest_format()) {
             let _ = cluster.switch_to(format, nodes).await;
         }
@@ -123,7 +125,9 @@ impl Cluster {
         let (answers, lives) =
             futures::join!(self.poll(nodes.clone(), &AskRelease), self.poll(nodes.clone(), &AskLife));
         let answered = BTreeSet::from_iter(answers.iter().map(|(node, _)| *node));
-        let old: Vec<_> = answers.iter().filter(|(_, it)| it.newest < format).map(|(node, _)| *node).collect();
+        let newcomers = if force { Vec::new() } else { self.newcomers_to(&layout).await };
+        let old: Vec<_> =
+            answers.iter().chain(&newcomers).filter(|(_, it)| it.newest < format).map(|(node, _)| *node).collect();
         let absent: Vec<_> = nodes.difference(&answered).copied().collect();
         // A node that holds the switch answers everything else.
         let holds = |node: &NodeId| !answered.contains(node) && self.newest_format_of(*node) >= Some(format);
@@ -154,6 +158,13 @@ impl Cluster {
         if let Some(common) = common {
             self.peers.formats.switch_to(common.min(self.newest_format()).max(self.format()));
         }
+    }
+
+    /// The nodes that have joined, are not in the layout, and answer. A silent one holds nothing back.
+    async fn newcomers_to(self: &Arc<Self>, layout: &Layout) -> Vec<(NodeId, Readiness)> {
+        let is_new =
+            |&id: &NodeId| layout.node(id).is_none() && layout.retired.iter().all(|it| it.node.id != id) && self.is_up(id);
+        self.poll(Vec::from_iter(self.nodes().into_iter().map(|node| node.id).filter(is_new)), &AskRelease).await
     }
 
     /// By what gossip says.

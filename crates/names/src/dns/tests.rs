@@ -34,6 +34,7 @@ fn each_name_leads_where_it_should() {
         assert_eq!(answers(&format!("{host}.example.org"), A), ["192.0.2.2", "192.0.2.1"], "{host}");
     }
     assert_eq!(answers("graz.ns.example.org", A), ["192.0.2.4"]);
+    assert_eq!(answers("nowhere.ns.example.org", A), [""; 0]);
     assert_eq!(answers("example.org", NS), ["lyon.ns.example.org.", "gent.dynamic.example."]);
     assert_eq!(answers("_acme-challenge.s3.example.org", TXT), ["token"]);
 }

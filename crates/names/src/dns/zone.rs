@@ -71,8 +71,8 @@ impl DnsZone<'_> {
         let request = Message::from_vec(packet).ok().filter(|it| it.metadata.message_type == MessageType::Query)?;
         let mut reply = Message::response(request.metadata.id, request.metadata.op_code);
         reply.metadata = Metadata::response_from_request(&request.metadata);
-        if request.edns.is_some() {
-            reply.edns.insert(Edns::new()).set_max_payload(MAX_DATAGRAM);
+        if let Some(asked) = &request.edns {
+            reply.edns.insert(Edns::new()).set_max_payload(MAX_DATAGRAM).set_dnssec_ok(asked.flags().dnssec_ok);
         }
         reply.metadata.response_code = match &request.queries[..] {
             _ if request.metadata.op_code != OpCode::Query => ResponseCode::NotImp,
@@ -97,7 +97,9 @@ impl DnsZone<'_> {
             RecordType::A => {
                 let addresses = self.addresses(&host, front);
                 // An empty answer would be cached. After a failure, the resolver asks another name server.
-                if addresses.is_empty() {
+                let is_no_site =
+                    front.ends_with(".ns") && !self.endpoints.is_empty() && !self.name_servers.contains(&host);
+                if addresses.is_empty() && !is_no_site {
                     return ResponseCode::ServFail;
                 }
                 (SHORT_TTL, addresses.into_iter().map(|address| RData::A(A(address))).collect())
