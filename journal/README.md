@@ -306,6 +306,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-438-layouts-behind-a-hung-disk.md](bug-438-layouts-behind-a-hung-disk.md): a change of layout made a node with a hung disk grow until it was killed
 - [bug-620-only-data-disk-not-mounted.md](bug-620-only-data-disk-not-mounted.md): a node whose only data disk was not mounted did not start
 - [bug-565-upgrade-beside-a-newcomer.md](bug-565-upgrade-beside-a-newcomer.md): `upgrade finish` shuts out an older node that is not yet in the layout (open)
+- [bug-564-drain-of-a-hung-disk.md](bug-564-drain-of-a-hung-disk.md): a plain `disk drain` of a hung disk makes `drain --force` and `disk add` hang too (open)
+- [bug-565-upgrade-beside-a-newcomer.md](bug-565-upgrade-beside-a-newcomer.md): `upgrade finish` shuts out an older node that is not yet in the layout
 - [bug-316-563-leavers-blocks.md](bug-316-563-leavers-blocks.md): a removed node erased the last copies of blocks
 - [bug-332-507-safety-beside-stand-ins.md](bug-332-507-safety-beside-stand-ins.md): `status` could spare a site that had the last copy of blocks
 - [bug-348-403-404-versions-of-the-layout.md](bug-348-403-404-versions-of-the-layout.md): changes of the layout took quorums away, filled stand-ins, or differed from what was shown
@@ -323,3 +325,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-345-null-version-between-pages.md](bug-345-null-version-between-pages.md): two pages of versions showed no `null` version
 - [bug-349-empty-bucket-called-not-empty.md](bug-349-empty-bucket-called-not-empty.md): an empty bucket got `BucketNotEmpty`
 - [bug-504-unnamed-rules.md](bug-504-unnamed-rules.md): rules were refused for an id that Cobble had given
+- [bug-464-468-tunnels-and-names.md](bug-464-468-tunnels-and-names.md): IPv6 over tunnels, and slips in names
+- [bug-411-slow-mail-server.md](bug-411-slow-mail-server.md): a slow mail server got the same alert every minute
+- [bug-654-655-656-657-browsers-and-slow-clocks.md](bug-654-655-656-657-browsers-and-slow-clocks.md): four side effects of earlier fixes, in browsers and behind proxies
+- [advisories.md](advisories.md): the locked libraries against published advisories

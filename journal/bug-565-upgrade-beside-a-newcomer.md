@@ -6,8 +6,6 @@
 
 **Cause.** `concerned_nodes` in `crates/cluster/src/layout/upgrade.rs` has only the layout's nodes and holders.
 
-**It is open,** and no fix was tried.
+**The fix.** The command, and the switch that comes by itself, also ask the nodes that have joined and are up. A silent or removed one holds nothing back, and `--force` passes over all of them. It costs one more poll.
 
-**A possible fix.** Also ask nodes that have joined and are up. A silent one must hold nothing back.
-
-**Test.** `test_finishing_an_upgrade_shuts_out_no_node_that_answers` in `tests/faults/test_finished_upgrades.py`, which is expected to fail.
+**Test.** `test_finishing_an_upgrade_shuts_out_no_node_that_answers` in `tests/faults/test_finished_upgrades.py`.

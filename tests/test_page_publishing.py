@@ -159,3 +159,15 @@ def test_the_dashboard_does_not_promise_that_revoking_a_key_ends_a_website(clust
     for button in ("Accounts", person.name, "Revoke"):
         person.press(button)
     person.wait_for("dialog", "no passkey", "suspend its bucket")
+
+
+@pytest.mark.parametrize("control", [False, True], ids=["fault", "control"])
+def test_publishing_again_asks_about_a_copy_that_the_member_has_made_a_redirect(person, site, control):
+    """She takes a page out of the folder, and keeps its address alive. In the control she changes the copy's type."""
+    page = {"Bucket": site, "Key": "old"}
+    retyped = {"MetadataDirective": "REPLACE", "ContentType": "text/html"}
+    person.s3.copy_object(**page, CopySource=page, **(retyped if control else {"WebsiteRedirectLocation": "/"}))
+    person.s3.delete_object(Bucket=person.bucket, Key="blog/old")
+    person.press("Publish")
+    wait_for("an outcome", lambda: "holds 1 file" in person.texts("dialog")[0] or "old" not in keys(person.s3, site))
+    assert "old" in keys(person.s3, site), "her redirect was erased unasked"

@@ -133,12 +133,12 @@ impl BucketLock {
     }
 
     /// The lock of a version that is made `now`, and has `asked` for this one. A retention that has ended during the upload
-    /// yields to the default. Since `now` may be ahead, it yields to a weaker mode only once its end is `proven`.
-    pub fn for_new_version(&self, asked: Lock, now: Date, proven: Date) -> Lock {
+    /// yields to the default. Since `now` may be ahead, a stronger mode still keeps the version until its end is proven.
+    pub fn for_new_version(&self, asked: Lock, now: Date) -> Lock {
         let default = self.default.map(|it| Retention { mode: it.mode, until: now + it.period.length() });
-        let runs =
-            |own: &Retention| own.until >= if default.is_some_and(|it| it.mode < own.mode) { proven } else { now };
-        Lock { retention: asked.retention.filter(runs).or(default).or(asked.retention), ..asked }
+        let retention = asked.retention.filter(|own| own.until >= now).or(default).or(asked.retention);
+        let stronger = asked.retention.filter(|own| retention.is_some_and(|it| it.mode < own.mode));
+        Lock { retention, ..stronger.map_or(asked, |own| asked.kept(own.until)) }
     }
 
     /// Until when a version must stay that is current `now`.
@@ -178,6 +178,16 @@ mod tests {
     fn retention() -> impl Strategy<Value = Retention> {
         let mode = prop_oneof![Just(Mode::Governance), Just(Mode::Compliance)];
         (mode, 0..10u16).prop_map(|(mode, until)| Retention { mode, until: day(until) })
+    }
+
+    #[test]
+    fn a_retention_that_seems_to_have_ended_binds_beside_the_default() {
+        let default = DefaultRetention { mode: Mode::Governance, period: Period::Days(30), is_rolling: false };
+        let asked = Lock { retention: Some(Retention { mode: Mode::Compliance, until: day(5) }), ..Lock::default() };
+        let lock = BucketLock { default: Some(default), promised: None }.for_new_version(asked, day(6));
+        let binds =
+            |today| [Authority::Bypass, Authority::None].map(|it| lock.check_removal(at(day(today)), it).is_err());
+        assert_eq!([4, 7, 36].map(binds), [[true, true], [false, true], [false, false]]);
     }
 
     proptest! {

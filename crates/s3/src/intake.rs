@@ -189,7 +189,8 @@ impl Intake<'_> {
         if bytes < if pays { BYTES_PER_WEIGHT } else { BLOCK_SIZE as u64 } {
             return Ok(None);
         }
-        let turn = call.context.admission.upload_turn(&call.payer, bytes, pays, call.objects().outflow());
+        let body = (bytes, call.headers.contains_key(hyper::header::ORIGIN));
+        let turn = call.context.admission.upload_turn(&call.payer, body, pays, call.objects().outflow());
         waiting.on(Box::pin(turn)).await.map(Some)
     }
 

@@ -3,12 +3,13 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { copy, deleteEntries, isSame } from "./changes";
-import { children, type Client, eachOf, text, unless } from "./http";
+import { children, type Client, eachOf, type Fields, text, unless } from "./http";
 import { element, type Entry, head, listAll, listBuckets, setting } from "./s3";
 import { publishBucket } from "./website";
 
 const TAG = "published-from";
 const HEADERS = "content-type content-encoding content-language content-disposition cache-control expires".split(" ");
+const REDIRECT = "x-amz-website-redirect-location";
 
 const hash = (words: string) => bytesToHex(sha256(utf8ToBytes(words)));
 const folderMark = (bucket: string, folder: string) => hash(`${bucket}/${folder}`);
@@ -16,7 +17,10 @@ const folderMark = (bucket: string, folder: string) => hash(`${bucket}/${folder}
 /** All that a visitor gets of a file. */
 async function contentOf(client: Client, bucket: string, file: Entry) {
   const answer = await head(client, bucket, file).catch(unless(400, 403));
-  return JSON.stringify([file.etag, ...HEADERS.map((name) => answer?.header(name))]);
+  const target = answer?.header(REDIRECT);
+  const redirect: Fields = target ? { [REDIRECT]: target } : {};
+  const headers = [...HEADERS.map((name) => answer?.header(name)), ...Object.values(redirect)];
+  return { all: JSON.stringify([file.etag, ...headers]), redirect };
 }
 
 /** It covers the name and the content, since tags come along when a member moves a file or changes its headers. */
@@ -75,13 +79,13 @@ export async function publishFolder(client: Client, { bucket, folder, site, choi
     const source = wanted.get(file.key);
     if (source?.etag !== file.etag) return;
     const [a, b] = await Promise.all([contentOf(client, bucket, source), contentOf(client, site, file)]);
-    if (a === b) leave(file);
+    if (a.all === b.all) leave(file);
   });
 
   const stale = [...held.values()];
   const areCopies = await eachOf(stale, async (file) => {
     const [mark, content] = await Promise.all([markOf(client, `${site}/${file.key}`), contentOf(client, site, file)]);
-    return mark === fileMark(site, file.key, content);
+    return mark === fileMark(site, file.key, content.all);
   });
   const others = stale.filter((_, at) => !areCopies[at]);
   const shown = new Map(choice?.files.map((it) => [it.key, it]));
@@ -94,8 +98,9 @@ export async function publishFolder(client: Client, { bucket, folder, site, choi
   await deleteEntries(client, site, withdrawn);
   let left = wanted.size;
   await eachOf([...wanted], async ([key, source]) => {
-    const mark = fileMark(site, key, await contentOf(client, bucket, source));
-    const headers = { "x-amz-tagging-directive": "REPLACE", "x-amz-tagging": `${TAG}=${mark}` };
+    const { all, redirect } = await contentOf(client, bucket, source);
+    const mark = fileMark(site, key, all);
+    const headers = { ...redirect, "x-amz-tagging-directive": "REPLACE", "x-amz-tagging": `${TAG}=${mark}` };
     await copy(client, bucket, source, { bucket: site, key, replaces: held.get(key)?.etag, headers });
     onProgress(--left);
   });

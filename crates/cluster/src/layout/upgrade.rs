@@ -162,8 +162,9 @@ impl Cluster {
 
     /// The nodes that have joined, are not in the layout, and answer. A silent one holds nothing back.
     async fn newcomers_to(self: &Arc<Self>, layout: &Layout) -> Vec<(NodeId, Readiness)> {
-        let is_new =
-            |&id: &NodeId| layout.node(id).is_none() && layout.retired.iter().all(|it| it.node.id != id) && self.is_up(id);
+        let is_new = |&id: &NodeId| {
+            layout.node(id).is_none() && layout.retired.iter().all(|it| it.node.id != id) && self.is_up(id)
+        };
         self.poll(Vec::from_iter(self.nodes().into_iter().map(|node| node.id).filter(is_new)), &AskRelease).await
     }
 

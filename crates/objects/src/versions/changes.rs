@@ -143,7 +143,7 @@ impl Objects {
         let (token, random) = (self.token_after(seen), self.cluster.random());
         let locked_at = self.known_times().of_new_locks();
         if let Some(lock) = settings.lock.filter(|_| !new.head.is_marker) {
-            new.head.lock = lock.for_new_version(new.head.lock, locked_at, self.known_times().of_locks());
+            new.head.lock = lock.for_new_version(new.head.lock, locked_at);
             // If it showed the start of its upload, a thief could slip a version into the past from which a member restores.
             new.head.began = None;
         }

@@ -15,6 +15,8 @@ const MOST_STREAMS: u32 = 256;
 /// What one borrowed stream may hold. An object takes one for each so many bytes, up to what a transfer holds at a time.
 const BYTES_PER_STREAM: u64 = 64 << 10;
 const MOST_PER_OBJECT: u64 = 32;
+/// On an own stream, such an object does not wait behind large ones.
+const SMALL_OBJECT: u64 = 256 << 10;
 /// With this, borrowed streams take a quarter of the strangers' room for requests.
 const MEMORY_PER_SPARE_STREAM: u64 = 16 << 20;
 /// The waiting heads of a connection can hold 4 MB, so all together hold a sixteenth of the node's memory at worst.
@@ -92,6 +94,9 @@ impl StreamTurn {
     /// Waits until an object of this size may be sent.
     pub(crate) async fn make_room_for(&self, bytes: u64) {
         *self.weight.lock() = None;
+        if !self.is_borrowed && bytes <= SMALL_OBJECT {
+            return;
+        }
         self.borrow_for(bytes).await;
         let weight = self.room.weight.clone().acquire_many_owned(weight_of_transfer(Some(bytes)) as u32).await;
         *self.weight.lock() = weight.ok();
@@ -129,6 +134,14 @@ mod tests {
         let turns: Vec<_> = rooms.iter().map(all_turns).collect();
         assert_eq!([0, 1, 2, 99].map(|visitor| turns[visitor].len()), [256, 32, 16, 16]);
         assert_eq!(rooms.iter().filter(|room| room.most() > OWN_STREAMS).count(), 64);
+    }
+
+    #[test]
+    fn a_page_passes_the_films_that_wait() {
+        let turns = all_turns(&SpareStreams::new(2 << 30).connect());
+        let mut films = Box::pin(futures::future::join_all(turns[1..10].iter().map(|it| it.make_room_for(30 << 20))));
+        assert!((&mut films).now_or_never().is_none());
+        assert!(turns[0].make_room_for(8).now_or_never().is_some());
     }
 
     #[test]

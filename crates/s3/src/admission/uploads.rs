@@ -1,8 +1,8 @@
 //! The queue in which large uploads wait before their bodies are read.
 //!
 //! Uploads that share a thin line equally all end late, after their clients have given up. So a body begins only while
-//! the node's [`Outflow`] has room, and the few that are under way end soon. Each payer has two **lanes**, for short
-//! bodies and for long ones. Lanes take turns, and one that has nothing under way need not wait for room. So a huge
+//! the node's [`Outflow`] has room, and the few that are under way end soon. Each payer has a **lane** for each
+//! [`Kind`] of body. Lanes take turns, and one that has nothing under way need not wait for room. So a huge
 //! upload holds up neither other members nor its own member's photos.
 //!
 //! The queue is bounded by the permits of the requests in it.
@@ -29,10 +29,17 @@ const MOST_BUSY_LANES: usize = 16;
 const SPARE_WEIGHT: usize = 256;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
+#[derive(PartialEq, Eq, Hash)]
+enum Kind {
+    Short,
+    Long,
+    /// A page is shown no signs of life, so it cannot wait behind all that its member's tools have queued.
+    LongFromABrowser,
+}
+
 #[derive(Default)]
 pub(super) struct UploadQueue {
-    /// By payer, and by whether the bodies are short.
-    lanes: Mutex<HashMap<(Payer, bool), Weak<Lane>>>,
+    lanes: Mutex<HashMap<(Payer, Kind), Weak<Lane>>>,
     /// Held by the lane that gets the next room.
     first: tokio::sync::Mutex<()>,
     begun: Mutex<Vec<Weak<Begun>>>,
@@ -71,8 +78,8 @@ async fn until(holds: impl Fn() -> bool) {
 }
 
 impl UploadQueue {
-    fn lane(&self, payer: &Payer, bytes: u64) -> Arc<Lane> {
-        let (mut lanes, key) = (self.lanes.lock(), (payer.clone(), bytes <= WINDOW));
+    fn lane(&self, payer: &Payer, kind: Kind) -> Arc<Lane> {
+        let (mut lanes, key) = (self.lanes.lock(), (payer.clone(), kind));
         lanes.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
             let lane = Arc::default();
             lanes.retain(|_, lane| lane.strong_count() > 0);
@@ -117,12 +124,13 @@ impl Admission {
     pub(crate) async fn upload_turn(
         &self,
         payer: &Payer,
-        bytes: u64,
+        (bytes, is_from_a_browser): (u64, bool),
         needs_memory: bool,
         outflow: &Outflow,
     ) -> UploadTurn {
         let (queue, requests, weight) = (&self.uploads, &self.share(payer).requests, weight_of_transfer(Some(bytes)));
-        let lane = queue.lane(payer, bytes);
+        let long = if is_from_a_browser { Kind::LongFromABrowser } else { Kind::Long };
+        let lane = queue.lane(payer, if bytes <= WINDOW { Kind::Short } else { long });
         let _first = lane.first.lock().await;
         let take_memory = || {
             let beside_spare = requests.take(payer, SPARE_WEIGHT).and_then(|_spare| requests.take(payer, weight));
@@ -151,7 +159,7 @@ mod tests {
 
     async fn turn(admission: &Admission, member: &str, bytes: u64, patience: Duration) -> Option<UploadTurn> {
         let (payer, outflow) = (Payer::Member(member.into()), Outflow::default());
-        timeout(patience, admission.upload_turn(&payer, bytes, true, &outflow)).await.ok()
+        timeout(patience, admission.upload_turn(&payer, (bytes, false), true, &outflow)).await.ok()
     }
 
     #[tokio::test(start_paused = true)]
@@ -162,6 +170,8 @@ mod tests {
             turns.push(turn(&admission, member, bytes, LOOK_EVERY).await);
         }
         assert_eq!(turns.iter().map(Option::is_some).collect::<Vec<_>>(), [true, true, false, true, true]);
+        let (ada, outflow) = (Payer::Member("ada".into()), Outflow::default());
+        assert!(timeout(LOOK_EVERY, admission.upload_turn(&ada, (PART, true), true, &outflow)).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]
