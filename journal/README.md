@@ -329,3 +329,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-411-slow-mail-server.md](bug-411-slow-mail-server.md): a slow mail server got the same alert every minute
 - [bug-654-655-656-657-browsers-and-slow-clocks.md](bug-654-655-656-657-browsers-and-slow-clocks.md): four side effects of earlier fixes, in browsers and behind proxies
 - [advisories.md](advisories.md): the locked libraries against published advisories
+- [bug-660-old-tombstones.md](bug-660-old-tombstones.md): a returning node brought failed deletions back

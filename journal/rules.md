@@ -391,6 +391,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | But only those that an owner has | `returning_node_mirrors_an_owner` | `what_was_deleted_and_purged_meanwhile_and_a_failed_write_do_not_come_back_with_it` |
 | It drops nothing once it votes | `mirror_ends_when_the_node_votes`, `only_an_absent_node_catches_up` | `a_node_that_gets_its_places_back_while_it_catches_up_keeps_the_writes_for_which_it_votes` |
 | No quorum waits for it | `returning_node_fetches_after_it_votes`, `awaited_node_votes_at_once`, `refused_body_waits_for_a_vote` | those of `blocks/returns.rs` |
+| It brings no failed deletion back | `returning_node_drops_its_old_tombstones` | `a_node_that_is_put_back_into_the_layout_brings_no_failed_deletion_with_it` |
 | A change beside stand-ins keeps every quorum | `absent_node_gets_stand_ins_in_new_places`, `version_keeps_every_quorum`, `stand_in_moves_over_for_a_returned_node` | those of `blocks/changes_beside_stand_ins.rs` |
 | A replica beside a stand-in vouches for no block before it has caught up | `replica_beside_a_stand_in_doubts_its_blocks` | `beside_a_stand_in_and_a_replica_that_is_behind_the_third_site_is_needed` |
 | Damage does not keep it away | `damaged_node_returns_too` | `a_node_that_returns_with_damaged_rows_takes_its_place_back_too` |

@@ -43,13 +43,9 @@ impl SkippedTime {
         Self { restarted: Some(self.restarted.map_or(date, |earlier| earlier.min(date))), ..self }
     }
 
-    /// After a time in which blackouts were not noted.
-    pub fn after_unknown_restarts(self) -> Self {
-        self.after_restart(self.last_confirmed())
-    }
-
-    fn last_confirmed(self) -> Date {
-        self.skips[0].map_or(Date::UNIX_EPOCH, |last| last.until)
+    /// Release 0.4 noted no blackouts, so until its first confirmation an upgraded cluster may have had one at any time.
+    pub fn with_unknown_past(self) -> Self {
+        if self.skips[0].is_none() { self.after_restart(Date::UNIX_EPOCH) } else { self }
     }
 
     /// Every node goes by the confirmed time from `until` on. Without a blackout, the clocks may have been behind ever since the
@@ -63,7 +59,7 @@ impl SkippedTime {
         for skip in skips.iter_mut().flatten().filter(|skip| skip.until > until) {
             *skip = Skip { until, length: skip.length.saturating_sub(skip.until.since(until)), ..*skip };
         }
-        let since = self.restarted.unwrap_or(Self { skips, ..self }.last_confirmed());
+        let since = self.restarted.or(skips[0].map(|last| last.until)).unwrap_or(Date::UNIX_EPOCH);
         skips.rotate_right(1);
         let oldest = skips[0].replace(Skip { since, until, length });
         skips[KEPT_APART - 1] = skips[KEPT_APART - 1].into_iter().chain(oldest).reduce(Skip::merge);
@@ -148,7 +144,7 @@ mod tests {
 
     #[test]
     fn a_noted_blackout_hides_no_earlier_one_that_went_unnoted() {
-        let skipped = SkippedTime::default().after_unknown_restarts().after_restart(hour(10));
+        let skipped = SkippedTime::default().after_restart(hour(10)).with_unknown_past();
         let now = Proven { time: hour(200), skipped: skipped.after_confirmation(Duration::from_hours(72), hour(90)) };
         assert_eq!([9, 91].map(|it| now.for_retention(hour(it))), [128, 200].map(hour));
     }

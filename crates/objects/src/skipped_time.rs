@@ -39,19 +39,14 @@ impl Registered for SkippedTime {
 #[derive(Default)]
 pub(crate) struct LastRead(Mutex<(u64, SkippedTime)>);
 
-/// If this node has started after a blackout, it notes the first date that it gave. Release 0.4 noted none, so a cluster that
-/// comes from it may have had one at any time.
+/// If this node has started after a blackout, it notes the first date that it gave.
 pub(crate) async fn note_blackout(objects: Arc<Objects>) {
-    let restarted = objects.cluster.end_of_blackout().await;
-    let is_upgraded = objects.cluster.is_before(Format::RELEASE_0_5);
-    if restarted.is_none() && !is_upgraded {
-        return;
-    }
-    let note = |skipped: SkippedTime| match restarted {
-        Some(date) if !is_upgraded => skipped.after_restart(date),
-        _ => skipped.after_unknown_restarts(),
+    let Some(date) = objects.cluster.end_of_blackout().await else { return };
+    let noted = |held: Option<SkippedTime>| {
+        let skipped = held.unwrap_or_default().after_restart(date);
+        Some(if objects.cluster.was_upgraded() { skipped.with_unknown_past() } else { skipped })
+            .filter(|&it| Some(it) != held)
     };
-    let noted = |held: Option<SkippedTime>| Some(note(held.unwrap_or_default())).filter(|&it| Some(it) != held);
     loop {
         sleep(LONGEST_PAUSE * u32::from(objects.random::<1>()[0]) / 255).await;
         if objects.cluster.format() >= Format::RELEASE_0_5 && objects.change("", noted).await.is_ok() {

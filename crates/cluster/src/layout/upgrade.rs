@@ -47,6 +47,10 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         cluster.choose_first_format();
     }
     let step = (cluster.settings.tuning.switch_format_after / STEPS_OF_A_TRIAL).max(SHORTEST_STEP);
+    if cluster.format() < cluster.newest_format() {
+        // It has begun, even if an operator ends it before the first step.
+        *cluster.peers.formats.trial.lock() += Duration::from_nanos(1);
+    }
     while cluster.format() < cluster.newest_format() {
         sleep(step).await;
         *cluster.peers.formats.trial.lock() += step;
@@ -89,10 +93,9 @@ impl Cluster {
         self.format() >= format
     }
 
-    /// Whether the cluster is known to be in an older format. A new one is in none yet.
-    pub fn is_before(&self, format: Format) -> bool {
-        let state = self.peers.formats.state();
-        state.is_confirmed && state.format < format
+    /// Whether this node has run this release under an older format.
+    pub fn was_upgraded(&self) -> bool {
+        !self.peers.formats.trial.lock().is_zero()
     }
 
     /// Until the result is dropped, this node does not say that it is ready for a newer format.

@@ -158,6 +158,9 @@ impl Table {
             pulls = pull_all(self, source, &orders) => pulls.ok()?,
             () = self.until_away(source) => return None,
         };
+        for pull in &pulls {
+            self.drop_uncompared(pull).await.ok()?;
+        }
         Some(pulls.iter().map(|pull| pull.terms.partition_epoch.partition).collect())
     }
 }

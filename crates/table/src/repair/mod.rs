@@ -18,6 +18,7 @@ pub(crate) mod pull;
 pub(crate) mod round;
 pub(crate) mod source;
 mod span_queue;
+mod uncompared;
 mod watermarks;
 
 use std::{collections::BTreeMap, time::Duration};

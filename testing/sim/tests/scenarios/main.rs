@@ -47,6 +47,7 @@ mod most_sites;
 mod moves;
 mod moving_blocks;
 mod nonsense;
+mod old_tombstones;
 mod operators;
 mod overlapping_moves;
 mod overload;
