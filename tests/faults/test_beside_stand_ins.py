@@ -9,7 +9,6 @@ from steps import FOUR_SITES, kill
 
 
 @slow
-@known_issue(508, "reads of 40 photos get")
 @with_control
 def test_a_stand_in_copies_blocks_that_have_one_copy_left(new_cluster, control):
     """A node in gent dies, and the other stands in. Porto's data disk dies. A minute later, or ten times the delay for

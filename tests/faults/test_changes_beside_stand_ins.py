@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from absences import await_stand_ins, kill_and_await_stand_ins, row_of
 from losses import id_of
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from layouts import apply_and_wait, await_absence, join
 from test_broken_lines import move_to_the_end
 from steps import FOUR_SITES, add_setting, failures, kill
@@ -168,7 +168,6 @@ def test_a_trust_list_leaves_no_stand_in_with_the_stolen_nodes_share(new_cluster
 
 
 @slow
-@known_issue(510, "have no quorum")
 @with_control
 def test_a_change_of_layout_takes_no_quorum_while_a_disk_refills(new_cluster, control):
     """Porto is dead, and others stand in for it. Gent refills a new disk over a thin line, except in the control. Then

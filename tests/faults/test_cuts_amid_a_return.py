@@ -4,13 +4,12 @@ import os
 import time
 
 from absences import kill_and_await_stand_ins
-from harness import each, known_issue, need, slow, with_control
+from harness import each, need, slow, with_control
 from layouts import stand_ins_after
 from steps import FOUR_SITES, answered, cut_off, done, entries
 
 
 @slow
-@known_issue(571, "graz has kept")
 @with_control
 def test_a_node_whose_line_drops_amid_its_return_keeps_what_has_not_changed(new_cluster, control):
     """A member rewrites a few notes while graz returns. Its line drops for 7 s just after it has got its places back,

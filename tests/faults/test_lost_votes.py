@@ -1,6 +1,6 @@
 """With four sites, a second failure leaves too few votes on the layout, although no partition has lost two replicas."""
 
-from harness import eventually, need
+from harness import eventually, need, slow
 from layouts import join
 from losses import accept_loss, id_of, is_up, remove
 from steps import FOUR_SITES, doctors_findings, entries, kill
@@ -41,8 +41,24 @@ def test_two_dead_disks_that_share_no_partition_refill_and_get_their_votes_back(
         node.start()
     assert eventually(cluster.is_whole, 90), lyon.headline()
     assert not gent.wrong_reads(objects)
+    join(cluster, "oslo")
+    assert eventually(lambda: lyon.cli("layout", "apply", "--yes"), 30), "the layout is frozen"
+    assert "lost_votes" not in doctors_findings(lyon)
+
+
+@slow
+def test_votes_that_cannot_come_back_by_themselves_are_named_by_doctor_and_given_back_by_a_command(new_cluster):
+    """Gent and porto have three voters each, and lose all their disks."""
+    cluster = new_cluster(zones=(*FOUR_SITES, *("gent", "porto") * 2), delays_ms=(0,) * 8)
+    lyon, struck = cluster.nodes[0], [node for node in cluster.nodes if node.zone in ("gent", "porto")]
+    kill(*struck)
+    for node in struck:
+        node.wipe("meta", "blocks")
+        node.start()
+    need(eventually(lambda: all(node.status().get("layout_version") for node in struck), 60), "them to start")
     assert eventually(lambda: "lost_votes" in doctors_findings(lyon), 60), doctors_findings(lyon)
     accept_loss(lyon)
+    assert eventually(cluster.is_whole, 90), lyon.headline()
     join(cluster, "oslo")
     assert eventually(lambda: lyon.cli("layout", "apply", "--yes"), 30), "the layout is frozen"
     assert "lost_votes" not in doctors_findings(lyon)
@@ -57,6 +73,8 @@ def test_an_empty_disk_refills_while_others_stand_in_for_a_fourth_site(new_clust
     need(eventually(lambda: porto.status().get("layout_version"), 60), "porto to start")
     assert eventually(lambda: len(entries(porto)) >= len(objects), 90), lyon.headline()
     assert not lyon.wrong_reads(objects)
+    join(cluster, "oslo")
+    assert eventually(lambda: lyon.cli("layout", "apply", "--yes"), 60), "the layout is frozen"
 
 
 def check_that_both_can_be_replaced(cluster, dead, objects):

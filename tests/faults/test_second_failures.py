@@ -3,7 +3,7 @@
 import time
 
 from absences import id_of, kill_and_await_stand_ins
-from harness import Node, each, eventually, known_issue, need, slow, with_control
+from harness import Node, each, eventually, need, slow, with_control
 from injector import Disk
 from layouts import await_absence, stand_ins_after
 from steps import cut_off, kill, move, outcome, stage
@@ -30,14 +30,13 @@ def settings_fail(node, name):
 
 
 @slow
-@known_issue(402, "CreateBucket gets")
 @with_control
 def test_buckets_can_be_made_with_a_site_away_and_a_node_dead(new_cluster, control):
     """One of lyon's two nodes is dead, and the other stands in for it. Porto is away. Gent reboots, except in the
     control."""
     lyon, gent, porto, second = new_cluster(zones=("lyon", "gent", "porto", "lyon"), tuning=stand_ins_after(5)).nodes
     kill_and_await_stand_ins(second, lyon)
-    need(lyon.status()["safety"] == "safe", "any one site to be expendable")
+    need(eventually(lambda: lyon.status()["safety"] == "safe", 60), "any one site to be expendable")
     kill(porto)
     await_absence(porto, lyon)
     if not control:
@@ -53,7 +52,6 @@ def test_buckets_can_be_made_with_a_site_away_and_a_node_dead(new_cluster, contr
 
 
 @slow
-@known_issue(402, "45 s after the cut")
 @with_control
 def test_buckets_are_made_with_a_dead_node_and_a_site_away_after_a_short_cut(new_cluster, control):
     """Others stand in for one of porto's nodes, and gent is away. Lyon's line drops for 5 s, except in the control."""
@@ -61,7 +59,7 @@ def test_buckets_are_made_with_a_dead_node_and_a_site_away_after_a_short_cut(new
     lyon, gent, porto, second = cluster.nodes
     objects = lyon.store("photo", 20, 1000)
     kill_and_await_stand_ins(second, lyon)
-    need(lyon.status()["safety"] == "safe", "`status` to say that a site can be lost")
+    need(eventually(lambda: lyon.status()["safety"] == "safe", 60), "`status` to say that a site can be lost")
     kill(gent)
     need(eventually(lambda: not settings_fail(lyon, "before"), 30), "settings to work with gent away")
     if not control:
@@ -74,7 +72,6 @@ def test_buckets_are_made_with_a_dead_node_and_a_site_away_after_a_short_cut(new
 
 
 @slow
-@known_issue(402, "45 s after the start")
 @with_control
 def test_buckets_are_made_after_a_power_cut_with_dead_nodes_in_two_sites(new_cluster, control):
     """No site is away. Others stand in for one node of porto and, except in the control, for one of gent."""
@@ -94,7 +91,6 @@ def test_buckets_are_made_after_a_power_cut_with_dead_nodes_in_two_sites(new_clu
 
 
 @slow
-@known_issue(405, "the move is still")
 @with_control
 def test_a_buckets_move_goes_on_when_the_disk_of_the_node_that_began_it_dies(new_cluster, control):
     """In the control the whole node dies."""
@@ -134,7 +130,6 @@ def add_nodes(cluster, *zones, tuning=""):
 
 
 @slow
-@known_issue(405, "none after 15 times the delay")
 @with_control
 def test_a_dead_node_gets_stand_ins_after_a_disk_has_died_in_another_site(new_cluster, control):
     """The disk of one of porto's two nodes dies, or in the control that node. Later one of gent's two nodes dies."""
@@ -153,7 +148,6 @@ def test_a_dead_node_gets_stand_ins_after_a_disk_has_died_in_another_site(new_cl
 
 
 @slow
-@known_issue(406, "none after 15 times the delay")
 @with_control
 def test_a_second_dead_node_gets_stand_ins_where_each_site_has_one(new_cluster, control):
     """Seven homes have one machine each. One is dead and has stand-ins, except in the control. Then another dies."""
@@ -162,23 +156,28 @@ def test_a_second_dead_node_gets_stand_ins_where_each_site_has_one(new_cluster, 
     lyon, *_, bern, cork = cluster.nodes
     if not control:
         kill_and_await_stand_ins(cork, lyon)
-        need(lyon.status()["safety"] == "safe", "`status` to say that a site can be lost")
+        need(eventually(lambda: lyon.status()["safety"] == "safe", 60), "`status` to say that a site can be lost")
     bern_id = id_of(bern)
     kill(bern)
     assert eventually(lambda: has_stand_ins(lyon, bern_id), 45), f"none after 15 times the delay: {lyon.headline()}"
 
 
 @slow
-@known_issue(406, "the dead node is still in the layout")
 @with_control
 def test_a_dead_node_is_replaced_although_the_others_restart_every_night(new_cluster, control):
-    """A day takes 8 s here. Each night the three living nodes restart, one after another, except in the control."""
-    day = 8
+    """Each night the three living nodes restart, one after another, except in the control. A day takes 20 s here, of
+    which restarting, missing the dead node again and confirming that take half."""
+    day = 20
     cluster = new_cluster(zones=("lyon", "gent", "porto", "porto"), tuning=f'replace_node_after = "{3 * day}s"')
     *living, dead = cluster.nodes
-    first = living[0].status()["layout_version"]
+    first, dead_id = living[0].status()["layout_version"], id_of(dead)
     kill(dead)
-    began, is_replaced = time.monotonic(), lambda: living[0].status().get("layout_version", first) > first
+    began = time.monotonic()
+
+    def is_replaced():
+        """`status` lists a silent node until it is retired."""
+        status = living[0].status()
+        return status.get("layout_version", first) > first and all(row["id"] != dead_id for row in status["nodes"])
 
     for night in range(1, 10):
         if eventually(is_replaced, began + night * day - time.monotonic()):

@@ -52,6 +52,8 @@ pub struct Settings {
     pub collection_delay: Duration,
     /// How often all blocks are read and checked.
     pub block_scrub_interval: Duration,
+    /// How long a stand-in lets an old block have one reachable copy.
+    pub stand_in_after: Duration,
 }
 
 pub struct Blocks {
@@ -105,5 +107,6 @@ impl Blocks {
         self.peers.spawn(gc::run(self.clone()));
         self.peers.spawn(gc::follow_hints(self.clone()));
         self.peers.spawn(resync::scrub::run(self.clone()));
+        self.peers.spawn(resync::last_copies::run(self.clone()));
     }
 }

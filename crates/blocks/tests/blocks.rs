@@ -28,7 +28,11 @@ async fn start(rig: &Rig) -> Vec<Arc<Parts>> {
     for id in NODES {
         let backlog = Arc::new(Backlog::new(COLLECTION_DELAY));
         let (host, table) = rig::open_table(rig, id, backlog.clone()).await;
-        let settings = Settings { collection_delay: COLLECTION_DELAY, block_scrub_interval: Duration::from_secs(3600) };
+        let settings = Settings {
+            collection_delay: COLLECTION_DELAY,
+            block_scrub_interval: Duration::from_secs(3600),
+            stand_in_after: Duration::from_secs(900),
+        };
         let parts =
             Arc::new(Parts { blocks: Blocks::new(table.clone(), host.blocks.clone(), backlog, settings), table });
         rig::serve(&host, &parts.table.peers, parts.clone(), routes);

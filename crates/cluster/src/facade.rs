@@ -111,6 +111,15 @@ impl Cluster {
         self.peers.is_up(node)
     }
 
+    /// See [`cobble_table::Table::is_at_work`].
+    pub fn is_at_work(&self, node: NodeId) -> bool {
+        self.table.is_at_work(node)
+    }
+
+    pub fn keeps_house_in(&self, partition: PartitionId) -> bool {
+        self.table.keeps_house_in(partition)
+    }
+
     pub fn links(&self) -> Vec<Link> {
         self.peers.links()
     }

@@ -43,8 +43,8 @@ impl Settings {
     }
 
     pub(crate) fn of_blocks(&self) -> cobble_blocks::Settings {
-        let Tuning { collection_delay, block_scrub_interval, .. } = self.tuning;
-        cobble_blocks::Settings { collection_delay, block_scrub_interval }
+        let Tuning { collection_delay, block_scrub_interval, stand_in_after, .. } = self.tuning;
+        cobble_blocks::Settings { collection_delay, block_scrub_interval, stand_in_after }
     }
 }
 

@@ -11,6 +11,7 @@
 //! 5. `edits_of_0_3` lets it work beside nodes of that release.
 //! 6. `gc` purges tombstones.
 
+mod at_work;
 mod compressed;
 pub mod coordinator;
 mod edits_of_0_3;

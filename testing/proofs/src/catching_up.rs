@@ -3,6 +3,8 @@
 //! The change is acknowledged once every node has it or is away, and a majority of the sites has it. A node that was away
 //! is not caught up until it has pulled from one that is, or from all nodes of a majority of the sites. No node that is
 //! caught up may then lack the change. That a node notices its absence before the others do is assumed.
+//!
+//! Others stand in for one node. It is left out by a node that has read the registers, where a change is before it is spread.
 
 use stateright::{Checker, Model, Property};
 
@@ -11,6 +13,9 @@ const NODES: usize = 6;
 const ALL: u8 = (1 << NODES) - 1;
 /// The pulls of only this node are followed one by one. The others make theirs all at once.
 const WATCHED: usize = 0;
+const ABSENT: u8 = 0b00_10_00;
+/// They are in the masks like one more node.
+const REGISTERS: u8 = 1 << NODES;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Rule {
@@ -19,6 +24,7 @@ enum Rule {
     WitnessIsCaughtUp,
     PullFromWholeSites,
     AbsenceVoidsPulls,
+    ReadRegisters,
 }
 
 /// Each set of nodes is a mask.
@@ -39,6 +45,7 @@ enum Action {
     Acknowledge,
     PullOne(usize),
     PullAll(usize),
+    ReadRegisters,
 }
 
 struct CatchingUp(Option<Rule>);
@@ -49,6 +56,7 @@ impl CatchingUp {
     }
 
     fn is_enough(&self, pulled: u8) -> bool {
+        let pulled = if pulled & REGISTERS != 0 || !self.has(Rule::ReadRegisters) { pulled | ABSENT } else { pulled };
         let is_covered = |&&site: &&u8| match self.has(Rule::PullFromWholeSites) {
             true => pulled & site == site,
             false => pulled & site != 0,
@@ -74,7 +82,9 @@ impl Model for CatchingUp {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         let kinds = [Action::Leave, Action::Return, Action::Push, Action::PullOne, Action::PullAll];
-        actions.extend(kinds.into_iter().flat_map(|kind| (0..NODES).map(kind)).chain([Action::Acknowledge]));
+        actions.extend(
+            kinds.into_iter().flat_map(|kind| (0..NODES).map(kind)).chain([Action::Acknowledge, Action::ReadRegisters]),
+        );
     }
 
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
@@ -88,7 +98,9 @@ impl Model for CatchingUp {
                 }
             }
             Action::Return(node) => state.away &= !(1 << node),
-            Action::Push(node) => state.has_change |= if_present(node).filter(|_| !state.is_acknowledged)?,
+            Action::Push(node) => {
+                state.has_change |= REGISTERS | if_present(node).filter(|_| !state.is_acknowledged)?
+            }
             Action::Acknowledge => {
                 let sites = SITES.iter().filter(|&site| state.has_change & site != 0).count();
                 let is_everywhere = present & !state.has_change == 0 || !self.has(Rule::WaitForEveryNode);
@@ -99,6 +111,10 @@ impl Model for CatchingUp {
                 let (node, peer) = (if_present(WATCHED)?, if_present(peer)?);
                 state.pulled |= peer;
                 self.pull(&mut state, node, (peer, before.pulled | peer));
+            }
+            Action::ReadRegisters => {
+                state.pulled |= REGISTERS;
+                self.pull(&mut state, if_present(WATCHED)?, (REGISTERS, before.pulled | REGISTERS));
             }
             Action::PullAll(node) => self.pull(&mut state, if_present(node)?, (present, present)),
         }
@@ -125,7 +141,14 @@ fn no_node_that_is_caught_up_lacks_an_acknowledged_change() {
 #[test]
 fn each_rule_is_needed() {
     use Rule::*;
-    for rule in [WaitForEveryNode, MostSitesHaveTheChange, WitnessIsCaughtUp, PullFromWholeSites, AbsenceVoidsPulls] {
+    for rule in [
+        WaitForEveryNode,
+        MostSitesHaveTheChange,
+        WitnessIsCaughtUp,
+        PullFromWholeSites,
+        AbsenceVoidsPulls,
+        ReadRegisters,
+    ] {
         CatchingUp(Some(rule)).checker().spawn_bfs().join().assert_any_discovery("the right has ended");
     }
 }

@@ -36,9 +36,9 @@ fn watchers(admin: &Admin) -> Vec<NodeId> {
     let Some(layout) = cluster.layout().filter(|_| has_contacts && cluster.format() >= Format::RELEASE_0_4) else {
         return Vec::new();
     };
-    let (sites, absent) = (Sites::of(&layout), layout.absent_nodes());
+    let sites = Sites::of(&layout);
     let first_up = |nodes: &[NodeId]| {
-        nodes.iter().copied().filter(|&node| cluster.is_up(node)).min_by_key(|node| absent.contains_key(node))
+        nodes.iter().copied().filter(|&node| cluster.is_up(node)).min_by_key(|&node| !cluster.is_at_work(node))
     };
     let firsts: BTreeSet<NodeId> = sites.nodes.values().filter_map(|nodes| first_up(nodes)).collect();
     firsts.into_iter().take(if sites.are_most(|_, nodes| first_up(nodes).is_some()) { WATCHERS } else { 0 }).collect()

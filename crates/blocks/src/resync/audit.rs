@@ -60,9 +60,9 @@ impl AuditFindings {
 
 /// What all the references to one block say together.
 #[derive(Clone, Copy, Default)]
-struct BlockNeed {
+pub(super) struct BlockNeed {
     /// The block, and the time of its oldest live reference.
-    live: Option<(BlockRef, u64)>,
+    pub live: Option<(BlockRef, u64)>,
     /// The time of the latest release.
     released: Option<u64>,
 }
@@ -222,7 +222,7 @@ pub(crate) async fn vote_on_references(
 }
 
 /// Walks a partition's references in the order of their blocks' hashes.
-struct BlockNeeds {
+pub(super) struct BlockNeeds {
     partition: PartitionId,
     prefix: Bytes,
     page: std::iter::Peekable<std::vec::IntoIter<(Bytes, rows::Head)>>,
@@ -241,6 +241,11 @@ impl BlockNeeds {
         Self { partition, prefix, page, from: Some(Bytes::new()), skips_damaged_ranges: false, has_skipped: false }
     }
 
+    /// Covers all that can be read, from this name on.
+    pub(super) fn starting_at(partition: PartitionId, from: Bytes) -> Self {
+        Self { from: Some(from), skips_damaged_ranges: true, ..Self::new(partition, &[]) }
+    }
+
     async fn turn_page(&mut self, blocks: &Blocks, from: &[u8]) -> Result<(), DiskError> {
         let mut names = rows::names_with(&self.prefix, from);
         let range =
@@ -255,7 +260,7 @@ impl BlockNeeds {
         Ok(())
     }
 
-    async fn next(&mut self, blocks: &Blocks) -> Result<Option<(BlockHash, BlockNeed)>, DiskError> {
+    pub(super) async fn next(&mut self, blocks: &Blocks) -> Result<Option<(BlockHash, BlockNeed)>, DiskError> {
         let mut found: Option<(BlockHash, BlockNeed)> = None;
         loop {
             while self.page.peek().is_none() {

@@ -61,7 +61,7 @@ const BUSY_DISK: Duration = Duration::from_millis(250);
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
 /// A missing block, and who has it.
-struct MissingBlock {
+pub(super) struct MissingBlock {
     block: BlockRef,
     /// The partition in which the sources have it.
     found_in: PartitionId,
@@ -75,6 +75,10 @@ struct MissingBlock {
 }
 
 impl MissingBlock {
+    pub(super) fn has_one_copy(&self) -> bool {
+        self.sources.len() == 1
+    }
+
     fn is_lost(&self) -> bool {
         self.sources.is_empty() && self.unknown == 0
     }
@@ -213,8 +217,8 @@ impl Blocks {
             });
         }
         // Partitions that this round had no room for may lack blocks that are worse off than those with two copies.
-        wanted.retain(|wanted| wanted.sources.len() == 1 || (wanted.sources.len() > 1 && !more_unseen));
-        let is_urgent = |wanted: &MissingBlock| wanted.sources.len() == 1 && mutation::rule("fewest_copies_first");
+        wanted.retain(|wanted| wanted.has_one_copy() || (wanted.sources.len() > 1 && !more_unseen));
+        let is_urgent = |wanted: &MissingBlock| wanted.has_one_copy() && mutation::rule("fewest_copies_first");
         let ((urgent, others), end): ((Vec<_>, Vec<_>), _) =
             (wanted.into_iter().partition(is_urgent), Instant::now() + ROUND_TIME);
         let mut count = |(partition, fetched)| {
@@ -275,7 +279,7 @@ impl Blocks {
         (audited, false)
     }
 
-    async fn find_sources(self: &Arc<Self>, blocks: impl Iterator<Item = &BlockRef>) -> Vec<MissingBlock> {
+    pub(super) async fn find_sources(self: &Arc<Self>, blocks: impl Iterator<Item = &BlockRef>) -> Vec<MissingBlock> {
         let Some(layout) = self.table.layout() else { return Vec::new() };
         let (mut wanted, mut by_node) = (Vec::new(), BTreeMap::<NodeId, Vec<usize>>::new());
         for &block in blocks {
@@ -343,7 +347,7 @@ impl Blocks {
         }
     }
 
-    async fn fetch_wanted(
+    pub(super) async fn fetch_wanted(
         self: &Arc<Self>,
         MissingBlock { block, found_in, sources, .. }: MissingBlock,
     ) -> (PartitionId, bool) {

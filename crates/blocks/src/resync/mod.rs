@@ -5,10 +5,12 @@
 //! accepted loss of references, a replica has to [`retain`] all that it holds, and [`marks`] keep it from freeing any
 //! other block during their [`rebuilding`]. Blocks outside its partitions are [`strays`], and go only once others
 //! show that there is no [`need`] for them. So do the [`spares`] of a node that is full.
+//! A stand-in fetches old blocks only if they are [`last_copies`].
 
 pub(crate) mod audit;
 pub(crate) mod concurrency;
 pub(crate) mod fetch;
+pub(crate) mod last_copies;
 pub(crate) mod losses;
 pub(crate) mod marks;
 mod need;

@@ -109,7 +109,7 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
         // Each further mark would make all walks begin again.
         let expects_more = blocks.table.replica.state().own_partitions().any(|(it, _)| blocks.is_about_to_mark(it));
         if !expects_more
-            && open.iter().any(|&partition| blocks.leads(partition))
+            && open.iter().any(|&partition| blocks.table.keeps_house_in(partition))
             && let Err(error) = blocks.lead_rebuilding().await
         {
             tracing::debug!("cannot have references rebuilt yet: {error}");
@@ -129,19 +129,13 @@ impl Blocks {
         }
     }
 
-    fn leads(&self, partition: PartitionId) -> bool {
-        let (state, own) = (self.table.replica.state(), self.peers.id());
-        let mut replicas = state.placement(partition).into_iter().flat_map(|placement| placement.replicas);
-        replicas.find(|&node| node == own || self.peers.is_up(node)) == Some(own)
-    }
-
     /// One turn, unless another node leads.
     async fn lead_rebuilding(&self) -> Result<()> {
         let all = || stream::iter(0..self.table.partitions()).map(PartitionId);
         let mut asked = all().map(|it| async move { self.mark(it).await.map(|mark| (it, mark)) }).buffered(AT_ONCE);
         let mut marks = Vec::new();
         while let Some((partition, mark)) = asked.try_next().await? {
-            if is_open(mark) && marks.is_empty() && !self.leads(partition) {
+            if is_open(mark) && marks.is_empty() && !self.table.keeps_house_in(partition) {
                 return Ok(());
             }
             marks.extend(mark.filter(|_| is_open(mark)).map(|mark| (partition, mark)));

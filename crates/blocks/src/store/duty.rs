@@ -10,7 +10,7 @@ use crate::Blocks;
 pub(crate) struct Duty {
     /// It is a replica, and fetches what it lacks.
     pub resyncs: bool,
-    /// It only stands in for an absent node, and fetches no blocks but new ones.
+    /// It only stands in for an absent node, and fetches no blocks but new ones and last copies.
     pub defers: bool,
     /// It is a replica, and has no join to finish.
     pub has_joined: bool,

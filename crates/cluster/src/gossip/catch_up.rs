@@ -3,7 +3,8 @@
 //! Invariant: a node that is **caught up** holds every change that [was spread to all](super::to_all). It stops being so
 //! by itself, once it is out of touch with the other sites or no longer hears [most](super::most_sites), and that is sooner
 //! than they stop waiting for it. After that, as after a start, it must pull from a node that is caught up. If there is none,
-//! it must pull from every node of most sites, since most had each change.
+//! it must pull from every node of most sites, since most had each change. Where absent nodes stand in the way of that, it
+//! [reads the registers](super::from_registers).
 //!
 //! Without enough [leases](super::leases), of which it needs more meanwhile, each record is
 //! [read from its register](Cluster::refresh) before it is used.
@@ -262,20 +263,26 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         }
         let since = cluster.present_since().filter(|since| since.elapsed() >= SETTLING && !cluster.is_caught_up());
         let Some((since, layout)) = since.zip(cluster.layout()) else { continue };
-        let mut pulled = progress.take().filter(|(of, _)| *of == since).map_or_else(Pulled::new, |(_, it)| it);
+        let (mut pulled, mut compared) =
+            progress.take().filter(|(of, _)| *of == since).map(|(_, it)| it).unwrap_or_default();
         let is_enough = |pulled: &Pulled| {
             let is_a_witness = |(&node, &is): (&NodeId, &GossipIs)| {
                 is == GossipIs::CaughtUp || (node != cluster.id() && !rule("witness_must_be_caught_up"))
             };
             pulled.iter().any(is_a_witness) || cluster.covers_a_majority(&layout, pulled)
         };
-        if cluster.pull_until(&mut pulled, is_enough).await {
+        if cluster.pull_until(&mut pulled, is_enough).await
+            || cluster.catch_up_without_the_absent(&layout, &pulled.keys().copied().collect(), &mut compared).await
+        {
             cluster.gossip.catch_up.presence.lock().caught_up = Some(since);
             tracing::debug!("this node has caught up with the cluster's keys and buckets");
         } else {
             // These are asked again, in case one has caught up meanwhile.
             cluster.first_relays().iter().for_each(|node| _ = pulled.remove(node));
-            progress = Some((since, pulled));
+            if !layout.absent_nodes().is_empty() {
+                pulled.retain(|&node, _| layout.voter(node).is_none());
+            }
+            progress = Some((since, (pulled, compared)));
             sleep(SETTLING).await;
         }
     }

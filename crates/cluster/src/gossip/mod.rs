@@ -11,6 +11,7 @@
 
 pub(crate) mod catch_up;
 pub(crate) mod expulsions;
+mod from_registers;
 pub(crate) mod leases;
 mod map;
 mod most_sites;

@@ -7,9 +7,11 @@
 use std::sync::Arc;
 
 use cobble_model::{Layout, NodeId, Site, id::short_hash, layout::Sites, mutation::rule};
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::timeout;
 
-use super::{GossipRecord, RecordKind, names::PROPOSED_SITES};
-use crate::{Cluster, Result};
+use super::{GossipRecord, GossipRecords, RecordKind, SPREAD_WAIT, names::PROPOSED_SITES};
+use crate::{Cluster, Error, Result};
 
 cobble_model::record!(const PROPOSED: Sites = "proposed sites");
 
@@ -50,6 +52,27 @@ impl Cluster {
         let value = PROPOSED.encode(&then);
         let name = [prefix_after(base), short_hash(&[&value]).to_be_bytes().into()].concat();
         // Earlier proposals are left out, or one that has failed could stand in the way of all others.
-        self.spread_among(&[now], &name, GossipRecord { version: 1, kind: RecordKind::Plain, value }).await
+        let record = GossipRecord { version: 1, kind: RecordKind::Plain, value };
+        self.spread_among(&[now], &name, record.clone()).await?;
+        if base.absent_nodes().is_empty() || !rule("voters_hear_of_new_sites") {
+            return Ok(());
+        }
+        self.tell_voters(base, &vec![(name.into(), record)]).await
+    }
+
+    /// An absent node may have answered for its site, and others [catch up without it](super::from_registers).
+    async fn tell_voters(&self, base: &Layout, records: &GossipRecords) -> Result<()> {
+        let (voters, mut told) = (base.voters(&[]), Vec::new());
+        let tell = |node| async move {
+            (timeout(SPREAD_WAIT, self.push_until_received(node, records)).await == Ok(true)).then_some(node)
+        };
+        let mut calls: FuturesUnordered<_> = voters.nodes().map(tell).collect();
+        while !voters.is_quorum(|node| told.contains(&node)) {
+            let Some(node) = calls.next().await else {
+                return Err(Error::NoQuorum { unreachable: voters.absent_sites(|node| told.contains(&node)) });
+            };
+            told.extend(node);
+        }
+        Ok(())
     }
 }

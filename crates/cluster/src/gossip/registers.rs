@@ -24,6 +24,14 @@ cobble_model::fixture!("bare tombstone", bytes BARE_TOMBSTONE);
 /// many.
 const NOT_GOSSIPED: &[u8] = b"stored/";
 
+/// How the names begin of the registers that are [changed quietly](Cluster::change_quietly). One that is missing here may be
+/// taken into the gossip map, which only costs memory.
+const QUIET: [&[u8]; 4] = [b"account name/", b"answered/", b"identity/", b"last use/"];
+
+pub(super) fn is_quiet(name: &[u8]) -> bool {
+    QUIET.iter().any(|prefix| name.starts_with(prefix))
+}
+
 impl Cluster {
     /// Replaces a register's value by what `change` makes of it, or leaves it if that is `None`, and returns the value
     /// now in force. `change` may run several times, and may be shown its own earlier result.

@@ -30,6 +30,8 @@ pub(super) struct Election<'a> {
     /// Empty before the first layout.
     base: Arc<Layout>,
     voters: Voters,
+    /// Whether this node has found that `base` names it in a life that is over.
+    is_reborn: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,7 +69,7 @@ impl Cluster {
             0 => Voters::choose(&self.joined_nodes(), |node| node == self.founder()),
             _ => base.voters(struck),
         };
-        Election { cluster: self, base, voters }
+        Election { cluster: self, base, voters, is_reborn: false }
     }
 
     /// Catches up with the layout. Afterwards [`Self::layout`] is no older than any that a node held when this was
@@ -77,15 +79,16 @@ impl Cluster {
     }
 
     /// Fewer voters can show which layout is the latest than can give a vote back.
-    pub(super) async fn catch_up_with_layout(self: &Arc<Self>, needs_vote: bool) -> Result<()> {
+    pub(crate) async fn catch_up_with_layout(self: &Arc<Self>, needs_vote: bool) -> Result<()> {
         loop {
-            let election = self.election(self.layout().unwrap_or_default(), &[]);
+            let mut election = self.election(self.layout().unwrap_or_default(), &[]);
             let votes = match election.look().await {
                 Ok(votes) => votes,
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Done(()) | Stop::Outbid(_)) => continue,
             };
             let rebirth = self.rebirth(&election.base).await?;
+            election.is_reborn = rebirth.is_some() && mutation::rule("reborn_voter_breaks_a_tie");
             let is_pending = Vote::pending(votes).is_some();
             if (rebirth.is_some() || is_pending)
                 && let Err(error) = election.decide(rebirth).await
@@ -193,7 +196,7 @@ impl Election<'_> {
         // No voter's life is recorded before the first layout, so this node cannot tell whether it has forgotten a
         // vote.
         let is_unheard = |voted: &[NodeId], node| !voted.contains(&node) || (is_first && node == cluster.id());
-        let enough = |voted: &[NodeId]| !self.voters.is_quorum(|node| is_unheard(voted, node));
+        let enough = |voted: &[NodeId]| self.voters.meet_every_quorum(|node| !is_unheard(voted, node));
         self.gather(RequestVote { base: self.base.epoch, ballot: Ballot::default(), step: None }, enough).await
     }
 
@@ -221,6 +224,9 @@ impl Election<'_> {
     /// Whether these voters may decide. A first layout also needs the founder, the one node that all others have heard
     /// of.
     fn is_quorum(&self, voted: &[NodeId]) -> bool {
+        if self.is_reborn {
+            return self.voters.suffice_for_rebirth(self.cluster.id(), |node| voted.contains(&node));
+        }
         self.voters.is_quorum(|node| voted.contains(&node))
             && (self.base.version > 0
                 || voted.contains(&self.cluster.founder())

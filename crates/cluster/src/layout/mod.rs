@@ -19,6 +19,7 @@ mod reclaim;
 mod relief;
 mod replace;
 mod resize;
+mod silences;
 mod upgrade;
 mod version;
 mod voter;
@@ -44,6 +45,8 @@ const POLL_PAUSE: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(crate) struct Layouts {
     voting: Mutex<()>,
+    /// By the timers that outlast a restart.
+    overdue: parking_lot::Mutex<silences::Overdue>,
     /// Each receiver is one.
     holds_on_the_switch: tokio::sync::watch::Sender<()>,
 }
@@ -60,7 +63,9 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
     relief::routes(router);
     replace::routes(router);
     rebalancer::routes(router);
+    silences::routes(router);
     upgrade::routes(router);
+    version::routes(router);
 }
 
 pub(crate) fn start(cluster: &Arc<Cluster>) {

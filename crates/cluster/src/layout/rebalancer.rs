@@ -1,7 +1,7 @@
 //! The rebalancer, which advances moving partitions from one stage to the next.
 //!
 //! Somebody has to notice that a partition's learners have joined, and later that its blocks have followed, and propose
-//! the epoch that says so. Any node could. To save messages the first voter that is up does it, and the next two look
+//! the epoch that says so. Any node could. To save messages the first voter that is at work does it, and the next two look
 //! in now and then, in case it hangs. It keeps no state, so a move resumes after any restart.
 
 use std::{
@@ -81,10 +81,13 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         if layout.version != version {
             (version, version_seen, last_look) = (layout.version, Instant::now(), Instant::now());
         }
-        let rebalancers = layout.voters.iter().filter(|voter| cluster.is_up(voter.node));
-        let Some((_, turn)) = rebalancers.zip(TURNS).find(|(voter, _)| voter.node == cluster.id()) else { continue };
+        if layout.moving_partitions() == 0 {
+            continue;
+        }
+        let rebalancers = cluster.table.in_order_of_duty(layout.voters.iter().map(|voter| voter.node)).into_iter();
+        let Some((_, turn)) = rebalancers.zip(TURNS).find(|&(voter, _)| voter == cluster.id()) else { continue };
         let pause = turn + (version_seen.elapsed() / AGE_PER_PAUSE).min(MAX_PAUSE);
-        if last_look.elapsed() >= pause && layout.moving_partitions() > 0 {
+        if last_look.elapsed() >= pause {
             if let Err(error) = note_progress(&cluster, layout).await {
                 tracing::debug!("cannot finish moves yet: {error}");
             }

@@ -1,9 +1,10 @@
 //! Acting on nodes that stay silent, with nobody on call: after minutes they get [stand-ins](super::relief), and after days
 //! they are replaced.
 //!
-//! Every voter times how long each node has been silent. Its timers stop while more than one site is away, since the
-//! fault may then be its own line's. Sites that were said to fail together count as one. Before it acts, a majority of the
-//! sites must also fail to reach the node. A wrong guess costs only a move: the node comes back as a draining replica.
+//! Every node [times](super::silences) how long the others have been silent. Its timers stop while more than one site is away,
+//! since the fault may then be its own line's. Sites that were said to fail together count as one, and a site that has stand-ins
+//! holds up no others. Before a voter acts, a majority of the sites must also fail to reach the node. A wrong guess costs only
+//! a move: the node comes back as a draining replica.
 //!
 //! A node whose disk has hung or failed still answers. So it times that itself, and asks a voter to replace it.
 
@@ -16,17 +17,21 @@ use std::{
 };
 
 use cobble_model::{
-    Layout, LayoutNode, NodeId, Site,
-    layout::{self, Refusal, site_pair},
+    Layout, LayoutNode, NodeId,
+    layout::{self, Refusal},
     mutation::rule,
 };
 use cobble_peers::rpc::{self, Call, Router};
 use cobble_table::replica::Txn;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{POLL_LIMIT, voter::AskLife};
+use super::{
+    POLL_LIMIT, POLL_PAUSE,
+    silences::{Remedy, Silences, are_one_fault, sites_away},
+    voter::AskLife,
+};
 use crate::{Cluster, Error, Result};
 
 /// How often nodes are checked within the time that one may stay dead. The interval keeps within the bounds below.
@@ -91,16 +96,6 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
     });
 }
 
-/// For how long a node has not answered.
-#[derive(Default)]
-struct Silence {
-    /// While others in its site did. The site's absence only pauses this, or a site that flaps would keep a dead node.
-    alone: Duration,
-    /// Since its whole site last fell silent.
-    with_its_site: Duration,
-    in_all: Duration,
-}
-
 pub(super) fn tick(cluster: &Cluster) -> Duration {
     let tuning = &cluster.settings.tuning;
     let soonest_relief = tuning.stand_in_after.min(tuning.stand_in_for_site_after);
@@ -109,45 +104,26 @@ pub(super) fn tick(cluster: &Cluster) -> Duration {
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
-    let (tuning, tick) = (&cluster.settings.tuning, tick(&cluster));
-    let (node_limit, site_limit) = (tuning.replace_node_after, tuning.replace_site_after);
-    let mut silences = BTreeMap::<NodeId, Silence>::new();
+    let (tick, mut silences) = (tick(&cluster), Silences::load(&cluster).await);
     let (mut replacing, mut relieving) = (Complaint::default(), Complaint::default());
     loop {
+        let began = Instant::now();
         sleep(tick).await;
         let layout = cluster.layout().unwrap_or_default();
         // When a site returns, all its nodes seem to be up for some seconds. So only an answer ends a silence.
-        let seem_back = silences.keys().copied().filter(|&node| cluster.is_up(node));
-        let seem_back: BTreeSet<NodeId> = seem_back.collect();
-        let back = BTreeMap::from_iter(cluster.poll(seem_back.clone(), &AskLife).await);
+        let seem_back = BTreeSet::from_iter(silences.nodes().into_iter().filter(|&node| cluster.is_up(node)));
+        let back = join_all(seem_back.iter().map(|&node| if_it_answers(&cluster, node))).await;
         let is_back =
-            |node| seem_back.contains(node) && (back.contains_key(node) || !rule("only_an_answer_ends_a_silence"));
-        let ended: Vec<NodeId> = seem_back.iter().filter(|node| is_back(*node)).copied().collect();
-        silences.retain(|node, _| layout.node(*node).is_some() && !ended.contains(node));
+            |node| seem_back.contains(&node) && (back.contains(&Some(node)) || !rule("only_an_answer_ends_a_silence"));
+        silences.retain(|node| layout.node(node).is_some() && !is_back(node));
 
-        let is_silent = |node: &NodeId| !cluster.is_up(*node) || silences.contains_key(node);
-        let silent: BTreeSet<NodeId> = layout.nodes.iter().map(|node| node.id).filter(is_silent).collect();
-        let away = sites_away(&layout, &silent);
-        if layout.voter(cluster.id()).is_none() || !are_one_fault(&layout, &away) {
-            continue;
-        }
-        let (mut dead, mut missed) = (Vec::new(), Vec::new());
-        for LayoutNode { id, site, .. } in layout.nodes.iter().filter(|node| silent.contains(&node.id)) {
-            let step = if silences.contains_key(id) { tick } else { Duration::ZERO };
-            let silence = silences.entry(*id).or_default();
-            silence.in_all += step;
-            let is_due = if away.contains(site) {
-                silence.with_its_site += step;
-                silence.with_its_site >= site_limit
-            } else {
-                (silence.alone, silence.with_its_site) = (silence.alone + step, Duration::ZERO);
-                (if rule("absence_of_a_site_pauses_its_nodes") { silence.alone } else { silence.in_all }) >= node_limit
-            };
-            dead.extend((is_due || silence.in_all >= site_limit.saturating_add(node_limit)).then_some(*id));
-            let has_mates = layout.nodes.iter().any(|other| other.site == *site && other.id != *id);
-            let is_missed = (if has_mates { silence.alone } else { silence.in_all }) >= tuning.stand_in_after;
-            missed.extend((is_missed || silence.with_its_site >= tuning.stand_in_for_site_after).then_some(*id));
-        }
+        let mut silent = silences.nodes();
+        silent.extend(layout.nodes.iter().map(|node| node.id).filter(|&node| !cluster.is_up(node)));
+        // Any longer, and this process was stopped.
+        let waited = began.elapsed().min(tick + POLL_LIMIT);
+        let overdue = silences.advance(&cluster, &layout, &silent, waited).await;
+        let [dead, missed] = [Remedy::Replacement, Remedy::StandIns]
+            .map(|remedy| Vec::from_iter(overdue.iter().filter(|it| it.0 == remedy).map(|&(_, node)| node)));
         if let Some(dead) = confirmed(&cluster, &layout, dead).await {
             let outcome = replace(&cluster, layout.clone(), dead).await;
             replacing.note("a node has been dead for long, but cannot be replaced", outcome);
@@ -165,6 +141,15 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     }
 }
 
+async fn if_it_answers(cluster: &Arc<Cluster>, node: NodeId) -> Option<NodeId> {
+    let until_away = async {
+        while !cluster.peers.is_away(node) {
+            sleep(POLL_PAUSE).await;
+        }
+    };
+    tokio::select! { biased; answers = cluster.poll([node], &AskLife) => answers.first().map(|_| node), () = until_away => None }
+}
+
 /// Logs an error unless the one before was of the same kind.
 #[derive(Default)]
 struct Complaint(Option<Discriminant<Error>>);
@@ -177,18 +162,6 @@ impl Complaint {
             tracing::warn!("{what}: {error}");
         }
     }
-}
-
-/// The sites of the layout in which no node answers.
-fn sites_away<'a>(layout: &'a Layout, silent: &BTreeSet<NodeId>) -> BTreeSet<&'a Site> {
-    let present: BTreeSet<_> = layout.nodes.iter().filter(|it| !silent.contains(&it.id)).map(|it| &it.site).collect();
-    layout.nodes.iter().map(|node| &node.site).filter(|site| !present.contains(site)).collect()
-}
-
-/// Whether that is at most one site, or sites that were said to fail together.
-fn are_one_fault(layout: &Layout, away: &BTreeSet<&Site>) -> bool {
-    let are_named = |a, b| layout.fail_together.contains(&site_pair(a, b)) && rule("named_sites_are_one_fault");
-    away.iter().all(|a| away.iter().all(|b| a == b || are_named(a, b))) || !rule("replace_with_one_site_away")
 }
 
 /// Has this node treated as a silent one while its disk hangs.

@@ -17,8 +17,9 @@ impl Cluster {
         let is_in_force =
             || self.layout().is_some_and(|it| it.node(self.id()).is_none_or(|own| own.capacity == weight));
         if !is_in_force() {
-            // A partition that had one silent replica, and was given a second, would have no quorum.
-            if let Some(silent) = base.nodes.iter().find(|node| !self.is_up(node.id)) {
+            // A partition that had one silent replica, and was given a second, would have no quorum. An absent node gets
+            // stand-ins in its new places.
+            if let Some(silent) = base.nodes.iter().find(|node| !self.is_up(node.id) && !base.has_given_up(node.id)) {
                 return Err(Error::Refused(format!("node {:?} in {} does not answer", silent.id, silent.site)));
             }
             let mut nodes = base.nodes.clone();

@@ -159,7 +159,9 @@ impl Cluster {
         let layout = self.layout().unwrap_or_default();
         let is_lost = |voter: &&LayoutVoter| self.published_life(voter.node).is_some_and(|life| life != voter.life);
         let lost: Vec<NodeId> = layout.voters.iter().filter(is_lost).map(|voter| voter.node).collect();
-        if layout.voters(&[]).is_quorum(|node| self.is_up(node) && !lost.contains(&node)) { Vec::new() } else { lost }
+        let (voters, votes) = (layout.voters(&[]), |node| self.is_up(node) && !lost.contains(&node));
+        let mends_itself = |&node: &NodeId| self.is_up(node) && voters.suffice_for_rebirth(node, votes);
+        if voters.is_quorum(votes) || lost.iter().any(mends_itself) { Vec::new() } else { lost }
     }
 
     /// The step that gives this node its vote back, if the layout names it as a voter in another life.
@@ -170,9 +172,13 @@ impl Cluster {
             .then(|| Step::MoveProgressStep(MoveProgressStep { reborn: vec![reborn], ..MoveProgressStep::default() })))
     }
 
-    /// Gives a planned layout its voters: nodes that answer before those that do not, and otherwise as before.
+    /// Gives a planned layout its voters: nodes that answer before those that do not, and otherwise as before. An absent
+    /// node may answer and yet be unable to save a vote, so it is chosen only if its site has no other.
     pub(super) async fn appoint_voters(self: &Arc<Self>, layout: Layout) -> Result<Step> {
-        let nodes = layout.nodes.clone();
+        let is_out = |node: &LayoutNode| layout.has_given_up(node.id) && mutation::rule("absent_node_is_no_voter");
+        let (mut absent, mut nodes): (Vec<_>, Vec<_>) = layout.nodes.iter().cloned().partition(is_out);
+        absent.retain(|node| nodes.iter().all(|other| other.site != node.site));
+        nodes.extend(absent);
         self.appoint_voters_among(layout, &nodes).await
     }
 

@@ -72,6 +72,17 @@ impl Voters {
         2 * self.absent_sites(voted).len() < self.0.len()
     }
 
+    /// Whether those that have `voted` share a voter with every quorum. Half of an even number of sites do.
+    pub fn meet_every_quorum(&self, voted: impl Fn(NodeId) -> bool) -> bool {
+        !self.is_quorum(|node| !voted(node))
+    }
+
+    /// Whether they may decide together with a voter that had lost its vote before it `proposed`. That one only breaks the
+    /// tie: the other half cannot do the same, since it would need the lost vote.
+    pub fn suffice_for_rebirth(&self, proposed: NodeId, voted: impl Fn(NodeId) -> bool) -> bool {
+        self.meet_every_quorum(&voted) && self.is_quorum(|node| node == proposed || voted(node))
+    }
+
     /// Picks who should vote: three nodes of each site that has as many, and otherwise one. The `preferred`
     /// come first.
     pub fn choose<K: Ord>(nodes: &[LayoutNode], preferred: impl Fn(NodeId) -> K) -> Self {

@@ -92,6 +92,11 @@ impl Layout {
         absent
     }
 
+    /// Whether others stand in for the node, or have taken its places for good.
+    pub fn has_given_up(&self, node: NodeId) -> bool {
+        self.placements.iter().any(|it| it.is_absent(node)) || self.retired.iter().any(|it| it.node.id == node)
+    }
+
     /// The next version, in which stand-ins have taken the places of the `silent` nodes. `None` if none could be found.
     pub fn relieve(&self, silent: &[NodeId], offers: &BTreeMap<NodeId, Offer>, entry_bytes: u64) -> Option<Self> {
         let mut next = self.next_version();

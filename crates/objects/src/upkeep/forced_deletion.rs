@@ -94,7 +94,7 @@ impl Objects {
         for Order { doomed, worker } in self.all_cached() {
             let Some(worker) = worker.filter(|_| rule("forced_deletions_are_resumed")) else { continue };
             let partition = PartitionId::of(doomed.register_name().as_bytes(), self.cluster.partitions());
-            if worker == self.cluster.id() || (!self.cluster.is_up(worker) && self.is_housekeeper_of(partition)) {
+            if worker == self.cluster.id() || (!self.cluster.is_at_work(worker) && self.is_housekeeper_of(partition)) {
                 self.work_on_order(doomed);
             }
         }

@@ -107,12 +107,7 @@ impl Objects {
     }
 
     pub(crate) fn is_housekeeper_of(&self, partition: PartitionId) -> bool {
-        let me = self.cluster.id();
-        let housekeeper = self.cluster.layout().and_then(|layout| {
-            let replicas = layout.placement(partition)?.replicas;
-            replicas.into_iter().find(|&node| node == me || self.cluster.is_up(node))
-        });
-        housekeeper == Some(me)
+        self.cluster.keeps_house_in(partition)
     }
 
     /// Applies new lifecycle rules in the background, without waiting for the bucket's hour.

@@ -117,7 +117,7 @@ impl Objects {
     pub(crate) fn resume_moves(self: &Arc<Self>) {
         for bucket in self.moving_buckets() {
             let Some(Move { mover, .. }) = bucket.moving else { continue };
-            let is_abandoned = || !self.cluster.is_up(mover) && self.is_housekeeper(&bucket);
+            let is_abandoned = || !self.cluster.is_at_work(mover) && self.is_housekeeper(&bucket);
             if (mover == self.cluster.id() || is_abandoned()) && rule("moves_are_resumed") {
                 self.work_on_move(bucket);
             }

@@ -25,10 +25,13 @@ use super::{
 use crate::{
     Table,
     replica::{
-        calls::{Accept, Prepare},
+        calls::{Accept, Prepare, Range},
         registers,
     },
 };
+
+/// A page of so many registers has at most 16 kB, and one more value.
+const LISTED_AT_ONCE: u32 = 64;
 
 /// A register's value, and the ballot that chose it. A later choice has a ballot of a later round.
 #[derive(Clone, Debug)]
@@ -53,6 +56,23 @@ pub struct Changed {
 }
 
 impl Table {
+    /// One page of a partition's registers, and where the next begins. Each is named with every round that a quorum has
+    /// accepted, so none has a chosen value that is later than all of those.
+    pub async fn rounds_of_registers(
+        self: &Arc<Self>,
+        partition: PartitionId,
+        from: Bytes,
+    ) -> Result<(Vec<(Bytes, u64)>, Option<Bytes>)> {
+        let prefix = Bytes::from_static(&[Kind::REGISTER.0]);
+        let range = Range { prefix, from, delimiter: None, limit: LISTED_AT_ONCE, seal: None };
+        let votes = self.gather(partition, Fanout::Nearest, || range.clone()).await?;
+        let rounds = votes
+            .answers()
+            .flat_map(|page| &page.rows)
+            .map(|row| (row.suffix.clone(), Ballot::stored_as(row.stamp).round));
+        Ok((rounds.collect(), votes.answers().filter_map(|page| page.cut.clone()).min()))
+    }
+
     /// Replaces a register's value by what `change` makes of it, or leaves it if that is `None`. `change` may run several
     /// times, and may be shown its own earlier result.
     pub async fn agree_on(

@@ -29,9 +29,10 @@ use crate::{
     replica::{State, Txn, calls::PartitionEpoch},
 };
 
-/// How long a node prunes before it asks whether a quorum waits for it, and how long it waits for the answer. Both
-/// together are well within the time for which a request retries.
+/// How long a node waits for another replica to say that it counts, and how long it prunes before it asks. Twice both are
+/// well within the time for which a request retries.
 const PATIENCE: Duration = Duration::from_secs(2);
+const PAUSE: Duration = Duration::from_millis(500);
 
 /// A partition, and the peers that can be its sources.
 type Sourced<'a> = (PartitionEpoch, &'a [(NodeId, ReplicaStatus)]);
@@ -70,12 +71,26 @@ impl Table {
     /// Those of these partitions that have a quorum without this node and its stand-in: both other replicas say that they
     /// count.
     pub async fn with_quorum_of_others(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
-        let others = |placement: &Placement| {
-            let is_other = |&node: &NodeId| placement.stands_in_for(node).unwrap_or(node) != self.peers.id();
-            placement.replicas.into_iter().filter(is_other).collect()
+        let found = self.others_that_count(partitions).await;
+        found.into_iter().filter(|(_, others)| are_two_sound(others)).map(|(partition, _)| partition).collect()
+    }
+
+    /// Each replica is asked by itself, so that a silent one hides no other's answer.
+    async fn others_that_count(
+        self: &Arc<Self>,
+        partitions: &BTreeSet<PartitionId>,
+    ) -> BTreeMap<PartitionId, Vec<(NodeId, ReplicaStatus)>> {
+        let ask = |place: usize| {
+            let other = move |placement: &Placement| {
+                Vec::from_iter((placement.regulars()[place] != self.peers.id()).then_some(placement.replicas[place]))
+            };
+            self.sources_among(partitions, other, PATIENCE)
         };
-        let found = self.sources_among(partitions, others, PATIENCE).await;
-        found.iter().filter(|(_, sources)| are_two_sound(sources)).map(|(it, _)| it.partition).collect()
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for (PartitionEpoch { partition, .. }, sources) in join_all([0, 1, 2].map(ask)).await.into_iter().flatten() {
+            found.entry(partition).or_default().extend(sources);
+        }
+        found
     }
 
     /// Leaves out the partitions whose `candidates` take longer than `limit`.
@@ -100,10 +115,11 @@ impl Table {
     /// The others wait for the next attempt, so that they need not start from nothing.
     pub(super) async fn prune(self: &Arc<Self>, partitions: Vec<Sourced<'_>>) -> BTreeMap<PartitionId, bool> {
         let all = BTreeSet::from_iter(partitions.iter().map(|(it, _)| it.partition));
+        let mut suspected = BTreeSet::new();
         let until_awaited = async {
             loop {
-                sleep(PATIENCE).await;
-                let awaited = self.awaiting_this_node(&all).await;
+                sleep(PAUSE).await;
+                let awaited = self.awaiting_this_node(&all, &mut suspected).await;
                 if !awaited.is_empty() {
                     return awaited;
                 }
@@ -112,15 +128,34 @@ impl Table {
         let mode = if rule("returning_node_fetches_after_it_votes") { Mode::Prune } else { Mode::Mirror };
         let (pruned, awaited) = tokio::select! {
             biased;
-            pruned = self.mirror(partitions, mode) => (pruned.clone(), self.awaiting_this_node(&(&all - &pruned)).await),
+            pruned = self.mirror(partitions, mode) => {
+                (pruned.clone(), self.awaiting_this_node(&(&all - &pruned), &mut suspected).await)
+            }
             awaited = until_awaited => (BTreeSet::new(), awaited),
         };
         pruned.union(&awaited).map(|partition| (*partition, pruned.contains(partition))).collect()
     }
 
-    async fn awaiting_this_node(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
-        let awaiting = partitions - &self.with_quorum_of_others(partitions).await;
-        awaiting.into_iter().filter(|_| rule("awaited_node_votes_at_once")).collect()
+    /// Those of the partitions in which this node's vote would complete a quorum, by two looks in a row: a cut of its own
+    /// line may fall between the two answers of one. `suspected` has what the last look found.
+    async fn awaiting_this_node(
+        self: &Arc<Self>,
+        partitions: &BTreeSet<PartitionId>,
+        suspected: &mut BTreeSet<PartitionId>,
+    ) -> BTreeSet<PartitionId> {
+        loop {
+            let mut found = self.others_that_count(partitions).await;
+            found.retain(|_, others| {
+                !are_two_sound(others)
+                    && (!others.is_empty() || !rule("node_that_hears_nobody_is_not_awaited"))
+                    && rule("awaited_node_votes_at_once")
+            });
+            let before = std::mem::replace(suspected, found.into_keys().collect());
+            if suspected.is_empty() || !suspected.is_disjoint(&before) {
+                return &before & suspected;
+            }
+            sleep(PAUSE).await;
+        }
     }
 
     /// Pulls from the first source of each partition. It drops nothing unless two sound ones have the whole history.

@@ -119,7 +119,7 @@ pub fn successor(name: &[u8]) -> Bytes {
 }
 
 /// The first name after all that start with `prefix`, which must hold a byte below 0xff.
-pub(crate) fn prefix_end(prefix: &[u8]) -> Bytes {
+pub fn prefix_end(prefix: &[u8]) -> Bytes {
     let mut end = prefix.to_vec();
     while let Some(last) = end.pop() {
         if last < u8::MAX {

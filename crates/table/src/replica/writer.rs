@@ -276,9 +276,9 @@ impl Txn {
         self.counts = true;
     }
 
-    /// Writes a row about another node's log position. If that advanced this node's own, two idle nodes would never
-    /// rest.
-    pub(crate) fn note(&mut self, key: Bytes, value: Bytes) {
+    /// Writes a row that no vote rests on, such as another node's log position. If that advanced this node's own, two idle
+    /// nodes would never rest.
+    pub fn note(&mut self, key: Bytes, value: Bytes) {
         self.batch.rows.push((key, Some(value)));
     }
 

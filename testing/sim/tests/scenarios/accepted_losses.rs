@@ -8,7 +8,7 @@ use cobble_sim::{Calls, Setup, World, needs_rule};
 
 use crate::damage::lose_entry;
 use crate::staging::{
-    SEVERAL_COLLECTIONS, accept_loss, collecting, outsider, put_unknown_to, recover, stop_anti_entropy, until_purged,
+    SEVERAL_COLLECTIONS, accept_loss, collecting, put_unknown_to, recover, stop_anti_entropy, until_purged,
 };
 
 fn one_partition() -> Setup {
@@ -231,15 +231,16 @@ fn a_learner_that_lost_its_place_after_a_loss_needs_two_sources_when_it_gets_ano
 #[test]
 fn an_empty_disk_refills_although_too_few_sites_are_left_to_give_its_vote_back() {
     needs_rule("refill_needs_no_vote", || {
-        Setup { sites: 4, ..one_partition() }.run(async |w| {
-            let ([a, b, _], fourth) = (w.replicas("k"), outsider(w, "k"));
+        Setup { sites: 4, nodes_per_site: 3, ..one_partition() }.run(async |w| {
+            let [a, b, c] = w.replicas("k");
             w.put(a, "k").await.unwrap();
             w.converge().await;
-            [a, fourth].into_iter().for_each(|node| w.wipe(node));
+            let is_struck = |&node: &NodeId| [b, c].iter().all(|&it| w.site_of(it) != w.site_of(node));
+            w.nodes().into_iter().filter(is_struck).for_each(|node| w.wipe(node));
             w.heal().await;
             w.wait(60).await;
             assert!(w.held(a, "k").await.is_some());
-            assert_eq!(w.cluster(b).lost_votes().len(), 2);
+            assert_eq!(w.cluster(b).lost_votes().len(), 6);
 
             assert_eq!(accept_loss(w, b, true).await.unwrap(), []);
             assert_eq!(w.cluster(b).lost_votes(), []);

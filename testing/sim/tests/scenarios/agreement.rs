@@ -191,7 +191,7 @@ fn a_voter_that_was_appointed_while_away_can_help_an_empty_disk_back() {
 fn a_voter_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time() {
     needs_rule("nothing_synced_proves_nothing", || {
         for seed in 0..4 {
-            Setup { seed, partitions: 1, ..sites(4) }.run(async |w| {
+            Setup { seed, partitions: 1, ..sites(5) }.run(async |w| {
                 // Nobody compares entries with it, so it hears what the others remember only when it starts.
                 let ([replica, ..], idle) = (w.replicas("k"), outsider(w, "k"));
                 w.wipe(idle);
@@ -202,6 +202,8 @@ fn a_voter_whose_empty_disk_was_also_full_does_not_lose_its_vote_a_second_time()
                 w.recover().await;
                 w.wait(10).await;
 
+                let fifth = w.nodes_except(&[&w.replicas("k")[..], &[idle]].concat())[0];
+                let _every_vote_is_needed = w.net().lose(Calls::named("RequestVote").to(fifth));
                 w.crash(idle);
                 w.wipe(replica);
                 w.heal().await;

@@ -1,7 +1,7 @@
 //! The layout changes while others stand in for a node.
 
 use cobble_model::quorum::is_quorum;
-use cobble_sim::{Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 
 use super::{
     SMALL, blocks_on, noise,
@@ -46,6 +46,27 @@ fn a_change_that_would_take_a_quorum_away_is_refused_until_the_node_is_back() {
             w.wait(10).await;
             w.apply_layout(through).await.unwrap();
             assert_quorums(w);
+        })
+    });
+}
+
+#[test]
+fn nor_does_a_node_that_refills_count_as_a_vote() {
+    needs_rule("version_counts_only_nodes_that_vote", || {
+        Setup { partitions: 16, nodes_per_site: 1, ..prompt(5) }.run(async |w| {
+            let [through, refilling, dead, ref leavers @ ..] = w.nodes()[..] else { unreachable!() };
+            w.crash(dead);
+            is_relieved(w, dead).await;
+            let refill = w.net().hold(Calls::named("Open").from(refilling));
+            w.wipe(refilling);
+            w.restart(refilling).await;
+            w.wait(20).await;
+            let refusal = w.remove(through, leavers).await.unwrap_err();
+            assert!(refusal.to_string().contains("is refilling"), "{refusal}");
+            refill.release();
+            w.until("it has refilled", async || w.cluster(refilling).not_counting().is_empty()).await;
+            w.apply_layout(through).await.unwrap();
+            w.put(through, "k").await.unwrap();
         })
     });
 }

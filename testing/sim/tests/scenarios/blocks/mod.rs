@@ -13,6 +13,7 @@ mod placing;
 mod resyncing;
 mod returns;
 mod safety;
+mod second_failures;
 mod stand_ins;
 mod strays;
 

@@ -103,6 +103,27 @@ fn one_that_cannot_even_compare_starts_from_nothing_as_soon_as_a_quorum_needs_it
 }
 
 #[test]
+fn one_whose_own_line_drops_while_it_compares_keeps_its_entries_but_not_what_was_deleted() {
+    needs_rule("node_that_hears_nobody_is_not_awaited", || {
+        with_one_absent(async |w, [away, b, c]| {
+            let pruning = w.net().hold(Calls::named("Descend").from(away));
+            return_after(w, away, async || w.delete(b, "k").await.unwrap()).await;
+            pruning.catches(1).await;
+            w.isolate(&[away]);
+            w.wait(7).await;
+            assert!(w.entries(away, w.key("k").partition).await.len() > 550);
+            let before = bytes_of(w, "Fetch");
+            pruning.release();
+            w.net().heal();
+            w.settle().await;
+            assert!(bytes_of(w, "Fetch") - before < 10_000);
+            w.crash(c);
+            assert_eq!(w.get(away, "k").await.unwrap(), None);
+        })
+    });
+}
+
+#[test]
 fn a_node_does_not_take_its_place_back_while_another_replica_refills() {
     needs_rule("return_waits_for_the_other_replicas", || {
         with_one_absent(async |w, [away, _, c]| {

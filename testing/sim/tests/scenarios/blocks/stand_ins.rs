@@ -11,7 +11,7 @@ use futures::future::{join_all, try_join_all};
 use super::{SMALL, Stored, copies, delete, noise, store};
 use crate::staging::SEVERAL_COLLECTIONS;
 
-const DELAY: u64 = 30;
+pub(super) const DELAY: u64 = 30;
 
 pub(super) fn prompt(sites: usize) -> Setup {
     let [stand_in_after, stand_in_for_site_after, collection_delay] = [DELAY, 4 * DELAY, 5].map(Duration::from_secs);
@@ -33,7 +33,7 @@ pub(super) fn bytes_of(w: &World, call: &str) -> u64 {
     w.net().traffic(|_, _, name| name == call).bytes
 }
 
-async fn large(w: &World, through: NodeId, key: &str) -> Stored {
+pub(super) async fn large(w: &World, through: NodeId, key: &str) -> Stored {
     store(w, through, key, noise(w, 24, SMALL)).await
 }
 

@@ -1,0 +1,186 @@
+//! Timing how long nodes have been silent.
+//!
+//! Invariant: only time in which this node ran is counted, so no step of a clock makes a node overdue.
+//!
+//! The timers are kept twice. One set begins with this process, and has seen every return. The other is saved, so that it
+//! runs out although the node restarts every night. It may have missed a return, so most sites must agree with it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cobble_model::{Layout, LayoutNode, NodeId, Site, layout::site_pair, mutation::rule, record};
+use cobble_peers::rpc::{Call, Router};
+use cobble_table::replica::rows::{self, Keyspace};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::POLL_LIMIT;
+use crate::{Cluster, Tuning};
+
+record!(const SAVED: Timers = "silences of nodes");
+/// In [`Keyspace::Disk`]. No earlier release reads this row, so it waits for no format.
+const ROW: &[u8] = b"silences";
+
+/// For how long a node has not answered.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Silence {
+    /// While others in its site did. The site's absence only pauses this, or a site that flaps would keep a dead node.
+    alone: Duration,
+    /// Since its whole site last fell silent.
+    with_its_site: Duration,
+    in_all: Duration,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Remedy {
+    StandIns,
+    Replacement,
+}
+
+/// Each remedy has timers of its own, since they stand still at different times.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct Timers(BTreeMap<(Remedy, NodeId), Silence>);
+
+pub(super) type Overdue = BTreeSet<(Remedy, NodeId)>;
+
+/// Asks whose saved timers have run out. Release 0.4 does not answer.
+#[derive(Serialize, Deserialize)]
+struct AskOverdue;
+
+impl Call for AskOverdue {
+    const ID: u8 = 206;
+    type Reply = Overdue;
+}
+
+pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, _, AskOverdue| async move { Ok(cluster.layouts.overdue.lock().clone()) });
+}
+
+impl Silence {
+    fn is_too_long(&self, remedy: Remedy, tuning: &Tuning, is_site_away: bool, has_mates: bool) -> bool {
+        let (node_limit, site_limit) = (tuning.replace_node_after, tuning.replace_site_after);
+        match remedy {
+            Remedy::StandIns => {
+                (if has_mates { self.alone } else { self.in_all }) >= tuning.stand_in_after
+                    || self.with_its_site >= tuning.stand_in_for_site_after
+            }
+            Remedy::Replacement if self.in_all >= site_limit.saturating_add(node_limit) => true,
+            Remedy::Replacement if is_site_away => self.with_its_site >= site_limit,
+            Remedy::Replacement => {
+                (if rule("absence_of_a_site_pauses_its_nodes") { self.alone } else { self.in_all }) >= node_limit
+            }
+        }
+    }
+}
+
+impl Timers {
+    fn advance(&mut self, tuning: &Tuning, layout: &Layout, silent: &BTreeSet<NodeId>, waited: Duration) -> Overdue {
+        let (away, mut overdue) = (sites_away(layout, silent), Overdue::new());
+        let mut unrelieved = away.clone();
+        unrelieved.retain(|site| !(has_stand_ins(layout, site) && rule("site_with_stand_ins_is_no_second_fault")));
+        for (remedy, faults) in [(Remedy::StandIns, &unrelieved), (Remedy::Replacement, &away)] {
+            if !are_one_fault(layout, faults) {
+                continue;
+            }
+            for LayoutNode { id, site, .. } in layout.nodes.iter().filter(|node| silent.contains(&node.id)) {
+                let step = if self.0.contains_key(&(remedy, *id)) { waited } else { Duration::ZERO };
+                let silence = self.0.entry((remedy, *id)).or_default();
+                silence.in_all += step;
+                if away.contains(site) {
+                    silence.with_its_site += step;
+                } else {
+                    (silence.alone, silence.with_its_site) = (silence.alone + step, Duration::ZERO);
+                }
+                let has_mates = layout.nodes.iter().any(|other| other.site == *site && other.id != *id);
+                let is_overdue = silence.is_too_long(remedy, tuning, away.contains(site), has_mates);
+                overdue.extend(is_overdue.then_some((remedy, *id)));
+            }
+        }
+        overdue
+    }
+}
+
+pub(super) struct Silences {
+    since_the_start: Timers,
+    lasting: Timers,
+    saved: Timers,
+}
+
+impl Silences {
+    /// What cannot be read only costs time.
+    pub(super) async fn load(cluster: &Cluster) -> Self {
+        let saved = rows::get(&*cluster.host.store, Keyspace::Disk.key(&[ROW]), SAVED).await.ok().flatten();
+        let saved = saved.filter(|_| rule("silences_outlast_restarts")).unwrap_or_default();
+        Self { since_the_start: Timers::default(), lasting: saved.clone(), saved }
+    }
+
+    pub(super) fn nodes(&self) -> BTreeSet<NodeId> {
+        self.lasting.0.keys().map(|&(_, node)| node).collect()
+    }
+
+    pub(super) fn retain(&mut self, is_silent: impl Fn(NodeId) -> bool) {
+        for timers in [&mut self.since_the_start, &mut self.lasting] {
+            timers.0.retain(|&(_, node), _| is_silent(node));
+        }
+    }
+
+    /// Counts the time that it has `waited`, and returns what this node is to propose.
+    pub(super) async fn advance(
+        &mut self,
+        cluster: &Arc<Cluster>,
+        layout: &Layout,
+        silent: &BTreeSet<NodeId>,
+        waited: Duration,
+    ) -> Overdue {
+        let [mut overdue, lasting] = [&mut self.since_the_start, &mut self.lasting]
+            .map(|timers| timers.advance(&cluster.settings.tuning, layout, silent, waited));
+        let doubtful = &lasting - &overdue;
+        *cluster.layouts.overdue.lock() = lasting;
+        self.save(cluster).await;
+        if layout.voter(cluster.id()).is_none() {
+            return Overdue::new();
+        }
+        if !doubtful.is_empty() {
+            let voters = layout.voters(&[]);
+            let answers = BTreeMap::from_iter(cluster.poll(voters.nodes(), &AskOverdue).await);
+            let is_agreed = |due: &_| voters.is_quorum(|by| answers.get(&by).is_some_and(|it| it.contains(due)));
+            overdue
+                .extend(doubtful.into_iter().filter(|due| is_agreed(due) || !rule("saved_silence_needs_most_sites")));
+        }
+        overdue
+    }
+
+    /// With a disk that is full or hangs, the timers go on in memory.
+    async fn save(&mut self, cluster: &Cluster) {
+        if self.saved == self.lasting || cluster.host.store.is_failing() {
+            return;
+        }
+        let row = SAVED.encode(&self.lasting);
+        let saving = cluster.table.replica.update(Vec::new(), |txn| txn.note(Keyspace::Disk.key(&[ROW]), row));
+        if let Ok(Ok(())) = timeout(POLL_LIMIT, saving).await {
+            self.saved = self.lasting.clone();
+        }
+    }
+}
+
+/// The sites of the layout in which no node answers.
+pub(super) fn sites_away<'a>(layout: &'a Layout, silent: &BTreeSet<NodeId>) -> BTreeSet<&'a Site> {
+    let present: BTreeSet<_> = layout.nodes.iter().filter(|it| !silent.contains(&it.id)).map(|it| &it.site).collect();
+    layout.nodes.iter().map(|node| &node.site).filter(|site| !present.contains(site)).collect()
+}
+
+/// Whether others stand in for the site: for some node, and for each that has a place.
+fn has_stand_ins(layout: &Layout, site: &Site) -> bool {
+    let nodes = layout.nodes.iter().filter(|node| node.site == *site).map(|node| node.id);
+    let (absent, others): (BTreeSet<_>, BTreeSet<_>) = nodes.partition(|&node| layout.has_given_up(node));
+    !absent.is_empty() && layout.placements.iter().flat_map(|it| &it.replicas).all(|node| !others.contains(node))
+}
+
+/// Whether that is at most one site, or sites that were said to fail together.
+pub(super) fn are_one_fault(layout: &Layout, away: &BTreeSet<&Site>) -> bool {
+    let are_named = |a, b| layout.fail_together.contains(&site_pair(a, b)) && rule("named_sites_are_one_fault");
+    away.iter().all(|a| away.iter().all(|b| a == b || are_named(a, b))) || !rule("replace_with_one_site_away")
+}
