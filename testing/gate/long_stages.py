@@ -18,6 +18,7 @@ MIXES = (
     *("--swaps", "--shards --swaps", "--shards --versions", "--swaps --small-limits"),
     *("--locks", "--shards --locks"),
     *("--interruptions", "--shards --interruptions"),
+    *("--deaths", "--absence"),
 )
 
 

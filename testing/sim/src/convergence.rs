@@ -53,7 +53,7 @@ impl World {
     }
 
     /// Waits until every node counts in all its partitions again, and every block that is referenced now has three
-    /// intact copies or is no longer needed. All nodes must be running.
+    /// intact copies or is no longer needed. All nodes must be running. The stand-in of one that is set aside may lack blocks.
     pub async fn recover(&self) {
         self.recover_while(false).await;
     }
@@ -70,7 +70,11 @@ impl World {
         for partition in (0..self.setup().partitions).map(PartitionId) {
             let referenced = self.live_references(partition).await;
             let is_mended = async || {
-                let replicas = self.layout().placements[usize::from(partition.0)].replicas;
+                let placement = self.layout().placements[usize::from(partition.0)].clone();
+                let stays = |node| placement.stands_in_for(node).is_some_and(|absent| !self.nodes().contains(&absent));
+                let mut replicas = placement.replicas.to_vec();
+                replicas
+                    .retain(|&node| self.nodes().contains(&node) && !(placement.defers_blocks(node) && stays(node)));
                 let still_live = self.live_references(partition).await;
                 for (key, claim) in referenced.keys().filter_map(|key| still_live.get_key_value(key)) {
                     let hash = Reference::hash_of(key).expect("a reference");
@@ -107,7 +111,7 @@ impl World {
 
     async fn live_references(&self, partition: PartitionId) -> BTreeMap<Key, Option<Claim>> {
         let mut references = BTreeMap::new();
-        for node in self.layout().placements[usize::from(partition.0)].voters() {
+        for node in self.layout().placements[usize::from(partition.0)].voters().filter(|it| self.nodes().contains(it)) {
             let entries = self.entries(node, partition).await.into_iter();
             for (key, entry) in entries.filter(|(key, _)| key.kind() == Kind::REFERENCE) {
                 if let Some(content) = entry.content {

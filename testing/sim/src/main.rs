@@ -54,6 +54,9 @@ struct Options {
     /// Has a node die before each bout of faults
     #[arg(long, global = true)]
     deaths: bool,
+    /// Has a node dead, with stand-ins, during all faults. A third of the clusters have four sites of one node
+    #[arg(long, global = true, conflicts_with = "deaths")]
+    absence: bool,
 }
 
 #[derive(Subcommand)]
@@ -97,6 +100,7 @@ fn main() -> anyhow::Result<ExitCode> {
         locks,
         small_limits,
         deaths,
+        absence,
     } = Options::parse();
     let mix = match (moves, expiries) {
         (true, _) => &Mix::MOVES,
@@ -112,6 +116,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let mix = &if locks { mix.with_locks() } else { mix.clone() };
     let mix = &if small_limits { mix.with_small_limits() } else { mix.clone() };
     let mix = &if deaths { mix.with_deaths() } else { mix.clone() };
+    let mix = &if absence { mix.with_an_absence() } else { mix.clone() };
     match command {
         Command::Run { seeds, first, threads, only_edits, strict } => {
             rayon::ThreadPoolBuilder::new().num_threads(threads).build_global()?;

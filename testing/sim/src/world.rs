@@ -41,6 +41,7 @@ struct Machine {
     /// Set once the process has started up.
     cluster: Option<Arc<Cluster>>,
     objects: Option<Arc<Objects>>,
+    is_set_aside: bool,
 }
 
 /// A handle on one run. Nodes are numbered in the order of their making, and an id's debug form shows that number.
@@ -123,6 +124,7 @@ impl World {
                 process: None,
                 cluster: None,
                 objects: None,
+                is_set_aside: false,
             },
         );
         id
@@ -192,7 +194,19 @@ impl World {
     }
 
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.machines.lock().keys().copied().collect()
+        self.machines.lock().iter().filter(|(_, machine)| !machine.is_set_aside).map(|(&node, _)| node).collect()
+    }
+
+    /// Crashes the node and leaves it out of [`Self::nodes`], so that nothing starts it or waits for it.
+    pub(crate) fn set_aside(&self, node: NodeId) {
+        self.crash(node);
+        self.machine(node, |machine| machine.is_set_aside = true);
+    }
+
+    pub(crate) async fn bring_back(&self, node: NodeId) {
+        if self.machine(node, |machine| std::mem::take(&mut machine.is_set_aside)) {
+            self.restart(node).await;
+        }
     }
 
     pub fn nodes_except(&self, excepted: &[NodeId]) -> Vec<NodeId> {

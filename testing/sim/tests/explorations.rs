@@ -105,6 +105,13 @@ fn the_first_seeds_with_a_dead_node_besides_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_that_begin_with_stand_ins_keep_every_promise_and_come_to_rest() {
+    let mix = explore::Mix::BROAD.with_an_absence();
+    let report = sum_of((0..8).into_par_iter().map(|seed| explore::run_in(&mix, seed)));
+    assert!(report.promised_requests > 0 && report.branches.contains_key("return_is_proposed"), "{report}");
+}
+
+#[test]
 fn the_first_seeds_with_small_limits_keep_every_promise() {
     use explore::Mix;
     let mixes = [Mix::BROAD.with_swaps(), Mix::DAMAGE, Mix::EXPIRIES, Mix::VERSIONS, Mix::MOVING_VERSIONS];

@@ -118,6 +118,8 @@ pub struct Weather<'a> {
     backups: RefCell<BTreeMap<NodeId, Vec<Image>>>,
     rush_ends: Cell<Duration>,
     is_over: Cell<bool>,
+    /// The node that is dead from the start.
+    pub absent: Cell<Option<NodeId>>,
     counts: RefCell<BTreeMap<String, u64>>,
 }
 
@@ -143,6 +145,7 @@ impl<'a> Weather<'a> {
             backups: <_>::default(),
             rush_ends: <_>::default(),
             is_over: <_>::default(),
+            absent: <_>::default(),
             counts: <_>::default(),
         }
     }
@@ -150,7 +153,7 @@ impl<'a> Weather<'a> {
     /// Whether a request through `node` that began at `start` and ends now was owed a prompt success.
     pub fn is_promised(&self, node: NodeId, start: Duration) -> bool {
         let was_troubled = self.troubled_until.borrow().get(&self.world.site_of(node)).is_some_and(|&end| end >= start);
-        !self.is_storm && !was_troubled
+        !self.is_storm && !was_troubled && self.absent.get() != Some(node)
     }
 
     pub fn has_had_wrong_clocks(&self) -> bool {
@@ -206,8 +209,14 @@ impl<'a> Weather<'a> {
         self.troubled_until.borrow_mut().extend(site.map(|site| (self.world.site_name(site), until)));
     }
 
+    /// A node that was dead in all calm times has none.
+    fn backup_of(&self, node: NodeId, dice: &Dice) -> Image {
+        self.backups.borrow().get(&node).map(|backups| dice.pick(backups)).unwrap_or_default()
+    }
+
     fn any_site(&self, dice: &Dice) -> usize {
-        dice.within(0..=self.world.setup().sites - 1)
+        let sites = Vec::from_iter((0..self.world.setup().sites).filter(|&site| !self.world.site(site).is_empty()));
+        sites[dice.within(0..=sites.len() - 1)]
     }
 
     async fn recover(&self) {
@@ -304,7 +313,7 @@ impl<'a> Weather<'a> {
                 join_all(nodes.into_iter().map(come_back)).await;
             }
             Fault::EmptyDisk | Fault::OldDisk => {
-                let backup = dice.pick(&self.backups.borrow()[&node]);
+                let backup = self.backup_of(node, dice);
                 world.restore(node, if matches!(fault, Fault::OldDisk) { backup } else { Image::default() });
                 a_while().await;
                 world.restart(node).await;
@@ -316,8 +325,7 @@ impl<'a> Weather<'a> {
             }
             Fault::BadValues => world.disk(node).tamper(|image| reach.spoil_values(dice, image)),
             Fault::LostRows => {
-                let earlier =
-                    if dice.chance(0.7) { dice.pick(&self.backups.borrow()[&node]) } else { Image::default() };
+                let earlier = if dice.chance(0.7) { self.backup_of(node, dice) } else { Image::default() };
                 world.disk(node).tamper(|image| reach.spoil_ranges(dice, image, &earlier));
                 a_while().await;
                 world.salvage(node, &earlier).await;

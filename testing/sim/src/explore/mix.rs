@@ -42,6 +42,8 @@ pub struct Mix {
     pub(super) has_small_limits: bool,
     /// Whether a node dies before each bout of faults, which begins once others stand in for it.
     pub(super) has_deaths: bool,
+    /// Whether a node is dead, with stand-ins, during all faults.
+    pub(super) has_absence: bool,
 }
 
 impl Mix {
@@ -70,6 +72,7 @@ impl Mix {
         has_locks: false,
         has_small_limits: false,
         has_deaths: false,
+        has_absence: false,
     };
 
     pub const DAMAGE: Self = Self { damages_rows: true, ..Self::BROAD };
@@ -108,11 +111,17 @@ impl Mix {
         has_interruptions: false,
         has_small_limits: false,
         has_deaths: false,
+        has_absence: false,
     };
 
     #[must_use]
     pub fn with_deaths(&self) -> Self {
         Self { has_deaths: true, has_ambush: false, ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn with_an_absence(&self) -> Self {
+        Self { has_absence: true, has_ambush: false, ..self.clone() }
     }
 
     /// The same, with conditional writes beside it.

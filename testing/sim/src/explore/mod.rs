@@ -6,11 +6,12 @@
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
 //! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries, damage or buckets that
-//! change their shards. Any of them can have conditional writes, interrupted work or [`deaths`] added, and its limits made small.
+//! change their shards. Any of them can have conditional writes, interrupted work, [`deaths`] or [`absences`] added, and its limits made small.
 //!
 //! A request that misses what it was owed fails the run only at its end, so that it hides no worse failure. A few
 //! [`KnownFailure`]s are only reported.
 
+mod absences;
 mod ambush;
 mod changes;
 mod completers;
@@ -38,8 +39,8 @@ use futures::{future::OptionFuture, join};
 use tokio::time::sleep;
 
 use self::{
-    changes::Changes, completers::Completers, editors::Editors, expirers::Expirers, faults::Weather, load::Load,
-    lockers::Lockers, swappers::Swappers, versions::Versions,
+    absences::Absence, changes::Changes, completers::Completers, editors::Editors, expirers::Expirers, faults::Weather,
+    load::Load, lockers::Lockers, swappers::Swappers, versions::Versions,
 };
 pub use self::{known::KnownFailure, mix::Mix};
 use crate::{Setup, World, fake::Dice};
@@ -125,12 +126,12 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
         (tuning.replace_node_after, tuning.replace_site_after) =
             (dice.millis(1_000..=9_000), dice.millis(3_000..=15_000));
     }
-    if mix.has_deaths {
+    if mix.has_deaths || mix.has_absence {
         let dice = dice.of("stand-ins");
         (tuning.stand_in_after, tuning.stand_in_for_site_after) =
             (dice.millis(1_000..=9_000), dice.millis(3_000..=30_000));
     }
-    let setup = Setup {
+    let mut setup = Setup {
         fast_writes: true,
         seed,
         sites: dice.pick(&[3, 3, 4, 5]),
@@ -140,6 +141,14 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
         has_layout: true,
         small_limits: mix.has_small_limits,
     };
+    if mix.has_absence {
+        let dice = dice.of("absence");
+        (setup.sites, setup.nodes_per_site) = dice.pick(&[(4, 1), (4, 1), (3, 2), (3, 2), (4, 2), (5, 1)]);
+        (setup.tuning.replace_node_after, setup.tuning.replace_site_after) =
+            (dice.millis(60_000..=300_000), dice.millis(90_000..=300_000));
+    }
+    // Operators may take away the sites that stand in, after which no request is owed anything.
+    let spares = if mix.has_absence && !is_storm { 0 } else { spares };
     // As if gossip never told a writer of a move.
     let _unaware = (mix.moves_buckets && is_storm).then(|| mutation::without("write_takes_the_latest_record"));
     mutation::take_counts();
@@ -169,9 +178,23 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let expiring = OptionFuture::from(expirers.as_ref().map(|expirers| expirers.run(world, &weather)));
     let inviting = OptionFuture::from(mix.has_interruptions.then(|| invitations::keep_inviting(world, &weather)));
     let rights = async { join!(rights::keep_changing(world, &weather), inviting) };
-    join!(weather.run(), load.run(), rights, changes.run(), editing, swapping, versioning, completing, expiring);
+    // Members are at work by then, so that the dead node holds what they later delete.
+    let faults = async {
+        let absence = OptionFuture::from(mix.has_absence.then(|| Absence::begin(world, &weather))).await;
+        let watch = OptionFuture::from(absence.as_ref().map(|it| it.end_early_if_needed(world, &weather)));
+        join!(weather.run(), changes.run(), watch);
+        absence
+    };
+    let (absence, ..) = join!(faults, load.run(), rights, editing, swapping, versioning, completing, expiring);
+    if let Some(absence) = absence {
+        absence.end(world).await;
+    }
     world.settle().await;
     world.recover_while(mix.moves_buckets).await;
+    if mix.has_deaths || mix.has_absence {
+        absences::takes_further_changes(world).await;
+        world.recover_while(mix.moves_buckets).await;
+    }
     let is_excused =
         async |object: &_| known::is_under_a_far_promise(world, object, weather.has_had_wrong_clocks()).await;
     let left = if mix.moves_buckets { world.moves_leave_nothing_but(is_excused).await } else { Vec::new() };
