@@ -243,7 +243,16 @@ impl Blocks {
         let (mut audited, mut named) = (BTreeMap::new(), 0);
         let audit = |&(partition, _): &(PartitionId, AuditState)| {
             backlog.ledger(partition, |ledger| ledger.due = None);
-            self.audit(partition).map(move |outcome| (partition, outcome))
+            // A block of which this replica has yet to hear may have its second copy on a stand-in that is leaving.
+            let is_unaware = self.table.may_lack_references_since(partition).is_some()
+                && mutation::rule("audit_before_catching_up_completes_nothing");
+            self.audit(partition).map(move |mut outcome| {
+                if is_unaware && let Ok(findings) = &mut outcome {
+                    findings.awaits_more = true;
+                    findings.again_in.get_or_insert(UNAVAILABLE_PAUSE);
+                }
+                (partition, outcome)
+            })
         };
         for some in due.chunks(MAX_AUDITING.get()) {
             if named >= MAX_IN_ROUND.get() {

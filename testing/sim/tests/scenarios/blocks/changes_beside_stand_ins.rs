@@ -111,3 +111,36 @@ fn a_stand_in_neither_lowers_the_estimate_of_what_is_stored_nor_fills_up_when_an
         stored.assert_readable(w, w.nodes_except(&[dead, leaver, through])[0]).await;
     })
 }
+
+#[test]
+fn a_stand_in_is_dismissed_only_once_a_late_replica_has_fetched_the_blocks_of_which_it_has_heard() {
+    needs_rule("audit_before_catching_up_completes_nothing", || {
+        Setup { partitions: 1, ..prompt(3) }.run(async |w| {
+            let [dead, late, last] = w.replicas("k");
+            let site_of = |node| (0..3).find(|&site| w.site(site).contains(&node)).unwrap();
+            w.crash(dead);
+            is_relieved(w, dead).await;
+            let stand_in = w.layout().placements[0].stand_ins[0].node;
+            w.add_node(site_of(dead)).await;
+            w.site(site_of(late)).into_iter().for_each(|node| w.crash(node));
+            let stored = store(w, last, "k", noise(w, 5, SMALL)).await;
+            w.wait(20).await;
+            w.remove(last, &[stand_in]).await.unwrap();
+            w.entries_have_moved().await;
+
+            let [entries, fills, blocks] =
+                ["Fetch", "Fill", "FetchBlock"].map(|name| w.net().hold(Calls::named(name).from(late)));
+            for node in w.site(site_of(late)) {
+                w.restart(node).await;
+            }
+            w.wait(10).await;
+            drop((entries, fills));
+            w.wait(60).await;
+            assert!(w.layout().placements[0].draining.contains(&stand_in));
+            blocks.release();
+            w.until("the stand-in may go", async || w.is_safe_to_stop(last, stand_in).await).await;
+            [stand_in, last].into_iter().for_each(|node| w.crash(node));
+            stored.assert_readable(w, late).await;
+        })
+    });
+}
