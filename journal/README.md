@@ -289,7 +289,11 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-302-502-503-page-destroyed-what-it-had-not-shown.md](bug-302-502-503-page-destroyed-what-it-had-not-shown.md): the page replaced and erased newer files, also after Cancel
 - [bug-334-page-said-what-was-not-so.md](bug-334-page-said-what-was-not-so.md): the page misreported protection, uploads and deletions
 - [bug-505-slow-visitors-over-http2.md](bug-505-slow-visitors-over-http2.md): over HTTP/2, a slow visitor who keeps reading is cut off (open)
-- [bug-508-stand-ins-and-last-copies.md](bug-508-stand-ins-and-last-copies.md): a stand-in with room does not fetch blocks that have one copy left (open)
+- [bug-508-stand-ins-and-last-copies.md](bug-508-stand-ins-and-last-copies.md): a stand-in with room did not fetch blocks that had one copy left
+- [bug-402-catching-up-beside-dead-nodes.md](bug-402-catching-up-beside-dead-nodes.md): beside a dead node, a reboot stopped all changes of buckets and keys
+- [bug-405-406-510-who-counts.md](bug-405-406-510-who-counts.md): a node counted because it answered, and timers lived only in memory
+- [bug-610-four-sites-and-a-lost-vote.md](bug-610-four-sites-and-a-lost-vote.md): with four sites, a dead one and a new disk froze the layout
+- [bug-650-stand-in-dismissed-by-a-stale-audit.md](bug-650-stand-in-dismissed-by-a-stale-audit.md): a leaving stand-in went before a late replica had its blocks
 - [bug-156-431-rows-that-free-nothing.md](bug-156-431-rows-that-free-nothing.md): promises, references and tombstones used up a full node's reserve
 - [bug-199-settings-on-a-full-disk.md](bug-199-settings-on-a-full-disk.md): `disk add` failed on a disk with no free byte
 - [bug-416-parts-of-a-deleted-bucket.md](bug-416-parts-of-a-deleted-bucket.md): a deleted bucket's parts kept their room if its name was used again

@@ -7,7 +7,7 @@
 **The fix.** A refill needs only to know the latest layout, which two sites of four can show (`cluster/src/layout/agree.rs`). It still waits if a step is pending, and still tries for its vote first.
 That alone would hide a frozen layout. So `doctor` names lost votes, and `accept-loss` goes on for them, with the [same consent](bug-309-loss-or-cut.md) as for any loss.
 
-Giving the votes back unasked is not safe: two voters that have forgotten could let a second step be chosen for one epoch.
+Giving the votes back unasked is not safe: two voters that have forgotten could let a second step be chosen for one epoch. [Bug 610](bug-610-four-sites-and-a-lost-vote.md) has the case in which it is.
 
 **The cost.** None for requests.
 

@@ -387,6 +387,13 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A hung disk counts as dead | `hung_node_is_replaced` | `a_node_whose_disk_has_hung_is_replaced_and_then_says_that_it_cannot_serve` |
 | A silent node gets stand-ins | `silent_node_gets_stand_ins` | `by_default_a_node_that_died_an_hour_ago_and_any_absent_site_cost_no_request` |
 | One stand-in leaves old blocks for later | `stand_in_defers_old_blocks` | `old_blocks_wait_until_a_second_node_dies_and_then_nobody_has_to_act` |
+| But not those with one copy | `stand_in_fetches_last_copies` | `a_stand_in_fetches_the_old_blocks_that_a_second_replica_cannot_keep_and_no_others` |
+| No duty stays with an absent node | `work_leaves_an_absent_node`, `absent_node_is_no_voter` | those of `blocks/second_failures.rs` |
+| A second dead node is seen to, also across restarts | `site_with_stand_ins_is_no_second_fault`, `silences_outlast_restarts`, `saved_silence_needs_most_sites`, `reborn_voter_breaks_a_tie` | the same |
+| Rights can be changed beside a dead node, and none comes back | `catching_up_does_without_absent_nodes`, `registers_make_up_for_absent_nodes`, `voters_hear_of_new_sites` | the same |
+| A node that refills is no vote | `version_counts_only_nodes_that_vote` | `nor_does_a_node_that_refills_count_as_a_vote` |
+| A stand-in stays until a late replica has its blocks | `audit_before_catching_up_completes_nothing` | `a_stand_in_is_dismissed_only_once_a_late_replica_has_fetched_the_blocks_of_which_it_has_heard` |
+| A cut amid a return erases nothing | `node_that_hears_nobody_is_not_awaited` | `one_whose_own_line_drops_while_it_compares_keeps_its_entries_but_not_what_was_deleted` |
 | A returning node keeps its entries | `returning_node_keeps_its_entries` | `a_node_that_returns_copies_little_more_than_it_missed` |
 | But only those that an owner has | `returning_node_mirrors_an_owner` | `what_was_deleted_and_purged_meanwhile_and_a_failed_write_do_not_come_back_with_it` |
 | It drops nothing once it votes | `mirror_ends_when_the_node_votes`, `only_an_absent_node_catches_up` | `a_node_that_gets_its_places_back_while_it_catches_up_keeps_the_writes_for_which_it_votes` |
