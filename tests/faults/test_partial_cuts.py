@@ -7,7 +7,7 @@ from collections import Counter
 from contextlib import contextmanager
 
 from botocore.credentials import Credentials
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 
 ROUTER = "198.51.100.1"
 
@@ -51,7 +51,6 @@ def new_key(node, *args):
 
 
 @slow
-@known_issue(373, "sent after its revocation")
 @with_control
 def test_a_node_that_reaches_one_other_site_obeys_no_revoked_key(new_cluster, control):
     """One of gent's nodes reaches only porto. Porto reaches both of gent's nodes, and in the control also lyon.
@@ -76,7 +75,6 @@ def test_a_node_that_reaches_one_other_site_obeys_no_revoked_key(new_cluster, co
 
 
 @slow
-@known_issue(373, "10 s after its revocation")
 @with_control
 def test_no_side_of_a_cut_through_a_site_obeys_a_revoked_key(new_cluster, control):
     """One of porto's two nodes is on gent's side of a cut. In the control both are on lyon's."""

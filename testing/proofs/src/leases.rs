@@ -1,17 +1,17 @@
 //! A right is taken away while one node, which no push may ever reach, keeps renewing its leases.
 //!
-//! Five sites have one grantor each, and the watched node is in the first. It judges by its own copy while it holds leases
-//! of so many other sites that with its own they are most. The change is acknowledged once the grantors of most sites have
-//! it and have outlasted their earlier leases. Every message may take any time.
+//! One site has three grantors, and two have one each. The watched node judges by its own copy while it holds leases from a
+//! quorum: most grantors of most sites. The change is acknowledged once a quorum has it and has outlasted its earlier leases.
+//! Every message may take any time, so any nodes may be cut off from any others.
 //!
-//! Two things are assumed. A lease ends for its holder before it does for its grantor. And a node that its own site has
-//! given up does not, with the sites that the change has given up, make most sites. A node that has just returned does
-//! not count its own site, and so needs only the first.
+//! Two things are assumed. A lease ends for its holder before it does for its grantor. And a grantor that restarts has its
+//! changes again before it grants. [`crate::grantors`] has a change of grantors.
 
 use stateright::{Checker, Model, Property};
 
-const SITES: usize = 5;
-const OWN_SITE: u8 = 1;
+const GRANTORS: usize = 5;
+/// The grantors of each site. The watched node is in the first.
+const SITES: [u8; 3] = [0b00111, 0b01000, 0b10000];
 
 #[derive(Clone, Copy, PartialEq)]
 enum Rule {
@@ -20,7 +20,8 @@ enum Rule {
     EarlierLeasesAreOutlasted,
     MostSitesOutlast,
     RestartedGrantorAssumesALease,
-    ReturnedNodeLeavesOutItsSite,
+    OwnSiteGivesLeasesToo,
+    SiteCountsByMostOfItsGrantors,
 }
 
 /// Each set of grantors is a mask.
@@ -36,8 +37,6 @@ struct State {
     have_outlasted: u8,
     node_has_change: bool,
     is_acknowledged: bool,
-    /// The same, whoever has given the node up.
-    is_acknowledged_anyhow: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,21 +53,19 @@ enum Action {
 
 struct Leases(Option<Rule>);
 
-fn are_most(sites: u8) -> bool {
-    sites.count_ones() as usize * 2 > SITES
-}
-
 impl Leases {
     fn has(&self, rule: Rule) -> bool {
         self.0 != Some(rule)
     }
 
-    fn judges_by_its_copy(&self, state: &State) -> bool {
-        if self.has(Rule::LeasesOfMostSites) { are_most(state.held | OWN_SITE) } else { state.held != 0 }
+    fn is_quorum(&self, grantors: u8) -> bool {
+        let too_few = |site: u8| if self.has(Rule::SiteCountsByMostOfItsGrantors) { site.count_ones() / 2 } else { 0 };
+        SITES.into_iter().filter(|&site| (site & grantors).count_ones() > too_few(site)).count() * 2 > SITES.len()
     }
 
-    fn judges_on_its_return(&self, state: &State) -> bool {
-        are_most(state.held | if self.has(Rule::ReturnedNodeLeavesOutItsSite) { 0 } else { OWN_SITE })
+    fn judges_by_its_copy(&self, state: &State) -> bool {
+        let on_trust = if self.has(Rule::OwnSiteGivesLeasesToo) { 0 } else { SITES[0] };
+        if self.has(Rule::LeasesOfMostSites) { self.is_quorum(state.held | on_trust) } else { state.held != 0 }
     }
 }
 
@@ -82,8 +79,8 @@ impl Model for Leases {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         let of_leases = [Action::Grant, Action::Take, Action::Lapse, Action::Restart];
-        actions.extend(of_leases.into_iter().flat_map(|kind| (1..SITES).map(kind)));
-        actions.extend([Action::Tell, Action::Outlast].into_iter().flat_map(|kind| (0..SITES).map(kind)));
+        actions.extend(of_leases.into_iter().flat_map(|kind| (0..GRANTORS).map(kind)));
+        actions.extend([Action::Tell, Action::Outlast].into_iter().flat_map(|kind| (0..GRANTORS).map(kind)));
         actions.extend([Action::Fetch, Action::Acknowledge]);
     }
 
@@ -115,11 +112,7 @@ impl Model for Leases {
             }
             Action::Fetch => state.node_has_change |= state.have_change != 0,
             Action::Acknowledge => {
-                let is_an_island = state.have_outlasted & OWN_SITE != 0
-                    && are_most(!state.have_outlasted & ((1 << SITES) - 1) | OWN_SITE);
-                let is_enough = are_most(state.have_outlasted) || !self.has(Rule::MostSitesOutlast);
-                state.is_acknowledged |= is_enough && (state.node_has_change || !is_an_island);
-                state.is_acknowledged_anyhow |= is_enough;
+                state.is_acknowledged |= self.is_quorum(state.have_outlasted) || !self.has(Rule::MostSitesOutlast);
             }
         }
         Some(state)
@@ -128,9 +121,7 @@ impl Model for Leases {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always("the right has ended", |model: &Self, it: &State| {
-                let obeys = it.is_acknowledged && model.judges_by_its_copy(it)
-                    || it.is_acknowledged_anyhow && model.judges_on_its_return(it);
-                it.node_has_change || !obeys
+                it.node_has_change || !(it.is_acknowledged && model.judges_by_its_copy(it))
             }),
             Property::sometimes("a change goes on without the node", |_, it: &State| {
                 it.is_acknowledged && !it.node_has_change
@@ -153,7 +144,8 @@ fn each_rule_is_needed() {
         EarlierLeasesAreOutlasted,
         MostSitesOutlast,
         RestartedGrantorAssumesALease,
-        ReturnedNodeLeavesOutItsSite,
+        OwnSiteGivesLeasesToo,
+        SiteCountsByMostOfItsGrantors,
     ] {
         Leases(Some(rule)).checker().spawn_bfs().join().assert_any_discovery("the right has ended");
     }

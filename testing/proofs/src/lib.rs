@@ -15,6 +15,7 @@ mod fast_writes_in_a_move;
 mod forgetting;
 mod fresh_start;
 mod given_up;
+mod grantors;
 mod heirs;
 mod leases;
 mod listings;

@@ -1,13 +1,12 @@
 //! Leases, without which even a node that is [caught up](super::catch_up) judges no right by its gossip map.
 //!
 //! Invariant: a lease counts from when it was asked for, and only once its holder has every change of rights that its grantor
-//! had. A node needs leases of [most sites](super::most_sites). A change that has missed some node is acknowledged only once
-//! the nodes of most sites have it, and have [outlasted](Cluster::outlast_leases) the leases that they gave to that node
-//! before. So it does not matter who reaches whom, or how long a message takes. `cobble-proofs` checks these rules, and says
-//! what they assume.
+//! had. A node needs leases from a quorum of [grantors](super::grantors). A change that has missed some node is acknowledged
+//! only once a quorum has it, and has [outlasted](Cluster::outlast_leases) the leases that it gave to that node before. So it
+//! does not matter who reaches whom, or how long a message takes. `cobble-proofs` checks these rules, and says what they assume.
 //!
-//! A node that has just returned need not wait to be caught up. Its own site may have given it up, so it needs most sites
-//! without that one, and the first lease from each must bring all that the grantor has.
+//! A node that has just returned need not wait to be caught up, since the first lease from each grantor brings all that the
+//! grantor has. But it gives no lease until then, not even to itself.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,7 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{Date, Format, NodeId, Site, layout::Sites, mutation::rule};
+use cobble_model::{Date, Format, Layout, NodeId, id::short_hash, layout::Sites, mutation::rule};
 use cobble_peers::{
     TICK,
     rpc::{Call, Router},
@@ -26,7 +25,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::{GLANCE, GossipRecords, SPREAD_WAIT, pull::pull_wholly};
+use super::{GLANCE, GossipRecords, SPREAD_WAIT, grantors::nodes_of, pull::pull_wholly};
 use crate::Cluster;
 
 /// How long a lease lasts for its holder.
@@ -52,7 +51,7 @@ struct Cursor {
     changes: u64,
 }
 
-/// With the cursor of the last lease from this site. A node that is not caught up gives none.
+/// With the cursor of the last lease from this grantor. A node that is not caught up gives none.
 #[derive(Serialize, Deserialize)]
 struct AskLease(Option<Cursor>);
 
@@ -83,31 +82,31 @@ impl Moment {
     }
 }
 
-/// What this node has from one other site.
+/// What this node has from one grantor.
 #[derive(Default)]
 struct Lease {
     held: Option<(Moment, Cursor)>,
     asked: Option<Instant>,
-    /// Each try after a failed one goes to the site's next node.
+    /// Since the last one that succeeded.
     tries: usize,
 }
 
 pub(super) struct Leases {
     started: Instant,
     start: u64,
-    of_sites: Mutex<BTreeMap<Site, Lease>>,
-    /// When the oldest began of the leases that make up most sites.
-    of_most: Mutex<Option<Moment>>,
-    /// The same, if this node's site does not count.
-    of_most_others: Mutex<Option<Moment>>,
+    of_grantors: Mutex<BTreeMap<NodeId, Lease>>,
+    /// When the oldest began of the leases that make up a quorum.
+    of_quorum: Mutex<Option<Moment>>,
+    /// The sets of grantors of which a quorum is needed, each with the last time at which it was in force or proposed.
+    needed: Mutex<Vec<(Sites, Instant)>>,
     /// When each node last got one from this node.
     granted: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Leases {
     pub(super) fn new(random: u64) -> Self {
-        let (of_sites, of_most, of_most_others, granted) = Default::default();
-        Self { started: Instant::now(), start: random, of_sites, of_most, of_most_others, granted }
+        let (of_grantors, of_quorum, needed, granted) = Default::default();
+        Self { started: Instant::now(), start: random, of_grantors, of_quorum, needed, granted }
     }
 }
 
@@ -118,12 +117,10 @@ impl Cluster {
 
     /// Whether this node may judge rights by its gossip map, with no trip.
     pub fn judges_by_gossip(&self) -> bool {
-        let is_leased = || self.gossip.leases.of_most.lock().is_some_and(|began| self.moment().since(began) < TERM);
-        (self.is_caught_up() && (!self.uses_leases() || is_leased())) || self.is_leased_since_its_return()
-    }
-
-    fn is_leased_since_its_return(&self) -> bool {
-        let Some(began) = *self.gossip.leases.of_most_others.lock() else { return false };
+        if !self.uses_leases() {
+            return self.is_caught_up();
+        }
+        let Some(began) = *self.gossip.leases.of_quorum.lock() else { return false };
         self.moment().since(began) < TERM && !self.was_away_since(began.0)
     }
 
@@ -154,42 +151,73 @@ impl Cluster {
         join_all(running.map(|(holder, end)| timeout_at(end, self.push_until_received(holder, records)))).await;
     }
 
-    /// Has the nearest sites that make most, and one to spare, renew their leases in time.
-    fn renew_leases(self: &Arc<Self>, counted: &[Sites], present_since: Instant) {
-        let mut links = self.links();
-        links.retain(|link| link.up && link.site != *self.site());
-        links.sort_by_key(|link| link.round_trip.unwrap_or(Duration::MAX));
-        let (mut relied_on, now) = (BTreeSet::new(), self.moment());
-        for link in links {
-            let is_spare = self.make_most(counted, |site| relied_on.contains(site));
-            let (age, turn) = {
-                let mut leases = self.gossip.leases.of_sites.lock();
-                let lease = leases.entry(link.site.clone()).or_default();
-                lease.held.take_if(|(began, _)| began.0 < present_since);
-                let age = lease.held.map_or(Duration::MAX, |(began, _)| now.since(began));
-                let is_due = age >= RENEW_AFTER && lease.asked.is_none_or(|asked| now.0 - asked >= RETRY_AFTER);
-                let turn = is_due.then(|| (lease.tries, lease.held.map(|(_, cursor)| cursor)));
-                if is_due {
-                    (lease.asked, lease.tries) = (Some(now.0), lease.tries + 1);
-                }
-                (age, turn)
-            };
-            if let Some((tries, last)) = turn {
-                let (cluster, site) = (self.clone(), link.site.clone());
-                self.spawn(async move { drop(timeout(TERM, cluster.renew_lease(site, tries, last)).await) });
-            }
-            if age < RENEW_AFTER + RETRY_AFTER {
-                if is_spare {
+    /// Former grantors are needed for one more term, since the new ones may have given leases before they took over.
+    fn needed_grantors(&self, layout: &Layout) -> Vec<Sites> {
+        let (current, now) = (self.grantors(layout), Instant::now());
+        let mut needed = self.gossip.leases.needed.lock();
+        needed.retain(|(sites, seen)| now - *seen < GRANTED_TERM && !current.contains(sites));
+        needed.extend(current.into_iter().map(|sites| (sites, now)));
+        needed.iter().map(|(sites, _)| sites.clone()).collect()
+    }
+
+    /// Has the nearest sites that make a quorum, and one to spare, renew their leases in time.
+    fn renew_leases(self: &Arc<Self>, needed: &[Sites], present_since: Instant) {
+        let all = nodes_of(needed);
+        self.gossip.leases.of_grantors.lock().retain(|grantor, lease| {
+            lease.held.take_if(|(began, _)| began.0 < present_since);
+            all.contains(grantor)
+        });
+        let links = self.links();
+        let distance = |node: &NodeId| match self.peers.site_of(*node)? {
+            site if site == *self.site() => Some(Duration::ZERO),
+            site => links.iter().find(|it| it.site == site && it.up).map(|it| it.round_trip.unwrap_or(Duration::MAX)),
+        };
+        for grantors in needed {
+            let in_reach = grantors.nodes.values().filter_map(|nodes| Some((nodes.iter().find_map(distance)?, nodes)));
+            let mut relied_on = BTreeSet::new();
+            for (_, nodes) in BTreeSet::from_iter(in_reach) {
+                let is_spare = grantors.is_quorum(|node| relied_on.contains(&node));
+                relied_on.extend(self.renew_in_site(nodes));
+                if is_spare && Sites::is_majority(nodes, |node| relied_on.contains(&node)) {
                     break;
                 }
-                relied_on.insert(link.site);
             }
         }
     }
 
-    async fn renew_lease(self: &Arc<Self>, site: Site, tries: usize, last: Option<Cursor>) -> Option<()> {
-        let (relays, began) = (self.peers.relays(&site), self.moment());
-        let grantor = relays[tries.checked_rem(relays.len())?];
+    /// Keeps leases from a majority of one site's grantors. Returns those whose leases are not overdue.
+    fn renew_in_site(self: &Arc<Self>, grantors: &[NodeId]) -> Vec<NodeId> {
+        let (mut order, now) = (grantors.to_vec(), self.moment());
+        // Each node prefers other grantors, which spreads the work.
+        order.sort_by_cached_key(|&node| (node != self.id(), short_hash(&[&node.0, &self.id().0])));
+        let (mut timely, mut awaited) = (Vec::new(), Vec::new());
+        for grantor in order {
+            if Sites::is_majority(grantors, |node| timely.contains(&node) || awaited.contains(&node)) {
+                break;
+            }
+            if grantor == self.id() {
+                timely.extend(self.is_caught_up().then_some(grantor));
+                continue;
+            }
+            let mut leases = self.gossip.leases.of_grantors.lock();
+            let lease = leases.entry(grantor).or_default();
+            let age = lease.held.map_or(Duration::MAX, |(began, _)| now.since(began));
+            if age >= RENEW_AFTER && lease.asked.is_none_or(|asked| now.0 - asked >= RETRY_AFTER) {
+                (lease.asked, lease.tries) = (Some(now.0), lease.tries + 1);
+                let (cluster, last) = (self.clone(), lease.held.map(|(_, cursor)| cursor));
+                self.spawn(async move { drop(timeout(TERM, cluster.renew_lease(grantor, last)).await) });
+            }
+            if age < RENEW_AFTER + RETRY_AFTER {
+                timely.push(grantor);
+            } else if lease.held.is_none() && lease.tries == 1 {
+                awaited.push(grantor);
+            }
+        }
+        timely
+    }
+
+    async fn renew_lease(self: &Arc<Self>, grantor: NodeId, last: Option<Cursor>) -> Option<()> {
+        let began = self.moment();
         let Grant { cursor, changes, digest } = self.peers.call(grantor, &AskLease(last)).await.ok()??;
         let has = |(name, version): &(Bytes, u64)| self.gossip.version(name) >= *version;
         let has_all = || self.gossip.digest() == digest || changes.as_ref().is_some_and(|it| it.iter().all(has));
@@ -202,37 +230,30 @@ impl Cluster {
             sleep(GLANCE).await;
         }
         {
-            let mut leases = self.gossip.leases.of_sites.lock();
-            let lease = leases.entry(site).or_default();
+            let mut leases = self.gossip.leases.of_grantors.lock();
+            let lease = leases.entry(grantor).or_default();
             if lease.held.is_none_or(|(held, _)| held < began) {
                 (lease.held, lease.tries) = (Some((began, cursor)), 0);
             }
         }
-        self.count_leases(&self.counted_sites(&*self.layout()?));
+        self.count_leases(&self.needed_grantors(&*self.layout()?));
         Some(())
     }
 
-    /// Whether this node's site and those that pass the test are most.
-    pub(super) fn make_most(&self, counted: &[Sites], test: impl Fn(&Site) -> bool) -> bool {
-        self.are_most(counted, |site| site == self.site() || test(site))
-    }
-
-    fn are_most(&self, counted: &[Sites], test: impl Fn(&Site) -> bool) -> bool {
-        counted.iter().all(|sites| sites.are_most(|site, nodes| self.as_named_now(site, nodes, &test)))
-    }
-
-    fn count_leases(&self, counted: &[Sites]) {
-        let leases = self.gossip.leases.of_sites.lock();
-        let began = |site: &Site| leases.get(site).and_then(|lease| lease.held).map(|(began, _)| began);
-        let mut moments: Vec<Moment> = leases.keys().filter_map(began).collect();
+    fn count_leases(&self, needed: &[Sites]) {
+        let own = self.is_caught_up().then(|| (self.id(), self.moment()));
+        let leases = self.gossip.leases.of_grantors.lock();
+        let held = leases.iter().filter_map(|(grantor, lease)| Some((*grantor, lease.held?.0)));
+        let began: BTreeMap<NodeId, Moment> = held.chain(own).collect();
+        let mut moments: Vec<Moment> = began.values().copied().collect();
         moments.sort_unstable();
-        let with_most = moments.partition_point(|&since| {
-            self.make_most(counted, |site| began(site) >= Some(since)) || !rule("leases_of_most_sites")
+        let is_taken_on_trust =
+            |node| !rule("own_site_gives_leases_too") && self.peers.site_of(node).as_ref() == Some(self.site());
+        let with_quorum = moments.partition_point(|since| {
+            let counts = |node| began.get(&node) >= Some(since) || is_taken_on_trust(node);
+            needed.iter().all(|grantors| grantors.is_quorum(counts)) || !rule("leases_of_most_sites")
         });
-        *self.gossip.leases.of_most.lock() = moments[..with_most].last().copied();
-        let with_most_others =
-            moments.partition_point(|&since| self.are_most(counted, |site| began(site) >= Some(since)));
-        *self.gossip.leases.of_most_others.lock() = moments[..with_most_others].last().copied();
+        *self.gossip.leases.of_quorum.lock() = moments[..with_quorum].last().copied();
     }
 }
 
@@ -251,8 +272,8 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         let Some((layout, present_since)) = cluster.layout().zip(cluster.present_since()).filter(|_| may_ask) else {
             continue;
         };
-        let counted = cluster.counted_sites(&layout);
-        cluster.count_leases(&counted);
-        cluster.renew_leases(&counted, present_since);
+        let needed = cluster.needed_grantors(&layout);
+        cluster.count_leases(&needed);
+        cluster.renew_leases(&needed, present_since);
     }
 }

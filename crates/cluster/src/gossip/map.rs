@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cobble_model::{id::short_hash, mutation::rule};
 use serde::{Deserialize, Serialize};
 
-use super::names::PROPOSED_SITES;
+use super::names::{PROPOSED_SITES, PROPOSED_VOTERS};
 
 /// Branches of the tree, and leaves of each branch. 40,000 members with 100,000 buckets put 35 records in each leaf.
 pub(super) const FANOUT: u16 = 64;
@@ -186,7 +186,7 @@ impl Map {
         if (self.is_watched)(&name, &value) {
             self.watched.insert(name.clone());
         }
-        if record.kind != RecordKind::Plain || name.starts_with(PROPOSED_SITES) {
+        if record.kind != RecordKind::Plain || name.starts_with(PROPOSED_SITES) || name.starts_with(PROPOSED_VOTERS) {
             if self.latest_changes.len() == MAX_LATEST_CHANGES {
                 self.latest_changes.pop_front();
             }

@@ -12,11 +12,13 @@
 pub(crate) mod catch_up;
 pub(crate) mod expulsions;
 mod from_registers;
+mod grantors;
 pub(crate) mod leases;
 mod map;
 mod most_sites;
 pub(crate) mod names;
 mod nodes;
+mod outlasting;
 mod pull;
 mod registers;
 mod restoring;
@@ -149,7 +151,9 @@ impl Call for PushRecords {
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
     catch_up::routes(router);
+    grantors::routes(router);
     leases::routes(router);
+    outlasting::routes(router);
     pull::routes(router);
     restoring::routes(router);
     screening::routes(router);

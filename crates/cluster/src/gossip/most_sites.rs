@@ -8,23 +8,53 @@ use std::sync::Arc;
 
 use cobble_model::{Layout, NodeId, Site, id::short_hash, layout::Sites, mutation::rule};
 use futures::{StreamExt, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::{GossipRecord, GossipRecords, RecordKind, SPREAD_WAIT, names::PROPOSED_SITES};
+use super::{GossipRecord, GossipRecords, RecordKind, SPREAD_WAIT, names::PROPOSED_SITES, to_all::Audience};
 use crate::{Cluster, Error, Result};
 
 cobble_model::record!(const PROPOSED: Sites = "proposed sites");
 
-fn prefix_after(base: &Layout) -> Vec<u8> {
-    [PROPOSED_SITES, &[base.epoch.generation()], &base.version.to_be_bytes()].concat()
+/// Names a version of the layout, as the one that a proposal would replace.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct BaseVersion {
+    generation: u8,
+    version: u32,
+}
+
+impl BaseVersion {
+    pub(super) fn of(layout: &Layout) -> Self {
+        Self { generation: layout.epoch.generation(), version: layout.version }
+    }
+
+    fn prefix(self, kind: &[u8]) -> Vec<u8> {
+        [kind, &[self.generation], &self.version.to_be_bytes()].concat()
+    }
+}
+
+/// What these announcements propose.
+pub(super) fn proposed_in(announcements: GossipRecords) -> impl Iterator<Item = Sites> {
+    announcements.into_iter().flat_map(|(_, record)| PROPOSED.decode(&record.value))
 }
 
 impl Cluster {
+    /// The announcements of one `kind` that would replace `base` or a later version.
+    pub(super) fn announcements(&self, kind: &[u8], base: BaseVersion) -> GossipRecords {
+        let (from, map) = (base.prefix(kind), self.gossip.map.read());
+        let later = map.starting_at(&from).take_while(|(name, _)| name.starts_with(&from[..=kind.len()]));
+        later.map(|(name, record)| (name.clone(), record.clone())).collect()
+    }
+
     /// The layout's sites, and any that may have taken their place.
     pub(super) fn counted_sites(&self, layout: &Layout) -> Vec<Sites> {
-        let (from, map) = (prefix_after(layout), self.gossip.map.read());
-        let proposed = map.starting_at(&from).take_while(|(name, _)| name.starts_with(&from[..=PROPOSED_SITES.len()]));
-        proposed.flat_map(|(_, record)| PROPOSED.decode(&record.value)).chain([Sites::of(layout)]).collect()
+        proposed_in(self.announcements(PROPOSED_SITES, BaseVersion::of(layout))).chain([Sites::of(layout)]).collect()
+    }
+
+    /// Whether this node's site and those that pass the test are most.
+    pub(super) fn make_most(&self, counted: &[Sites], test: impl Fn(&Site) -> bool) -> bool {
+        let counts = |site: &Site| site == self.site() || test(site);
+        counted.iter().all(|sites| sites.are_most(|site, nodes| self.as_named_now(site, nodes, counts)))
     }
 
     /// Tests a site of the layout under the name that its nodes have now, since their `zone` may have been changed.
@@ -43,21 +73,31 @@ impl Cluster {
         })
     }
 
-    /// Call it before `next` is proposed.
+    /// Announces the sites and the voters of `next`, where they are new. Call it before `next` is proposed.
     pub(crate) async fn announce_sites(self: &Arc<Self>, base: &Layout, next: &Layout) -> Result<()> {
-        let (now, then) = (Sites::of(base), Sites::of(next));
-        if base.version == 0 || now.counts_like(&then) || !rule("new_sites_are_announced") {
+        if base.version == 0 {
             return Ok(());
         }
-        let value = PROPOSED.encode(&then);
-        let name = [prefix_after(base), short_hash(&[&value]).to_be_bytes().into()].concat();
-        // Earlier proposals are left out, or one that has failed could stand in the way of all others.
+        let sites = async {
+            let then = Sites::of(next);
+            let are_new = !Sites::of(base).counts_like(&then) && rule("new_sites_are_announced");
+            if are_new { self.announce(PROPOSED_SITES, base, &then).await.map(drop) } else { Ok(()) }
+        };
+        futures::try_join!(sites, self.announce_grantors(base, next)).map(drop)
+    }
+
+    /// Spreads a proposal as a change of rights, and returns its record.
+    pub(super) async fn announce(self: &Arc<Self>, kind: &[u8], base: &Layout, then: &Sites) -> Result<GossipRecords> {
+        let value = PROPOSED.encode(then);
+        let name = [BaseVersion::of(base).prefix(kind), short_hash(&[&value]).to_be_bytes().into()].concat();
         let record = GossipRecord { version: 1, kind: RecordKind::Plain, value };
-        self.spread_among(&[now], &name, record.clone()).await?;
-        if base.absent_nodes().is_empty() || !rule("voters_hear_of_new_sites") {
-            return Ok(());
+        // Earlier proposals are left out, or one that has failed could stand in the way of all others.
+        self.spread_among(Audience { layout: base, with_proposals: false }, &name, record.clone()).await?;
+        let records = vec![(name.into(), record)];
+        if !base.absent_nodes().is_empty() && rule("voters_hear_of_new_sites") {
+            self.tell_voters(base, &records).await?;
         }
-        self.tell_voters(base, &vec![(name.into(), record)]).await
+        Ok(records)
     }
 
     /// An absent node may have answered for its site, and others [catch up without it](super::from_registers).

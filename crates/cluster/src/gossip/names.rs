@@ -25,3 +25,6 @@ pub(crate) const TOGETHER: &[u8] = b"together/";
 
 /// Followed by the generation and the version of the layout that the proposal would replace, and a hash.
 pub(crate) const PROPOSED_SITES: &[u8] = b"proposed sites/";
+
+/// Followed by the same.
+pub(crate) const PROPOSED_VOTERS: &[u8] = b"proposed voters/";

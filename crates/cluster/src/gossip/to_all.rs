@@ -3,14 +3,14 @@
 //! Invariant: when that has succeeded, each node has the record or has been silent for longer than it takes to notice
 //! that itself, and to stop being [caught up](super::catch_up). And [most sites](super::most_sites) have answered.
 //!
-//! A node that is silent here may still hear most sites, and so stay caught up. So every site is then asked to outlast the
-//! [leases](super::leases) of the nodes that were missed. In a format without leases it is only asked to **pass on** the
+//! A node that is silent here may still hear most sites, and so stay caught up. So every site is then asked to
+//! [outlast the leases](super::outlasting) of the nodes that were missed. In a format without leases it is only asked to **pass on** the
 //! record to the sites that were.
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{NodeId, Site, layout::Sites, mutation::rule};
+use cobble_model::{Layout, NodeId, Site, layout::Sites, mutation::rule};
 use cobble_peers::{
     OUT_OF_TOUCH_AFTER,
     rpc::{Call, Failure, Refusal, Router},
@@ -29,9 +29,26 @@ use crate::{Cluster, Error, Result};
 
 const _: () = assert!(OUT_OF_TOUCH_AFTER.as_millis() < SPREAD_WAIT.as_millis());
 
-/// How long sites have to pass a change on or to outlast leases, and then how much longer if too few have.
-const SECOND_WAIT: Duration = SPREAD_WAIT.saturating_add(Duration::from_secs(1));
-const LAST_WAIT: Duration = Duration::from_secs(2);
+/// How long sites have to pass a change on or to outlast leases.
+pub(super) const SECOND_WAIT: Duration = SPREAD_WAIT.saturating_add(Duration::from_secs(1));
+
+/// Those of whom most must confirm a change.
+#[derive(Clone, Copy)]
+pub(super) struct Audience<'a> {
+    pub layout: &'a Layout,
+    /// Whether the sites and grantors that may have replaced the layout's are needed too.
+    pub with_proposals: bool,
+}
+
+impl Audience<'_> {
+    fn sites(self, cluster: &Cluster) -> Vec<Sites> {
+        if self.with_proposals { cluster.counted_sites(self.layout) } else { vec![Sites::of(self.layout)] }
+    }
+
+    pub(super) fn grantors(self, cluster: &Cluster) -> Vec<Sites> {
+        if self.with_proposals { cluster.grantors(self.layout) } else { vec![Sites::of_voters(self.layout)] }
+    }
+}
 
 /// Like a [`super::PushRecords`] that is passed on. The reply names the nodes of the site that are not known to have them, nor
 /// to be away.
@@ -63,20 +80,6 @@ struct Relayed {
     missed: Vec<NodeId>,
 }
 
-/// The reply comes once none of these nodes holds a lease from the receiver without having the records.
-#[derive(Serialize, Deserialize)]
-struct OutlastLeases {
-    records: GossipRecords,
-    holders: BTreeSet<NodeId>,
-    /// Nor from another node of its site.
-    relay: bool,
-}
-
-impl Call for OutlastLeases {
-    const ID: u8 = 232;
-    type Reply = ();
-}
-
 /// The reply comes once each node of these sites has the records, or is away.
 #[derive(Serialize, Deserialize)]
 struct PassOn {
@@ -97,22 +100,6 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
     });
     router.on(|cluster, _, PushRecords(records)| async move { Ok(relay(cluster, records).await?.missed) });
     router.on(|cluster, _, leased::PushRecords(records)| relay(cluster, records));
-    router.on(|cluster, _, OutlastLeases { records, holders, relay }| async move {
-        cluster.save_soon(cluster.receive(&records)?);
-        let call = &OutlastLeases { records, holders, relay: false };
-        let cluster = &cluster;
-        let ask = |mate| async move {
-            let insist = async {
-                while cluster.peers.call(mate, call).await.is_err() {
-                    sleep(GLANCE).await;
-                }
-            };
-            tokio::select! { biased; () = until(|| cluster.peers.is_away(mate)) => {}, () = insist => {} }
-        };
-        let mates = join_all(cluster.site_mates().into_iter().filter(|_| relay).map(ask));
-        let _ = futures::join!(cluster.outlast_leases(&call.records, &call.holders), timeout(SPREAD_WAIT, mates));
-        Ok(())
-    });
 }
 
 async fn relay(cluster: Arc<Cluster>, records: GossipRecords) -> Result<Relayed, Refusal> {
@@ -131,7 +118,7 @@ async fn relay(cluster: Arc<Cluster>, records: GossipRecords) -> Result<Relayed,
     saved.map(|()| Relayed { missed: mates.into_iter().filter(|mate| !reached.contains(mate)).collect(), reached })
 }
 
-async fn until(is_so: impl Fn() -> bool) {
+pub(super) async fn until(is_so: impl Fn() -> bool) {
     while !is_so() {
         sleep(GLANCE).await;
     }
@@ -207,41 +194,15 @@ impl Delivery {
         let _ = timeout(SECOND_WAIT, join_all(others.into_iter().map(ask))).await;
     }
 
-    /// Fails unless enough sites have outlasted the leases of the nodes that are not known to have it.
-    async fn outlast_leases(&self, counted: &[Sites]) -> Result<()> {
+    /// Fails unless enough grantors have outlasted the leases of the nodes that are not known to have it.
+    async fn outlast_leases(&self, audience: Audience<'_>) -> Result<()> {
         let (cluster, sites) = (&self.cluster, self.cluster.peers.membership.sites());
         let mut holders: BTreeSet<_> = sites.iter().flat_map(|site| cluster.peers.membership.in_site(site)).collect();
         holders.retain(|node| !self.reached.lock().contains(node));
         if holders.is_empty() {
             return Ok(());
         }
-        let (call, done) =
-            (&OutlastLeases { records: self.records.clone(), holders, relay: true }, Mutex::new(Vec::new()));
-        let ask = async |site: &Site| {
-            let mut relays = cluster.peers.relays(site);
-            relays.sort_by_key(|relay| call.holders.contains(relay));
-            // A relay that has died cannot be told from one that waits, so a second is asked meanwhile.
-            let ask = |(turn, relay)| async move {
-                sleep(SPREAD_WAIT / 2 * turn).await;
-                while cluster.peers.call(relay, call).await.is_err() {
-                    sleep(GLANCE).await;
-                }
-            };
-            let mut calls: FuturesUnordered<_> = (0..2).zip(relays).map(ask).collect();
-            let outlasted = calls.next().await;
-            done.lock().extend(outlasted.map(|()| site.clone()));
-        };
-        let is_done = |site: &Site| done.lock().contains(site);
-        let are_enough = || {
-            cluster.are_enough(counted, |site, nodes| cluster.as_named_now(site, nodes, is_done))
-                || !rule("change_of_rights_needs_most_sites")
-        };
-        let patience = sleep(SECOND_WAIT).then(|()| timeout(LAST_WAIT, until(are_enough)));
-        let are_all =
-            until(|| are_enough() && sites.iter().all(|site| is_done(site) || self.cluster.is_site_away(site)));
-        tokio::select! { biased; _ = join_all(sites.iter().map(ask)) => {}, () = are_all => {}, _ = patience => {} }
-        let unreachable = sites.iter().filter(|site| !is_done(site)).cloned().collect();
-        if are_enough() { Ok(()) } else { Err(Error::NoQuorum { unreachable }) }
+        cluster.have_leases_outlasted(audience, self.records.clone(), holders).await
     }
 
     async fn push_through(&self, relay: NodeId) -> Result<Vec<NodeId>, Failure> {
@@ -302,17 +263,19 @@ impl Cluster {
         if !rule("change_of_rights_waits_for_every_node") {
             return self.spread(name, record).await;
         }
-        self.spread_among(&self.counted_sites(&self.layout().unwrap_or_default()), name, record).await
+        let layout = &self.layout().unwrap_or_default();
+        self.spread_among(Audience { layout, with_proposals: true }, name, record).await
     }
 
     pub(super) async fn spread_among(
         self: &Arc<Self>,
-        counted: &[Sites],
+        audience: Audience<'_>,
         name: &[u8],
         record: GossipRecord,
     ) -> Result<()> {
         let (start, delivery) = (Instant::now(), Delivery::new(self, vec![(Bytes::copy_from_slice(name), record)]));
         self.remember_certain(&delivery.records);
+        let counted = &audience.sites(self);
         let has_answered = |site: &Site| {
             site == self.site()
                 || delivery.saved.lock().contains(site)
@@ -331,7 +294,7 @@ impl Cluster {
             if is_known_widely() { Ok(()) } else { Err(Error::NoQuorum { unreachable: delivery.lacking() }) }
         };
         let second = async {
-            if self.uses_leases() { delivery.outlast_leases(counted).await } else { delivery.pass_on().map(Ok).await }
+            if self.uses_leases() { delivery.outlast_leases(audience).await } else { delivery.pass_on().map(Ok).await }
         };
         futures::try_join!(direct, second).map(drop)
     }

@@ -111,9 +111,11 @@ impl Cluster {
             }
             let wanted = (plan.layout.nodes.clone(), plan.layout.fail_together.clone());
             let step = self.version_step(&base, plan.layout, |node| is_rescue && base.node(node).is_some()).await?;
+            let next = step.take_from(&base);
+            let proposal = (base.version, wanted.clone(), next.voters.clone());
             // Where voters are struck off, most sites may be gone.
-            if struck.is_empty() && announced.replace(wanted.clone()).as_ref() != Some(&wanted) {
-                self.announce_sites(&base, &step.take_from(&base)).await?;
+            if struck.is_empty() && announced.replace(proposal.clone()) != Some(proposal) {
+                self.announce_sites(&base, &next).await?;
             }
             self.election(base.clone(), struck).decide(Some(step)).await?;
             let decided = self.layout().unwrap_or_default();

@@ -1,6 +1,6 @@
 //! What **most sites** of a layout are: more than half, or just half with the one that breaks a tie.
 //!
-//! Invariant: two sets of sites that are each most have a site in common.
+//! Invariant: two sets of sites that are each most have a site in common, and two quorums have a node in common.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +18,19 @@ pub struct Sites {
 
 impl Sites {
     pub fn of(layout: &Layout) -> Self {
+        Self::of_nodes(layout, |_| true)
+    }
+
+    /// With only the layout's voters as each site's nodes.
+    pub fn of_voters(layout: &Layout) -> Self {
+        Self::of_nodes(layout, |node| layout.voter(node).is_some())
+    }
+
+    fn of_nodes(layout: &Layout, counts: impl Fn(NodeId) -> bool) -> Self {
         let mut nodes = BTreeMap::<Site, Vec<NodeId>>::new();
-        layout.nodes.iter().for_each(|node| nodes.entry(node.site.clone()).or_default().push(node.id));
+        for node in layout.nodes.iter().filter(|node| counts(node.id)) {
+            nodes.entry(node.site.clone()).or_default().push(node.id);
+        }
         let pairs = || layout.fail_together.iter().filter(|pair| pair.iter().all(|site| nodes.contains_key(site)));
         let tie_breaker = nodes.keys().min_by_key(|site| pairs().filter(|pair| pair.contains(site)).count()).cloned();
         Self { nodes, tie_breaker }
@@ -30,6 +41,16 @@ impl Sites {
         let breaks_a_tie =
             self.tie_breaker.iter().any(|site| passing.contains(&site)) || !rule("only_one_half_is_most");
         2 * passing.len() + usize::from(breaks_a_tie) > self.nodes.len()
+    }
+
+    /// Whether most sites each have more than half of their nodes among those that pass the test.
+    pub fn is_quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
+        self.are_most(|_, nodes| Self::is_majority(nodes, &test))
+    }
+
+    /// Whether more than half of one site's `nodes` pass the test.
+    pub fn is_majority(nodes: &[NodeId], test: impl Fn(NodeId) -> bool) -> bool {
+        2 * nodes.iter().filter(|&&node| test(node)).count() > nodes.len()
     }
 
     /// Whether the same sets of sites are most in both.

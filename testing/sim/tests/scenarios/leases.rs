@@ -7,7 +7,10 @@ use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
-use crate::returning::{all_hold_leases, new_key, revoke, works};
+use crate::{
+    grantors::grantor_and_mate,
+    returning::{all_hold_leases, new_key, revoke, works},
+};
 
 /// Heartbeats and leases get through to these nodes, and no record does.
 fn hold_records_for(w: &World, nodes: &[NodeId]) -> [Trap; 3] {
@@ -49,7 +52,7 @@ fn nor_does_a_node_that_only_some_nodes_of_other_sites_reach() {
     needs_rule("change_outlasts_leases", || {
         for restarts in [false, true] {
             Setup { nodes_per_site: 2, ..Setup::default() }.run(async |w| {
-                let (near, far, grantor) = (w.site(0)[0], w.site(2)[1], w.site(1)[0]);
+                let (near, far, grantor) = (w.site(0)[0], grantor_and_mate(w, 2)[0], grantor_and_mate(w, 1)[0]);
                 let key = new_key(w, near).await;
                 w.net().cut(&[far], &w.nodes_except(&[far, grantor]));
                 w.wait(40).await;

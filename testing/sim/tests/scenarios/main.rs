@@ -30,6 +30,7 @@ mod forced_deletions;
 mod forgeries;
 mod forgetting;
 mod gossip;
+mod grantors;
 mod housekeeping;
 mod hung_disks;
 mod invitations;

@@ -19,7 +19,7 @@ fn firsts<const N: usize>(w: &World) -> [NodeId; N] {
 }
 
 /// So many that any two sites hold a quorum of some.
-async fn keys(w: &World, node: NodeId) -> Vec<String> {
+pub async fn keys(w: &World, node: NodeId) -> Vec<String> {
     let create = |n| w.as_member(node, move |it| async move { it.create_account(&format!("m{n}")).await });
     let accounts = join_all((0..40).map(create)).await;
     all_catch_up(w, &w.nodes()).await;
@@ -31,7 +31,7 @@ async fn expel(w: &World, by: NodeId, node: NodeId) {
 }
 
 /// Returns how many revocations were acknowledged.
-async fn revoke_and_try(w: &World, keys: &[String], through: NodeId, tried_on: NodeId) -> usize {
+pub async fn revoke_and_try(w: &World, keys: &[String], through: NodeId, tried_on: NodeId) -> usize {
     let revoke_and_try = async |key: &String| {
         let is_revoked = revoke(w, through, key).await.is_ok();
         assert!(!(is_revoked && works(w, tried_on, key).await.unwrap_or(false)), "a revoked key works");

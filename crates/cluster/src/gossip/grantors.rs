@@ -1,0 +1,105 @@
+//! The **grantors** of [leases](super::leases): the layout's voters, of which each site has one or three.
+//!
+//! Invariant: the quorum whose leases a node holds shares a grantor with the quorum that has acknowledged a change of rights,
+//! or has been handed that change. So new voters are announced before they are proposed, and until they are in force both
+//! quorums are needed. And a quorum of the new ones first takes all records that a quorum of the old ones has.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cobble_model::{Format, Layout, NodeId, layout::Sites, mutation::rule};
+use cobble_peers::rpc::{Call, Refusal, Router};
+use futures::{StreamExt, stream::FuturesUnordered};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{
+    GLANCE,
+    most_sites::{BaseVersion, proposed_in},
+    names::PROPOSED_VOTERS,
+    pull::pull_wholly,
+};
+use crate::{Cluster, Result};
+
+/// For each of the two halves of a handover.
+const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
+
+/// The reply comes once the receiver has all records that the sender had.
+#[derive(Serialize, Deserialize)]
+struct TakeAllRecords;
+
+impl Call for TakeAllRecords {
+    const ID: u8 = 221;
+    type Reply = ();
+}
+
+pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, from, TakeAllRecords| async move { cluster.take_all_of(from).await.ok_or(Refusal::Busy) });
+}
+
+/// The nodes of all these sets.
+pub(super) fn nodes_of(grantors: &[Sites]) -> BTreeSet<NodeId> {
+    grantors.iter().flat_map(|sites| sites.nodes.values().flatten().copied()).collect()
+}
+
+impl Cluster {
+    /// The layout's grantors, and any that may have taken their place.
+    pub(super) fn grantors(&self, layout: &Layout) -> Vec<Sites> {
+        let proposed = proposed_in(self.announcements(PROPOSED_VOTERS, BaseVersion::of(layout)));
+        proposed.chain([Sites::of_voters(layout)]).collect()
+    }
+
+    /// Whether the nodes that pass the test are a quorum of each set. Like [`Self::are_enough`], it makes do with all that
+    /// are not expelled.
+    pub(super) fn are_enough_grantors(&self, grantors: &[Sites], test: impl Fn(NodeId) -> bool) -> bool {
+        let is_covered = |nodes: &Vec<NodeId>| {
+            Sites::is_majority(nodes, &test) || nodes.iter().all(|&node| test(node) || self.is_expelled(node))
+        };
+        grantors.iter().all(|sites| sites.is_quorum(&test) || sites.nodes.values().all(is_covered))
+    }
+
+    /// Announces the grantors of `next` if they are new, and hands them the records of those of `base`.
+    pub(super) async fn announce_grantors(self: &Arc<Self>, base: &Layout, next: &Layout) -> Result<()> {
+        let (old, new) = (Sites::of_voters(base), Sites::of_voters(next));
+        if old == new || self.format() < Format::RELEASE_0_5 || !rule("new_grantors_are_announced") {
+            return Ok(());
+        }
+        let announcement = &self.announce(PROPOSED_VOTERS, base, &new).await?;
+        if !rule("new_grantors_take_over_all_records") {
+            return Ok(());
+        }
+        // A change that comes to a grantor after this pull learns of the announcement there, and so goes to the new ones too.
+        let collect = |node| async move {
+            self.push_until_received(node, announcement).await;
+            self.take_all_of(node).await
+        };
+        self.with_enough_of(old, collect).await?;
+        self.with_enough_of(new, |node| async move { self.peers.call(node, &TakeAllRecords).await.ok() }).await
+    }
+
+    async fn take_all_of(self: &Arc<Self>, node: NodeId) -> Option<()> {
+        if node == self.id() { Some(()) } else { pull_wholly(self, node).await.ok() }
+    }
+
+    /// Keeps trying `step` with each of the grantors, until it has succeeded with enough of them.
+    async fn with_enough_of<F>(&self, grantors: Sites, step: impl Fn(NodeId) -> F) -> Result<()>
+    where
+        F: Future<Output = Option<()>>,
+    {
+        let (grantors, until, step) = ([grantors], Instant::now() + HANDOVER_LIMIT, &step);
+        let insist = |node| async move {
+            while step(node).await.is_none() {
+                sleep(GLANCE).await;
+            }
+            node
+        };
+        let mut left = nodes_of(&grantors);
+        let mut steps: FuturesUnordered<_> = left.iter().copied().map(insist).collect();
+        while !self.are_enough_grantors(&grantors, |node| !left.contains(&node)) {
+            let Ok(Some(node)) = timeout_at(until, steps.next()).await else {
+                return Err(self.peers.unreachable(left.into_iter()));
+            };
+            left.remove(&node);
+        }
+        Ok(())
+    }
+}

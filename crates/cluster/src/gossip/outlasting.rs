@@ -1,0 +1,172 @@
+//! The second step of [spreading a change of rights](super::to_all), if the first has missed some nodes.
+//!
+//! Invariant: it succeeds only once a quorum of [grantors](super::grantors) has the change, and each of those has said itself
+//! that it has outlasted the [leases](super::leases) which it gave to those nodes before.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cobble_model::{Format, NodeId, Site, mutation::rule};
+use cobble_peers::rpc::{Call, Failure, Refusal, Router};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
+
+use super::{
+    GLANCE, GossipRecords, SPREAD_WAIT,
+    grantors::nodes_of,
+    most_sites::BaseVersion,
+    names::PROPOSED_VOTERS,
+    to_all::{Audience, SECOND_WAIT, until},
+};
+use crate::{Cluster, Result};
+
+/// How much longer than [`SECOND_WAIT`] grantors have, if too few have answered.
+const LAST_WAIT: Duration = Duration::from_secs(2);
+/// How long a grantor waits for its disk. One that hangs must not keep keys from being revoked.
+const SAVE_WAIT: Duration = Duration::from_secs(1);
+
+/// The reply comes once none of these nodes holds a lease from the receiver without having the records.
+#[derive(Clone, Serialize, Deserialize)]
+struct OutlastLeases {
+    records: GossipRecords,
+    holders: BTreeSet<NodeId>,
+    /// Nor from another node of its site.
+    relay: bool,
+}
+
+impl Call for OutlastLeases {
+    const ID: u8 = 232;
+    type Reply = ();
+}
+
+/// The same since [`Format::RELEASE_0_5`], with the version of the caller's layout.
+mod by_node {
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    pub(super) struct OutlastLeases(pub super::OutlastLeases, pub BaseVersion);
+
+    impl Call for OutlastLeases {
+        const ID: u8 = 220;
+        type Reply = Outlasted;
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Outlasted {
+    nodes: Vec<NodeId>,
+    /// Of the grantors that may have replaced those of the caller's layout.
+    announcements: GossipRecords,
+}
+
+pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, _, call: OutlastLeases| async move {
+        let base = BaseVersion::of(&cluster.layout().unwrap_or_default());
+        serve(cluster, call, base).await.map(drop)
+    });
+    router.on(|cluster, _, by_node::OutlastLeases(call, base)| serve(cluster, call, base));
+}
+
+async fn serve(cluster: Arc<Cluster>, call: OutlastLeases, base: BaseVersion) -> Result<Outlasted, Refusal> {
+    let OutlastLeases { records, holders, relay } = call;
+    cluster.receive(&records)?;
+    let (saver, names) = (cluster.clone(), records.iter().map(|(name, _)| name.clone()).collect());
+    let (report, saved) = oneshot::channel();
+    cluster.spawn(async move { drop(report.send(saver.save(names).await)) });
+
+    let step = &Outlasting { cluster: &cluster, records, holders, base, done: Mutex::new([cluster.id()].into()) };
+    let ask = |mate| async move {
+        let is_away = until(|| step.cluster.peers.is_away(mate));
+        tokio::select! { biased; () = is_away => {}, () = step.insist(mate, false) => {} }
+    };
+    let mates = join_all(cluster.site_mates().into_iter().filter(|_| relay).map(ask));
+    let own = cluster.outlast_leases(&step.records, &step.holders);
+    let _ = futures::join!(own, timeout(SAVE_WAIT, saved), timeout(SPREAD_WAIT, mates));
+    let nodes = step.done.lock().iter().copied().collect();
+    Ok(Outlasted { nodes, announcements: cluster.announcements(PROPOSED_VOTERS, base) })
+}
+
+/// Asks other nodes to outlast the leases of `holders`.
+struct Outlasting<'a> {
+    cluster: &'a Arc<Cluster>,
+    records: GossipRecords,
+    holders: BTreeSet<NodeId>,
+    base: BaseVersion,
+    /// The nodes that have done so.
+    done: Mutex<BTreeSet<NodeId>>,
+}
+
+impl Outlasting<'_> {
+    fn is_done(&self, node: NodeId) -> bool {
+        self.done.lock().contains(&node)
+    }
+
+    async fn insist(&self, node: NodeId, relay: bool) {
+        while self.ask(node, relay).await.is_err() {
+            sleep(GLANCE).await;
+        }
+    }
+
+    async fn ask(&self, node: NodeId, relay: bool) -> Result<(), Failure> {
+        let peers = &self.cluster.peers;
+        let call = OutlastLeases { records: self.records.clone(), holders: self.holders.clone(), relay };
+        if self.cluster.format() >= Format::RELEASE_0_5 && rule("each_grantor_speaks_for_itself") {
+            let outlasted = peers.call(node, &by_node::OutlastLeases(call, self.base)).await?;
+            self.cluster.take_records(&outlasted.announcements);
+            self.done.lock().extend(outlasted.nodes);
+        } else {
+            // This reply does not say whom the relay has reached.
+            peers.call(node, &call).await?;
+            let site = peers.site_of(node).filter(|_| relay);
+            self.done.lock().extend(site.map_or(vec![node], |site| peers.membership.in_site(&site)));
+        }
+        Ok(())
+    }
+
+    /// A relay that has died cannot be told from one that waits, so a second is asked meanwhile.
+    async fn ask_site(&self, site: &Site) {
+        let mut relays = self.cluster.peers.relays(site);
+        relays.sort_by_key(|relay| self.holders.contains(relay));
+        let ask = |(turn, relay)| sleep(SPREAD_WAIT / 2 * turn).then(move |()| self.insist(relay, true));
+        (0..2).zip(relays).map(ask).collect::<FuturesUnordered<_>>().next().await;
+    }
+}
+
+impl Cluster {
+    /// Fails unless enough grantors have outlasted the leases of `holders`, which are not known to have the records.
+    pub(super) async fn have_leases_outlasted(
+        self: &Arc<Self>,
+        audience: Audience<'_>,
+        records: GossipRecords,
+        holders: BTreeSet<NodeId>,
+    ) -> Result<()> {
+        let (base, sites) = (BaseVersion::of(audience.layout), self.peers.membership.sites());
+        let step = &Outlasting { cluster: self, records, holders, base, done: Mutex::default() };
+        let left = || nodes_of(&audience.grantors(self)).into_iter().filter(|&node| !step.is_done(node));
+        let are_enough = || {
+            self.are_enough_grantors(&audience.grantors(self), |node| step.is_done(node))
+                || !rule("change_of_rights_needs_most_sites")
+        };
+        let has_answered = |site| self.peers.membership.in_site(site).into_iter().any(|node| step.is_done(node));
+        let have_all_answered = || sites.iter().all(|site| has_answered(site) || self.is_site_away(site));
+        // This node may reach grantors that their sites' relays do not.
+        let ask_the_rest = async {
+            let _ = timeout(SPREAD_WAIT / 2, until(have_all_answered)).await;
+            until(|| !are_enough()).await;
+            join_all(left().map(|node| step.insist(node, false))).await;
+            until(|| are_enough() && have_all_answered()).await;
+        };
+        tokio::select! {
+            biased;
+            () = join_all(sites.iter().map(|site| step.ask_site(site))).then(|_| until(are_enough)) => {}
+            () = until(|| are_enough() && have_all_answered()) => {}
+            () = ask_the_rest => {}
+            _ = sleep(SECOND_WAIT).then(|()| timeout(LAST_WAIT, until(are_enough))) => {}
+        }
+        if are_enough() { Ok(()) } else { Err(self.peers.unreachable(left())) }
+    }
+}

@@ -1,0 +1,107 @@
+//! Cuts that go through a site, and changes of the nodes that give leases.
+
+use cobble_model::NodeId;
+use cobble_sim::{Calls, Setup, World, needs_rule};
+use futures::future::join_all;
+
+use crate::{
+    most_sites::{keys, revoke_and_try},
+    returning::{all_hold_leases, revoke, works},
+};
+
+fn with_nodes_per_site(nodes_per_site: usize) -> Setup {
+    Setup { nodes_per_site, partitions: 32, ..Setup::default() }
+}
+
+/// The two nodes of a site: first the one that gives leases.
+pub fn grantor_and_mate(w: &World, site: usize) -> [NodeId; 2] {
+    let mut nodes = w.site(site);
+    let layout = w.cluster(nodes[0]).layout().unwrap();
+    nodes.sort_by_key(|&node| layout.voter(node).is_none());
+    nodes.try_into().unwrap()
+}
+
+#[test]
+fn one_side_of_a_cut_through_a_site_revokes_keys_and_neither_obeys_a_revoked_one() {
+    let scenario = |nodes_per_site| {
+        with_nodes_per_site(nodes_per_site).run(async |w| {
+            let (near, far) = (w.site(0)[0], w.site(1)[0]);
+            let stray = if nodes_per_site == 2 { grantor_and_mate(w, 2)[1] } else { w.site(2)[0] };
+            let (keys, island) = (keys(w, near).await, [w.site(1), vec![stray]].concat());
+            w.net().cut(&island, &w.nodes_except(&island));
+            w.wait(20).await;
+            revoke_and_try(w, &keys, far, near).await;
+            assert!(revoke_and_try(w, &keys[..20], near, stray).await > 0);
+            assert!(revoke_and_try(w, &keys[20..], near, far).await > 0);
+            assert!(w.cluster(near).judges_by_gossip(), "the larger side pays no trip");
+            w.net().heal();
+            all_hold_leases(w).await;
+        });
+    };
+    for rule in ["own_site_gives_leases_too", "each_grantor_speaks_for_itself"] {
+        needs_rule(rule, || scenario(2));
+    }
+    scenario(3);
+}
+
+/// The first site's grantor is cut off from its mate, and the other two sites from each other.
+#[test]
+fn no_node_obeys_a_revoked_key_where_two_partial_cuts_meet() {
+    with_nodes_per_site(2).run(async |w| {
+        let ([grantor, mate], keys) = (grantor_and_mate(w, 0), keys(w, w.site(1)[0]).await);
+        w.net().cut(&[grantor], &[mate]);
+        w.net().cut(&w.site(1), &w.site(2));
+        w.wait(20).await;
+        let mut revoked = 0;
+        for (turn, key) in keys.chunks(1).enumerate() {
+            revoked += revoke_and_try(w, key, w.site(1)[turn % 2], w.site(2)[turn / 2 % 2]).await;
+        }
+        assert!(revoked > 0);
+    });
+}
+
+#[test]
+fn nodes_that_have_missed_a_change_of_grantors_do_not_go_by_the_old_ones() {
+    needs_rule("new_grantors_are_announced", || {
+        with_nodes_per_site(2).run(async |w| {
+            let (near, far, [leaving, _]) = (w.site(0)[0], w.site(1)[0], grantor_and_mate(w, 2));
+            let (keys, island) = (keys(w, near).await, [w.site(1), vec![leaving]].concat());
+            let _untold = w.net().lose(island.iter().copied().fold(Calls::named("Announce"), Calls::to));
+            let _unfetched = w.net().lose(island.iter().copied().fold(Calls::named("FetchLayout"), Calls::from));
+            w.remove(near, &[leaving]).await.unwrap();
+            w.net().cut(&island, &w.nodes_except(&island));
+            w.wait(20).await;
+            assert_eq!([far, near].map(|node| w.cluster(node).layout().unwrap().version), [1, 2]);
+            assert!(revoke_and_try(w, &keys, near, far).await > 0);
+        })
+    });
+}
+
+/// The side that has missed the revocations can pull nothing. So the layout that would make it a quorum is refused.
+#[test]
+fn new_grantors_do_not_take_over_without_the_changes_of_the_old_ones() {
+    needs_rule("new_grantors_take_over_all_records", || {
+        with_nodes_per_site(2).run(async |w| {
+            let (near, far, [leaving, heir]) = (w.site(0)[0], w.site(1)[0], grantor_and_mate(w, 2));
+            let (keys, island) = (keys(w, near).await, [w.site(1), vec![heir]].concat());
+            let rest = w.nodes_except(&island);
+            let pulls = island.iter().copied().fold(Calls::named("BranchSums"), Calls::from);
+            let no_pulls = w.net().lose(rest.iter().copied().fold(pulls, Calls::to));
+            w.net().cut(&island, &rest);
+            w.wait(20).await;
+            let revocations = join_all(keys.iter().map(|key| revoke(w, near, key))).await;
+            let revoked = &keys[revocations.iter().position(Result::is_ok).unwrap()];
+            w.wait(20).await;
+            w.net().heal();
+            w.wait(20).await;
+            let _ = w.remove(near, &[leaving]).await;
+            w.net().cut(&island, &rest);
+            w.wait(20).await;
+            assert!(!works(w, far, revoked).await.unwrap_or(false), "a revoked key works");
+            drop(no_pulls);
+            w.net().heal();
+            w.wait(20).await;
+            assert_eq!(w.apply_layout(near).await.unwrap(), 2);
+        })
+    });
+}
