@@ -51,10 +51,9 @@ def test_no_other_change_loses_its_condition(s3, bucket):
     assert (keys(s3, bucket), read(s3, bucket, "contract")) == (["contract", "draft"], b"signed")
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue(367, "a link for a year works")
 def test_a_link_for_over_a_week_is_refused(s3, bucket):
     at = {"Bucket": bucket, "Key": "contract"}
     s3.put_object(**at, Body=b"signed")
     link = s3.generate_presigned_url("get_object", at, ExpiresIn=365 * 86_400)
-    assert send("GET", link).status != 200, "a link for a year works"
+    assert send("GET", link).code == "AccessDenied", "a link for a year works"
+    assert send("GET", s3.generate_presigned_url("get_object", at, ExpiresIn=7 * 86_400)).status == 200

@@ -22,7 +22,6 @@ from test_forced_deletions import Question
 
 
 @slow
-@known_issue(375, "nobody ran `restore`", by_chance=True)
 @with_control
 @pytest.mark.parametrize("kind", ["bucket", "account"])
 def test_a_refused_deletion_lifts_no_other_operators_suspension(new_cluster, kind, control):

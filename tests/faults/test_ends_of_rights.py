@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from iam_calls import call, key_in
 from steps import MB, done, put
 
@@ -48,7 +48,6 @@ def tries_until(request, status, most=12):
 
 
 @slow
-@known_issue(364, "DeleteAccessKey", by_chance=True)
 @with_control
 def test_a_read_only_key_cannot_keep_its_member_from_ending_it(new_cluster, control):
     """Its thief keeps asking to remove a way to sign in that does not exist. In the control he asks to end such a
@@ -69,7 +68,6 @@ def test_a_read_only_key_cannot_keep_its_member_from_ending_it(new_cluster, cont
 
 
 @slow
-@known_issue(364, "DeleteAccessKey", by_chance=True)
 @with_control
 def test_a_guest_cannot_keep_the_owner_from_taking_his_grant_back(new_cluster, control):
     """He has FULL_CONTROL of one bucket, and keeps putting the same CORS rules. In the control he only reads them."""
@@ -88,10 +86,8 @@ def test_a_guest_cannot_keep_the_owner_from_taking_his_grant_back(new_cluster, c
     assert (off, revoked, read) == ([200], [200], 403), outcome
 
 
-@slow
-@known_issue(369, "the network carried", by_chance=True)
 @with_control
-@pytest.mark.parametrize("whose", ["own_and_new", "anothers"])
+@pytest.mark.parametrize("whose", ["own_and_new", pytest.param("anothers", marks=slow)])
 def test_asking_for_a_bucket_that_exists_is_charged_to_whoever_asks(new_cluster, whose, control):
     """A bucket has 38 kB of documents. An add-only key sends CreateBucket for it from four threads, or in the control
     HeadBucket. The guide allows a member 512 kB a second of lookups, and 16 kB a second of gossip."""
@@ -110,7 +106,6 @@ def test_asking_for_a_bucket_that_exists_is_charged_to_whoever_asks(new_cluster,
 
 
 @slow
-@known_issue(365, "GET got 200")
 @pytest.mark.parametrize(
     "ending", ["revoke", "rotate", "members_own", "account"], ids=["revoke", "rotate", "members_own", "control"]
 )
@@ -140,7 +135,6 @@ def test_what_a_key_has_made_ends_with_it(lyon, made, ending):
     assert (read, deletion) == (403, 403), f"GET got {read}, and DELETE {deletion}. The ending said {said!r}"
 
 
-@known_issue(365, "the old link reads")
 @with_control
 def test_a_link_to_a_deleted_bucket_does_not_open_the_next_of_that_name(lyon, control):
     """She shares a bucket, deletes it, and later makes a private one of the same name. In the control it has another
@@ -155,10 +149,24 @@ def test_a_link_to_a_deleted_bucket_does_not_open_the_next_of_that_name(lyon, co
     assert (read := lyon.s3("GET", f"/{name}/taxes", key=link)).status != 200, f"the old link reads {read}"
 
 
-@known_issue(372, "the limit is gone")
 @with_control
 def test_account_quota_keeps_a_limit_that_is_left_out(lyon, control):
     """An account may store 1 MB. An operator then limits its objects, and in the control names the size again."""
     need(lyon.cli("account", "quota", "photos", "--size", "1MB"), "a quota")
     said = lyon.cli("account", "quota", "photos", "--objects", 1000, *["--size", "1MB"] * control)
     assert lyon.s3("PUT", "/photos/film", bytes(5 * MB)).status == 403, f"the limit is gone: {said}"
+    need(lyon.cli("account", "quota", "photos", "--size", "none"), "the limit to be lifted")
+    assert json.loads(lyon.cli("account", "show", "photos", "--json"))["quota"] == {"bytes": None, "objects": 1000}
+
+
+@pytest.mark.parametrize("who", ["guest", "limited_key"])
+def test_the_owner_has_her_whole_rate_of_changes_once_somebody_else_has_used_up_his(lyon, who):
+    if who == "guest":
+        his = lyon.cluster.new_member("guest")
+        done(lyon.s3("PUT", "/photos?acl", headers={"x-amz-grant-full-control": f"id={his.access_key}"}))
+    else:
+        his = key_in(call(lyon, lyon.cluster.key, "CreateAccessKey", UserName="name=site,only=photos"))
+    done(lyon.s3("PUT", "/photos?policy", json.dumps({"Id": "a" * 19_000, "Statement": []}).encode()))
+    is_refused = lambda: b"too often" in lyon.s3("PUT", "/photos?cors", LONG_RULES, key=his).body
+    need(any(is_refused() for _ in range(200)), "his rate to be used up")
+    assert [lyon.s3("PUT", "/photos?acl", headers={"x-amz-acl": "private"}).status for _ in range(10)] == [200] * 10

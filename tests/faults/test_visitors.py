@@ -10,7 +10,7 @@ from collections import Counter
 from contextlib import ExitStack, suppress
 
 from botocore.credentials import Credentials
-from harness import STRANGER, known_issue, need, slow, with_control
+from harness import STRANGER, need, slow, with_control
 from iam_calls import call, fields, key_in, presigned
 from steps import MB, PUBLIC, done, run
 
@@ -37,8 +37,6 @@ def shared_film(node, bucket, key, is_public=False):
     return f"/{bucket}/film" if is_public else presigned(node, link, f"/{bucket}/film")
 
 
-@slow
-@known_issue(368, "another member's failed GETs")
 @with_control
 def test_a_visitor_with_links_of_ten_members_takes_no_room_from_the_others(lyon, control):
     """Each link is to one file. He stalls downloads of them, from one address. In the control the files are public
@@ -53,21 +51,21 @@ def test_a_visitor_with_links_of_ten_members_takes_no_room_from_the_others(lyon,
 
 
 @slow
-@known_issue(368, "those of her page get")
 @with_control
 def test_the_holder_of_a_shared_link_takes_none_of_the_members_room(lyon, control):
     """He stalls downloads of the one file that was shared with him. The member then downloads other files as her page
     does. In the control his link is another member's."""
     own, key = lyon.store("holiday", 5, 3 * MB), lyon.cluster.key
     film = shared_film(lyon, "other", lyon.cluster.new_member("other")) if control else shared_film(lyon, "photos", key)
+    day = time.strftime("%F", time.gmtime(time.time() + 36 * 3600))
+    page = key_in(call(lyon, key, "CreateAccessKey", UserName=f"name=members-page,until={day}"))
     with ExitStack() as held:
         need(stalled := stall_downloads(held, lyon, film), "stalled downloads")
-        statuses = [lyon.s3("GET", presigned(lyon, key, path), key=STRANGER).status for path in own]
+        statuses = [lyon.s3("GET", presigned(lyon, by, path), key=STRANGER).status for by in (page, key) for path in own]
     assert set(statuses) == {200}, f"he holds {stalled} downloads, and those of her page get {statuses}"
 
 
 @slow
-@known_issue(368, "visitors, a photo got")
 @with_control
 def test_stalled_downloads_leave_room_for_other_visitors(lyon, control):
     """Up to 60 visitors each begin six downloads of a public film, and read no more. In the control there are five."""
@@ -93,7 +91,6 @@ def test_stalled_downloads_leave_room_for_other_visitors(lyon, control):
     assert set(photos) == {200}, f"beside {visitors} visitors, a photo got {photos}, {others}"
 
 
-@known_issue(371, "the visitor is shown")
 @with_control
 def test_a_shared_link_does_not_show_the_name_of_its_account(lyon, control):
     """The name is the operators' label, and often an e-mail address. In the control the folder is public instead."""
@@ -153,7 +150,6 @@ def slow_line(port):
 
 
 @slow
-@known_issue(505, "the photos that came")
 @with_control
 def test_a_slow_visitor_who_keeps_reading_gets_a_whole_gallery(lyon, control):
     """The line needs 356 s. The control is six connections of HTTP/1.1."""

@@ -1,4 +1,7 @@
 //! WebAuthn. The library's state of a ceremony travels with the browser as a **ticket**, sealed and dated by the cluster.
+//!
+//! Invariant: the challenge that a passkey signs is a hash of its whole ticket. So not even a thief who has the seal's key can
+//! give an old answer a new date.
 
 use std::{fmt::Display, num::NonZeroU32};
 
@@ -29,6 +32,8 @@ const USER: usize = 20;
 /// Every node keeps it. A usual passkey takes under a hundred bytes.
 const MAX_STORED: usize = 1024;
 const SIGNING_IN: &str = "sign in";
+/// The library's encoding of a state begins with its challenge.
+const CHALLENGE_BYTES: usize = 16;
 
 pub struct Challenge {
     /// For `navigator.credentials`, in WebAuthn's JSON.
@@ -82,19 +87,24 @@ impl Seal {
         blake3::keyed_hash(&self.key, &[purpose.as_bytes(), b"\0", dated].concat())
     }
 
-    fn close(&self, purpose: &str, state: &[u8]) -> String {
+    /// The ticket, and the challenge that stands for it.
+    fn close(&self, purpose: &str, state: &[u8]) -> (String, Vec<u8>) {
         let dated = [&self.now.micros().to_be_bytes(), state].concat();
-        BASE64URL_NOPAD.encode(&[self.tag(purpose, &dated).as_bytes(), &dated[..]].concat())
+        let tag = *self.tag(purpose, &dated).as_bytes();
+        (BASE64URL_NOPAD.encode(&[&tag, &dated[..]].concat()), tag[..CHALLENGE_BYTES].to_vec())
     }
 
+    /// The state, with the ticket's challenge in place of the library's random one.
     fn open(&self, purpose: &str, ticket: &str) -> Result<Vec<u8>> {
         let bytes = BASE64URL_NOPAD.decode(ticket.as_bytes()).unwrap_or_default();
-        // Hashes compare in constant time.
-        let sealed = bytes.split_first_chunk::<32>().filter(|(tag, dated)| self.tag(purpose, dated) == **tag);
-        let is_recent =
-            |time: [u8; 8]| Date::from_micros(u64::from_be_bytes(time)).abs_diff(self.now) < CHALLENGE_LASTS;
-        let state = sealed.and_then(|(_, dated)| dated.split_first_chunk()).filter(|(time, _)| is_recent(**time));
-        state.map(|(_, state)| state.to_vec()).ok_or_else(|| refused("it took too long; try again"))
+        let opened = || {
+            // Hashes compare in constant time.
+            let (tag, dated) = bytes.split_first_chunk::<32>().filter(|(tag, it)| self.tag(purpose, it) == **tag)?;
+            let (&time, state) = dated.split_first_chunk()?;
+            let is_recent = Date::from_micros(u64::from_be_bytes(time)).abs_diff(self.now) < CHALLENGE_LASTS;
+            is_recent.then_some([&tag[..CHALLENGE_BYTES], state.get(CHALLENGE_BYTES..)?].concat())
+        };
+        opened().ok_or_else(|| refused("it took too long; try again"))
     }
 }
 
@@ -109,7 +119,9 @@ impl<'a> Passkeys<'a> {
     /// The library would judge its timeout by this machine's clock. So it is given none, and the ticket's date counts.
     fn challenge(&self, purpose: &str, state: &[u8], mut options: Value) -> Challenge {
         options["timeout"] = json!(CHALLENGE_LASTS.as_secs() * 1000 / 2);
-        Challenge { options: options.to_string(), ticket: self.seal.close(purpose, state) }
+        let (ticket, challenge) = self.seal.close(purpose, state);
+        options["challenge"] = json!(BASE64URL_NOPAD.encode(&challenge));
+        Challenge { options: options.to_string(), ticket }
     }
 
     /// A device that has one of the passkeys among `kept` makes none, since the new one would overwrite it.
@@ -200,8 +212,10 @@ mod tests {
     #[test]
     fn a_ticket_opens_only_unchanged_in_time_and_for_its_purpose() {
         let seal = Seal { key: [1; 32], now: Date::from_seconds(1 << 30) };
-        let ticket = seal.close("ada", b"state");
-        assert_eq!(Seal { now: seal.now + CHALLENGE_LASTS / 2, ..seal }.open("ada", &ticket).unwrap(), b"state");
+        let (ticket, challenge) = seal.close("ada", b"sixteen of noncestate");
+        let later = Seal { now: seal.now + CHALLENGE_LASTS / 2, ..seal };
+        assert_eq!(later.open("ada", &ticket).unwrap(), [&challenge[..], b"state"].concat());
+        assert_ne!(later.close("ada", b"sixteen of noncestate").1, challenge, "an answer fits only one date");
         assert!(Seal { now: seal.now + CHALLENGE_LASTS, ..seal }.open("ada", &ticket).is_err());
         assert!(Seal { key: [2; 32], ..seal }.open("ada", &ticket).is_err());
         assert!(seal.open("bob", &ticket).is_err());

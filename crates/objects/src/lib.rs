@@ -32,7 +32,7 @@ pub use accounts::{
     Manager, NewKey, Place, Scope, SharedLink, SignInMethod, Signer, WebAccess, short_hash,
 };
 pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
-pub use buckets::{catalog::NewBucket, domain::MAX_HOST, holdings::MAX_BUCKETS, usage::Census};
+pub use buckets::{catalog::NewBucket, domain::MAX_HOST, holdings::{MAX_BUCKETS, Spender}, usage::Census};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::Times;
 pub use cobble_model::{BLOCK_SIZE, Date, Format, lock, shards::MAX_SHARDS};
@@ -54,7 +54,7 @@ pub use schema::{
     versioning::{VersionId, Versioning},
 };
 use tokio::sync::Semaphore;
-pub use upkeep::{forced_deletion::Doomed, moving::Destination};
+pub use upkeep::{forced_deletion::Doomed, last_count::LastCount, moving::Destination};
 pub use uploads::multipart::{MAX_OBJECT_SIZE, MAX_PARTS, PartDraft};
 pub use versions::{
     changes::Removal,

@@ -138,7 +138,7 @@ impl Call<'_> {
     fn is_in_scope(&self, bucket: &str, action: Action, key: Option<&str>) -> bool {
         let (scope, key) = (self.scope(), key.unwrap_or_default());
         // A shared link shows what is there now: no older version, no tag, and no setting of the bucket.
-        if self.key.as_ref().is_some_and(|key| key.is_link()) {
+        if self.shared_link().is_some() {
             let is_shown = match scope.is_a_folder() {
                 true => action == Action::GET || action == Action::LIST,
                 false => action == Action::GET && scope.names(bucket, key),
@@ -158,6 +158,12 @@ impl Call<'_> {
             Need::Own if action == Action::DELETE_VERSION => scope.may_configure(bucket),
             Need::Own => self.may_configure(bucket),
         }
+    }
+
+    /// A shared link opens no later bucket of the same name.
+    fn is_link_to_another(&self, bucket: &Bucket) -> bool {
+        let Some((link, caller)) = self.shared_link().zip(self.caller()) else { return false };
+        self.objects().known_account(caller).is_none_or(|it| it.is_link_to_another_bucket(&link.id, bucket.id))
     }
 
     /// A key that is being replaced may have been stolen, and a grant or a rule that it made would outlast it.
@@ -200,7 +206,7 @@ impl Call<'_> {
 
     /// `key` is absent for an action on the bucket. `object_acl` opens more than the bucket does, for reading only.
     fn allows(&self, bucket: &Bucket, action: Action, key: Option<&str>, object_acl: Acl) -> Result<bool> {
-        if !self.is_in_scope(&bucket.name, action, key) {
+        if !self.is_in_scope(&bucket.name, action, key) || self.is_link_to_another(bucket) {
             return Ok(false);
         }
         let caller = self.caller();
@@ -368,8 +374,8 @@ impl Call<'_> {
             is_refused.store(!may, Relaxed);
         };
         match is_lifecycle {
-            true => self.objects().configure_lifecycle(bucket, edit).await?,
-            false => drop(self.objects().configure_within_limits(bucket, edit).await?),
+            true => self.objects().configure_lifecycle(bucket, &self.spender(), edit).await?,
+            false => drop(self.objects().configure_within_limits(bucket, &self.spender(), edit).await?),
         }
         let refusal = || Error::Cluster(Withdrawn::ForbiddenMeanwhile.into()).into();
         if is_refused.into_inner() { Err(refusal()) } else { Ok(()) }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cobble_names::Names;
-use cobble_objects::{AccessKey, Account, Bucket, Error, Objects, Scope, Signer};
+use cobble_objects::{AccessKey, Account, Bucket, Error, Objects, Scope, Signer, Spender};
 use hyper::{
     HeaderMap,
     header::{AsHeaderName, CONTENT_TYPE, HeaderName, HeaderValue},
@@ -153,6 +153,20 @@ impl<'a> Call<'a> {
     /// The id of the account whose key signed the request, if one did.
     pub(crate) fn caller(&self) -> Option<&str> {
         self.payer.member()
+    }
+
+    /// The key that signed the request, if it is that of a shared link.
+    pub(crate) fn shared_link(&self) -> Option<&AccessKey> {
+        self.key.as_deref().filter(|key| key.is_link())
+    }
+
+    /// Who is charged if the request changes a bucket.
+    pub(crate) fn spender(&self) -> Spender {
+        match self.caller().zip(self.key.as_ref()) {
+            Some((account, key)) if key.may_manage() => Spender::Member(account.into()),
+            Some((account, _)) => Spender::LimitedKeys(account.into()),
+            None => Spender::Strangers,
+        }
     }
 
     pub(crate) fn scope(&self) -> &Scope {

@@ -221,9 +221,9 @@ impl Call<'_> {
         key: Option<CustomerKey>,
     ) -> Result<BoxStream<'static, Result<Bytes>>> {
         // However short the range, whole blocks may be fetched for it.
-        let turn = Arc::new(self.hold(object.summary.size)?);
+        let turn = Arc::new(self.context.admission.admit_patiently(&self.payer, Some(object.summary.size)).await?);
         let pieces = self.decrypt(object, range, key).await?;
-        Ok(pieces.map_ok(move |piece| turn.attach(piece)).boxed())
+        Ok(pieces.map_ok(move |piece| stream::iter(turn.clone().attach_in_pieces(piece).map(Ok))).try_flatten().boxed())
     }
 
     async fn decrypt(

@@ -55,6 +55,20 @@ pub struct AccountDetails {
     /// The buckets that it owns.
     pub buckets: Vec<String>,
     pub keys: Vec<Key>,
+    /// All else that lets somebody in.
+    #[serde(default)]
+    pub other_access: Vec<OtherAccess>,
+}
+
+/// Something other than an access key that lets somebody into an account.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct OtherAccess {
+    /// `passkey`, `provider`, `invitation` (which may be a sign-in link) or `shared link`.
+    pub kind: String,
+    pub created: Option<String>,
+    pub expires: Option<String>,
+    /// The bucket and path of a shared link. The other kinds open the whole account.
+    pub opens: Option<String>,
 }
 
 #[derive(Default, Serialize, Deserialize, ToSchema)]

@@ -6,7 +6,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_objects::{AccountState, Census, Usage};
+use cobble_objects::{AccountState, Census, Credential, Date, Usage};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
@@ -17,8 +17,8 @@ use super::{Answer, Noted, Routes, aside, keys};
 use crate::{
     Admin,
     api::{
-        Account, AccountDetails, AccountName, Accounts, Amount, CreatedKey, NewAccount, QuotaChange, RotatedKey,
-        Rotation,
+        Account, AccountDetails, AccountName, Accounts, Amount, CreatedKey, NewAccount, OtherAccess, QuotaChange,
+        RotatedKey, Rotation,
     },
     words::date,
 };
@@ -109,7 +109,29 @@ async fn account(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> A
         fingerprint: fingerprint.to_string(),
         buckets: buckets.iter().map(|bucket| bucket.name.clone()).collect(),
         keys: account.keys.iter().map(|key| keys::describe(&admin, &account, key, uses.get(&key.id))).collect(),
+        other_access: other_access(&account, admin.cluster.times().later()),
     }))
+}
+
+fn other_access(account: &cobble_objects::Account, now: Date) -> Vec<OtherAccess> {
+    let methods = account.web.methods.iter().map(|method| {
+        let kind = match method.credential {
+            Credential::Passkey { .. } => "passkey",
+            Credential::Provider { .. } => "provider",
+        };
+        OtherAccess { kind: kind.into(), created: Some(date(method.created)), ..Default::default() }
+    });
+    let invitation = account.open_invitation(now).map(|expires| OtherAccess {
+        kind: "invitation".into(),
+        expires: Some(date(expires)),
+        ..Default::default()
+    });
+    let links = account.web.links.iter().filter_map(|link| {
+        let expires = account.link_key(link).filter(|key| key.works_at(now))?.expires.map(date);
+        let opens = Some(format!("{}/{}", link.bucket, link.path));
+        Some(OtherAccess { kind: "shared link".into(), created: Some(date(link.created)), expires, opens })
+    });
+    methods.chain(invitation).chain(links).collect()
 }
 
 /// Limits what all of an account's buckets together may hold
@@ -167,7 +189,7 @@ pub(super) fn describe(admin: &Admin, account: &cobble_objects::Account, usage: 
     let now = admin.cluster.times().later();
     let state = match account.state {
         AccountState::Active => "active",
-        AccountState::Suspended => "suspended",
+        AccountState::Suspended | AccountState::BeingCounted(_) => "suspended",
         AccountState::Deleted => "deleted",
     };
     Account {

@@ -188,7 +188,7 @@ fn describe(admin: &Admin, bucket: &cobble_objects::Bucket) -> Bucket {
     let (name, owner, home) = (bucket.name.clone(), bucket.owner.clone(), bucket.home.clone());
     let state = match bucket.standing {
         Standing::InService => "active",
-        Standing::Suspended => "suspended",
+        Standing::Suspended | Standing::BeingCounted(_) => "suspended",
         Standing::Condemned => "deleting",
     };
     let account = admin.objects.known_account(&owner);

@@ -82,46 +82,25 @@ async fn delete(admin: &Admin, doomed: Doomed, order: DeletionOrder) -> Answer<D
     if order.shown.is_some() || !order.even_if_locked {
         check(admin, &doomed, &order).await?;
         // The check that decides is made while members can add nothing, and lock nothing.
-        let was_in_service = set_suspended(admin, &doomed, true).await?;
-        if let Err(refusal) = check(admin, &doomed, &order).await {
-            if !was_in_service {
-                return Err(refusal);
-            }
-            return Err(match set_suspended(admin, &doomed, false).await {
-                Ok(_) => refusal,
+        let count = admin.objects.close_for_last_count(&doomed).await?;
+        if let Err(Refusal(status, problem)) = check(admin, &doomed, &order).await {
+            let why = problem.error;
+            return Err(match count.call_off().await.map_err(Refusal::from) {
+                Ok(true) => Refusal::new(status, why),
+                Ok(false) => Refusal::new(status, format!("{why}. It stays suspended until somebody runs `restore`")),
                 Err(Refusal(status, problem)) => Refusal::new(
                     status,
                     format!("nothing was deleted, but it may be left suspended: {}", problem.error),
                 ),
             });
         }
+        if !count.confirm().await? {
+            let why = "nothing was deleted, since somebody else has just restored it, or is deleting it too";
+            return Err(Refusal::new(StatusCode::CONFLICT, why));
+        }
     }
     admin.objects.delete_by_force(doomed.clone()).await?;
     Ok(Json(describe(doomed)))
-}
-
-/// Returns whether that was a change.
-async fn set_suspended(admin: &Admin, doomed: &Doomed, is_suspended: bool) -> Result<bool, Refusal> {
-    let objects = &admin.objects;
-    match doomed {
-        Doomed::Bucket { name, id } => {
-            let bucket = objects.current_bucket(name).await?;
-            let (from, to) = (Standing::InService, Standing::Suspended);
-            let (from, to) = if is_suspended { (from, to) } else { (to, from) };
-            if bucket.id != *id || bucket.standing != from {
-                return Ok(false);
-            }
-            objects.set_standing(&bucket, to).await?;
-        }
-        Doomed::Account { id, .. } => {
-            let to = if is_suspended { AccountState::Suspended } else { AccountState::Active };
-            if objects.current_account(id).await?.state == to {
-                return Ok(false);
-            }
-            objects.set_account_state(id, to).await?;
-        }
-    }
-    Ok(true)
 }
 
 /// That the deletion destroys only what the operator has agreed to.

@@ -59,6 +59,13 @@ enum Descent {
 }
 
 impl Cluster {
+    /// Changes with each expulsion and each trust list. `None` before the first.
+    pub fn hash_of_expulsions(&self) -> Option<u64> {
+        let (generation, expulsions) = ([self.table.epoch().generation()], self.gossip.with_prefix(EXPELLED));
+        let parts: Vec<&[u8]> = expulsions.iter().map(|(name, _)| &name[..]).chain([&generation[..]]).collect();
+        (generation != [0] || !expulsions.is_empty()).then(|| cobble_model::id::short_hash(&parts))
+    }
+
     pub(crate) fn expulsions_in_force(&self) -> Vec<Expulsion> {
         let records = self.gossip.with_prefix(EXPELLED).into_iter();
         records.filter_map(Expulsion::decode).filter(|_| rule("invitations_of_the_expelled_are_void")).collect()

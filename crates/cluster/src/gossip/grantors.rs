@@ -60,7 +60,7 @@ impl Cluster {
     /// Announces the grantors of `next` if they are new, and hands them the records of those of `base`.
     pub(super) async fn announce_grantors(self: &Arc<Self>, base: &Layout, next: &Layout) -> Result<()> {
         let (old, new) = (Sites::of_voters(base), Sites::of_voters(next));
-        if old == new || self.format() < Format::RELEASE_0_5 || !rule("new_grantors_are_announced") {
+        if old == new || self.format() < Format::RELEASE_0_5 || !(rule("new_grantors_are_announced") && rule("voters_hear_of_new_sites")) {
             return Ok(());
         }
         let announcement = &self.announce(PROPOSED_VOTERS, base, &new).await?;

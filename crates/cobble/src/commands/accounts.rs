@@ -1,10 +1,12 @@
 //! Members' accounts.
 
-use anyhow::Result;
+use std::str::FromStr;
+
+use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use cobble_admin::{
     Client,
-    api::{self, AccountDetails, AccountName, Accounts, Amount, CreatedKey, NewAccount},
+    api::{self, AccountDetails, AccountName, Accounts, Amount, CreatedKey, NewAccount, QuotaChange},
     escaped,
     words::{counted, listed, size},
 };
@@ -42,13 +44,13 @@ enum Action {
         #[command(flatten)]
         output: Output,
     },
-    /// Show an account's keys, buckets, usage and quota
+    /// Show an account's keys, passkeys, links, buckets, usage and quota
     Show {
         account: String,
         #[command(flatten)]
         output: Output,
     },
-    /// Limit what all of an account's buckets together may hold. A limit that is not named is lifted
+    /// Limit what all of an account's buckets together may hold. A limit that is not named stays
     Quota {
         account: String,
         #[command(flatten)]
@@ -102,13 +104,15 @@ impl Account {
                 output.print(&details, describe)
             }
             Action::Quota { account, quota } => {
-                let account: api::Account = client.post(&format!("{}/quota", path(&account)), &quota.amount())?;
+                let account: api::Account = client.post(&format!("{}/quota", path(&account)), &quota.change()?)?;
                 say(format!("{} may hold {}.", account.name, amounts(account.quota)))
             }
             Action::DefaultQuota { quota, none } => {
-                let is_given = none || quota.size.is_some() || quota.objects.is_some();
-                let quota =
-                    if is_given { client.post("default-quota", &quota.amount()) } else { client.get("default-quota") };
+                let quota = match quota.change() {
+                    _ if none => client.post("default-quota", &QuotaChange { bytes: Some(None), objects: Some(None) }),
+                    Ok(change) => client.post("default-quota", &change),
+                    Err(_) => client.get("default-quota"),
+                };
                 say(format!("New accounts may hold {}.", amounts(quota?)))
             }
             Action::Restrict(restriction) => restriction.run("account", client),
@@ -123,18 +127,42 @@ impl Account {
 
 #[derive(clap::Args)]
 pub(super) struct Quota {
-    /// At most this much, such as 50GB
+    /// At most this much, such as 50GB, or `none`
     #[arg(long)]
-    size: Option<ByteSize>,
-    /// At most this many objects
+    size: Option<Limit<ByteSize>>,
+    /// At most this many objects, or `none`
     #[arg(long)]
-    objects: Option<u64>,
+    objects: Option<Limit<u64>>,
+}
+
+/// An amount, or the word `none`.
+#[derive(Clone, Copy)]
+struct Limit<T>(Option<T>);
+
+impl<T: FromStr> FromStr for Limit<T> {
+    type Err = T::Err;
+
+    fn from_str(text: &str) -> Result<Self, T::Err> {
+        (text != "none").then(|| text.parse()).transpose().map(Self)
+    }
 }
 
 impl Quota {
-    pub(super) fn amount(&self) -> Amount {
-        Amount { bytes: self.size.map(|size| size.0), objects: self.objects }
+    /// Fails if no limit is named.
+    pub(super) fn change(&self) -> Result<QuotaChange> {
+        ensure!(self.size.is_some() || self.objects.is_some(), "give --size or --objects; `none` lifts that limit");
+        Ok(QuotaChange { bytes: self.size.map(|it| it.0.map(|size| size.0)), objects: self.objects.map(|it| it.0) })
     }
+}
+
+/// For a command whose answer does not have the quota.
+pub(super) fn describe_change(holder: &str, QuotaChange { bytes, objects }: QuotaChange) -> String {
+    let rest = match (bytes, objects) {
+        (None, _) => " Any limit on its size stays.",
+        (_, None) => " Any limit on its number of objects stays.",
+        _ => "",
+    };
+    format!("{holder} may hold {}.{rest}", amounts(Amount { bytes: bytes.flatten(), objects: objects.flatten() }))
 }
 
 pub(super) fn amounts(amount: Amount) -> String {
@@ -158,7 +186,7 @@ fn row(account: &api::Account) -> [String; 5] {
     [account.name.clone(), account.state.clone(), keys, usage, amounts(account.quota)]
 }
 
-fn describe(AccountDetails { account, overhead, buckets, keys, .. }: &AccountDetails) -> String {
+fn describe(AccountDetails { account, overhead, buckets, keys, other_access, .. }: &AccountDetails) -> String {
     let api::Account { name, id, state, usage, quota, .. } = account;
     let mut lines = vec![format!("{name} ({id}) is {state}, and owns {}.", describe_buckets(buckets))];
     lines.extend(usage.map(|usage| describe_usage(usage, *overhead, *quota)));
@@ -175,5 +203,14 @@ fn describe(AccountDetails { account, overhead, buckets, keys, .. }: &AccountDet
         .map(str::to_owned)
     };
     lines.push(table(["ACCESS KEY", "NAME", "STATE", "EXPIRES", "LAST USED", "MAY"], keys.iter().map(row)));
+    if !other_access.is_empty() {
+        lines.push(table(["OTHER ACCESS", "MADE", "EXPIRES", "OPENS"], other_access.iter().map(access_row)));
+    }
     lines.join("\n")
+}
+
+fn access_row(api::OtherAccess { kind, created, expires, opens }: &api::OtherAccess) -> [String; 4] {
+    // A member chooses the path, which may hold control characters.
+    let opens = opens.as_ref().map_or("the account".into(), |place| place.escape_debug().to_string());
+    [kind.clone(), created.clone().unwrap_or_default(), expires.as_deref().unwrap_or("never").into(), opens]
 }

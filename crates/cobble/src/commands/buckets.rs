@@ -9,7 +9,7 @@ use cobble_admin::{
 
 use super::{
     Output,
-    accounts::{Quota, amounts, describe_usage},
+    accounts::{Quota, describe_change, describe_usage},
     list, say, spinner,
     suspensions::Restriction,
     table,
@@ -41,7 +41,7 @@ enum Action {
         #[arg(long)]
         shards: Option<u16>,
     },
-    /// Limit what a bucket may hold. A limit that is not named is lifted
+    /// Limit what a bucket may hold. A limit that is not named stays
     Quota {
         bucket: String,
         #[command(flatten)]
@@ -100,8 +100,8 @@ impl Bucket {
                 say(format!("{bucket} is moving, and stays in use. Follow it with `cobble bucket show {bucket}`."))
             }
             Action::Quota { bucket, quota } => {
-                client.post::<api::Bucket>(&format!("buckets/{bucket}/quota"), &quota.amount())?;
-                say(format!("{bucket} may hold {}.", amounts(quota.amount())))
+                client.post::<api::Bucket>(&format!("buckets/{bucket}/quota"), &quota.change()?)?;
+                say(describe_change(&bucket, quota.change()?))
             }
             Action::Grant { bucket, account, rights } => grant(client, &bucket, account, rights),
             Action::Restrict(restriction) => restriction.run("bucket", client),

@@ -16,7 +16,7 @@ use cobble_admin::{
 
 use super::{
     Output,
-    accounts::{self, Quota, amounts, describe_buckets, describe_usage},
+    accounts::{self, Quota, describe_buckets, describe_change, describe_usage},
     list, say, spinner, table,
 };
 
@@ -74,7 +74,7 @@ enum KeyAction {
         #[arg(long, conflicts_with = "after")]
         never: bool,
     },
-    /// Stop a key from working, for good. Its account keeps its buckets and its other keys
+    /// Stop a key from working, for good, with its links and sign-ins. Its account keeps its buckets and its other keys
     Revoke { access_key_id: String },
 }
 
@@ -146,8 +146,8 @@ impl Key {
                 output.print(&details, describe)
             }
             KeyAction::Quota { access_key_id, quota } => {
-                let key: api::Key = client.post(&format!("keys/{access_key_id}/quota"), &quota.amount())?;
-                say(format!("{} may hold {}.", key.account, amounts(quota.amount())))
+                let key: api::Key = client.post(&format!("keys/{access_key_id}/quota"), &quota.change()?)?;
+                say(describe_change(&key.account, quota.change()?))
             }
             KeyAction::Expire { access_key_id, after, never: _ } => {
                 let expiry = Expiry { in_seconds: after.map(|after| after.as_secs()) };
@@ -156,7 +156,11 @@ impl Key {
                 say(format!("{} {when}.", title(&key)))
             }
             KeyAction::Revoke { access_key_id } => {
-                say(format!("{} is revoked.", title(&client.post(&format!("keys/{access_key_id}/revoke"), &())?)))
+                let key: api::Key = client.post(&format!("keys/{access_key_id}/revoke"), &())?;
+                if matches!(key.scope.access, Access::Full) && key.scope.only.is_empty() {
+                    eprintln!("Any keys and passkeys that it has made stay. `cobble account show` lists them.");
+                }
+                say(format!("{} is revoked.", title(&key)))
             }
         }
     }

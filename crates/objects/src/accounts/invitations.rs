@@ -36,6 +36,11 @@ impl Account {
         self.web.invitation.as_ref().is_some_and(|invitation| invitation.used_for.is_none())
     }
 
+    /// When its invitation or sign-in link expires, if that can still be used.
+    pub fn open_invitation(&self, now: Date) -> Option<Date> {
+        self.web.invitation.as_ref().map(|it| it.expires).filter(|&expires| self.is_invited() && expires > now)
+    }
+
     /// The invitation with this token, if it may admit `credential`. For a while it goes on admitting the one that it has.
     fn invitation(&mut self, token: &str, credential: Option<&Credential>, now: Date) -> Result<&mut Invitation> {
         let hash = short_hash(token.as_bytes().get(ID_LENGTH..).unwrap_or_default());

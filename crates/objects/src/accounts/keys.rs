@@ -15,7 +15,7 @@ use data_encoding::{BASE32_NOPAD, HEXLOWER};
 use serde::{Deserialize, Serialize};
 
 use super::{Account, AccountState, Scope};
-use crate::{Doubt, Error, InForce, Objects, ProposedKey, Result};
+use crate::{Doubt, Error, InForce, Objects, ProposedKey, Result, Spender};
 
 /// Of one account. With the limits on names and scopes, it keeps a record under 27 KiB. Keys that have ended for good
 /// give up their places, and an operator's rotation is never refused.
@@ -121,7 +121,7 @@ pub(super) fn check_one_line(text: &str) -> Result<()> {
     if text.contains(is_unprintable) { Err(Error::BadKey("give names and prefixes of one line")) } else { Ok(()) }
 }
 
-fn earlier(a: Option<Date>, b: Option<Date>) -> Option<Date> {
+pub(super) fn earlier(a: Option<Date>, b: Option<Date>) -> Option<Date> {
     a.into_iter().chain(b).min()
 }
 
@@ -214,6 +214,9 @@ impl Objects {
                     return Err(Error::TooManyKeys(MAX_KEYS));
                 }
                 account.keys.push(AccessKey { expires: earlier(key.expires, latest_end), ..key.clone() });
+                if let Manager::Member(signer) = manager {
+                    account.note_maker(&key.id, signer);
+                }
                 proposed_to.get_or_init(|| account.name.clone());
             }
             Ok(())
@@ -348,7 +351,7 @@ impl Objects {
 
     /// A member pays as for a change to a bucket.
     pub fn charge_for_change(&self, account: &Account) -> Result<()> {
-        self.rate_limits.spend(&account.id, account.record_bytes().max(LEAST_CHARGE))
+        self.rate_limits.spend(&Spender::Member(account.id.clone()), account.record_bytes().max(LEAST_CHARGE))
     }
 
     /// `edit` is told when the keys that it makes must end.
@@ -374,6 +377,11 @@ impl Objects {
                 || last.as_ref() != Some(&account.keys)
             {
                 edit(account, account.admit(manager, now)?)?;
+                account.end_what_ended_keys_made(if let Manager::Member(signer) = manager {
+                    Some(signer)
+                } else {
+                    None
+                });
                 *last = Some(account.keys.clone());
             }
             Ok(())

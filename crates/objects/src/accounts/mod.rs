@@ -8,6 +8,7 @@ mod invitations;
 mod keys;
 mod last_use;
 mod names;
+mod origins;
 mod scope;
 mod sharing;
 mod sign_in;
@@ -66,6 +67,8 @@ pub enum AccountState {
     Suspended,
     /// For good. It has no keys, and its name is free.
     Deleted,
+    /// Suspended by the deletion with this number, while that [counts what it holds](crate::upkeep::last_count).
+    BeingCounted(u64),
 }
 
 /// What each new account starts with.
@@ -96,7 +99,7 @@ impl Account {
     /// What each copy of its record takes, roughly.
     pub fn record_bytes(&self) -> u64 {
         let web = self.web.seed.map_or(0, |_| cobble_model::format::encoded_len(&self.web));
-        cobble_model::format::encoded_len(self) + web
+        cobble_model::format::encoded_len(self) + web + cobble_model::format::encoded_len(&self.web.origins)
     }
 
     pub fn key(&self, id: &str) -> Option<&AccessKey> {
@@ -191,6 +194,10 @@ impl Objects {
             account.note_ends(&before, self.known_times().earlier());
             if !self.cluster.has_format(Format::RELEASE_0_4) {
                 account.ends_set.clear();
+            }
+            account.prune_origins();
+            if !self.cluster.has_format(Format::RELEASE_0_5) {
+                account.web.origins = Default::default();
             }
             Ok::<_, Error>(StoredAccount::from(account))
         };

@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_model::{Date, Format, format::encoded_len};
 
-use super::{AccessKey, Account, Handle, SharedLink, WebAccess};
-use crate::{DAY, Error, InForce, Objects, Result};
+use super::{AccessKey, Account, Handle, SharedLink, WebAccess, origins::LinkOrigin};
+use crate::{Bucket, DAY, Error, InForce, Objects, Result};
 
 const MAX_LINKS: usize = 100;
 const MAX_BYTES_OF_LINKS: u64 = 12 << 10;
@@ -38,18 +38,21 @@ impl Objects {
         edited.await
     }
 
-    /// Returns the link's key. Like a grant, it outlasts the key that has made it.
-    pub async fn share(&self, signer: &str, bucket: &str, path: &str, lasts: Duration) -> Result<AccessKey> {
+    /// Returns the link's key, which [ends with](super::origins) the access key behind `signer`.
+    pub async fn share(&self, signer: &str, bucket: &Bucket, path: &str, lasts: Duration) -> Result<AccessKey> {
         if lasts.is_zero() || lasts > DAY * LONGEST_LINK_DAYS {
             return Err(Error::BadKey("let the link last between a second and a year"));
         }
-        let (handle, created) = (self.random(), self.times().await?.earlier());
-        let link = SharedLink { handle, bucket: bucket.into(), path: path.into(), created, expires: created + lasts };
-        let shared = self.edit_web(signer, |WebAccess { links, .. }, _, _| {
+        let (handle, created, name) = (self.random(), self.times().await?.earlier(), bucket.name.clone());
+        let link = SharedLink { handle, bucket: name, path: path.into(), created, expires: created + lasts };
+        let account = self.account(&self.key(signer).await?.account).await?;
+        let origin = LinkOrigin { maker: account.maker_behind(signer), bucket: bucket.id };
+        let shared = self.edit_web(signer, |WebAccess { links, origins, .. }, _, _| {
             if !links.contains(&link) {
                 links.push(link.clone());
             }
-            if links.len() > MAX_LINKS || encoded_len(links) > MAX_BYTES_OF_LINKS {
+            origins.links.insert(handle, origin.clone());
+            if links.len() > MAX_LINKS || encoded_len(links) + encoded_len(&origins.links) > MAX_BYTES_OF_LINKS {
                 return Err(Error::BadKey("an account may have 100 links, or fewer with long names; end one first"));
             }
             Ok(())

@@ -46,10 +46,18 @@ impl AccessKey {
         self.expires.filter(|_| !(self.is_session() && now < self.created + FRESH_FOR))
     }
 
+    pub(super) fn is_traded(&self) -> bool {
+        self.name == TRADED_KEY && self.expires.is_some()
+    }
+
+    /// Whether the members' page has got it, for a passkey, an identity or a typed key.
+    pub fn is_sign_in(&self) -> bool {
+        self.is_session() || (self.is_traded() && !self.is_link())
+    }
+
     /// Fails if the members' page got it for a typed key too long ago for it to make keys.
     pub fn check_trade_is_recent(&self, now: Date) -> Result<()> {
-        let is_traded = self.name == TRADED_KEY && self.expires.is_some();
-        if is_traded && now >= self.created + FRESH_FOR { Err(Error::SignInAgain) } else { Ok(()) }
+        if self.is_traded() && now >= self.created + FRESH_FOR { Err(Error::SignInAgain) } else { Ok(()) }
     }
 
     /// Fails unless it may give its account another way to sign in, which has no end.
@@ -66,13 +74,16 @@ impl AccessKey {
 }
 
 impl Objects {
-    /// The key with which nodes seal the challenges that they hand out, so that none need be stored.
+    /// The key with which nodes seal the challenges that they hand out, so that none need be stored. Each expulsion brings a
+    /// new one, since a thief could have had a passkey answer a challenge that he has dated ahead.
     pub async fn seal_of_challenges(&self) -> Result<[u8; 32]> {
         self.require_format(Format::RELEASE_0_4)?;
-        let mut held = self.cluster.gossip().get(SEAL_REGISTER);
+        let mut register = SEAL_REGISTER.to_vec();
+        register.extend(self.cluster.hash_of_expulsions().into_iter().flat_map(u64::to_be_bytes));
+        let mut held = self.cluster.gossip().get(&register);
         if held.is_none() {
             let (_turn, new) = (self.account_lookups.acquire().await, SEAL.encode(&self.random()));
-            held = self.cluster.change(SEAL_REGISTER, |held| held.is_none().then(|| new.clone())).await?;
+            held = self.cluster.change(&register, |held| held.is_none().then(|| new.clone())).await?;
         }
         Ok(SEAL.decode(&held.ok_or(Error::Unreadable)?)?)
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_model::Date;
 use serde::{Deserialize, Serialize};
 
-use super::{AccessKey, Account, AccountState, KeyState, Scope, WebAccess, ends::EndsSet};
+use super::{AccessKey, Account, AccountState, KeyState, Scope, WebAccess, ends::EndsSet, origins::Origins};
 use crate::{Quota, Result, record::Registered};
 
 #[derive(Serialize, Deserialize)]
@@ -17,6 +17,8 @@ pub(super) enum StoredAccount {
     V3(Account, EndsSet),
     /// Since the same, for one that has used an invitation, a passkey or a link.
     V4(Account, EndsSet, Box<WebAccess>),
+    /// Since [`cobble_model::Format::RELEASE_0_5`], for one that has a link or a sign-in by a typed key.
+    V5(Account, EndsSet, Box<WebAccess>, Origins),
 }
 
 /// An account with one key, which has the account's id and name, and may do everything.
@@ -56,6 +58,9 @@ impl From<StoredAccount> for Account {
             StoredAccount::V2(account) => return account,
             StoredAccount::V3(account, ends_set) => return Self { ends_set, ..account },
             StoredAccount::V4(account, ends_set, web) => return Self { ends_set, web: *web, ..account },
+            StoredAccount::V5(account, ends_set, web, origins) => {
+                return Self { ends_set, web: WebAccess { origins, ..*web }, ..account };
+            }
         };
         let state = if revoked { KeyState::Revoked } else { KeyState::Active };
         let (scope, replaced_by) = (Scope::default(), None);
@@ -79,6 +84,9 @@ impl From<Account> for StoredAccount {
             });
         match simple.filter(|simple| Account::from(Self::V1(simple.clone())) == account) {
             Some(simple) => Self::V1(simple),
+            None if !account.web.origins.is_empty() => {
+                Self::V5(account.clone(), account.ends_set, account.web.clone().into(), account.web.origins)
+            }
             None if account.web.seed.is_some() => Self::V4(account.clone(), account.ends_set, account.web.into()),
             None if account.ends_set.is_empty() => Self::V2(account),
             None => Self::V3(account.clone(), account.ends_set),
@@ -94,7 +102,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn arbitrary_bytes_never_panic_the_decoder(version in 0..4u8, rest: Vec<u8>) {
+        fn arbitrary_bytes_never_panic_the_decoder(version in 0..5u8, rest: Vec<u8>) {
             let _ = StoredAccount::from_value(&Bytes::from([&[version], &rest[..]].concat()));
         }
 

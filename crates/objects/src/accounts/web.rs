@@ -11,7 +11,7 @@ use cobble_model::Date;
 use data_encoding::{BASE32_NOPAD, HEXLOWER};
 use serde::{Deserialize, Serialize};
 
-use super::{Access, AccessKey, Account, ID_LENGTH, KeyState, Place, Scope};
+use super::{Access, AccessKey, Account, ID_LENGTH, KeyState, Place, Scope, origins::Origins};
 
 /// A night's upload fits into it.
 pub(super) const SESSION_LASTS: Duration = Duration::from_secs(12 * 3600);
@@ -41,6 +41,9 @@ pub struct WebAccess {
     pub(super) signed_out_before: Option<Date>,
     /// Every host that the member has added. A domain's record stays for good, so these count for good.
     pub(super) domains: Vec<String>,
+    /// It is stored beside the rest.
+    #[serde(skip)]
+    pub(super) origins: Origins,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,7 +160,8 @@ impl Account {
 
     pub fn link_key(&self, link: &SharedLink) -> Option<AccessKey> {
         let scope = Scope { only: vec![Place::new(&link.bucket, &link.path)], access: Access::ReadOnly };
-        Some(AccessKey { expires: Some(link.expires), scope, ..self.derive(LINK, link.handle, link.created, [0; 5])? })
+        let key = self.derive(LINK, link.handle, link.created, [0; 5])?;
+        self.bound_by_maker(link.handle, AccessKey { expires: Some(link.expires), scope, ..key })
     }
 
     /// The tag makes the key of an earlier seed unknown, also to a request whose signature was judged long ago.

@@ -18,7 +18,7 @@ use cobble_model::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Error, Objects, Result, Standing,
+    Error, Objects, Result, Spender, Standing,
     record::Registered,
     schema::{
         bucket::{Bucket, BucketSettings, Rights},
@@ -42,6 +42,8 @@ pub struct NewBucket {
     /// Its home, or `none`. Otherwise, as for any name of an Amazon region, its home is the site of this node.
     pub location: Option<String>,
     pub settings: BucketSettings,
+    /// Who is charged if the bucket exists and is spread again. Otherwise its owner is.
+    pub spender: Option<Spender>,
 }
 
 impl Objects {
@@ -114,6 +116,7 @@ impl Objects {
         if let Some(bucket) = found.take_if(|it| it.exists()) {
             // This may repeat a request that reached too few sites.
             if needs_most_sites && bucket.owner == owner && self.now().since(bucket.created) < CUT_IS_NOTICED {
+                self.charge_change(&bucket, &new.spender.unwrap_or_else(|| bucket.owner_as_spender()))?;
                 Box::pin(self.cluster.spread_again(&Bucket::register(name))).await?;
             }
             return owned(bucket);

@@ -51,20 +51,36 @@ impl Holding {
 }
 
 impl Bucket {
+    /// Its owner, as one who is charged for a change.
+    pub fn owner_as_spender(&self) -> Spender {
+        Spender::Member(self.owner.clone())
+    }
+
     pub(crate) fn record_bytes(&self) -> u64 {
         (self.encode().len() as u64).next_multiple_of(STEP)
     }
 }
 
-/// For each member who has lately changed a bucket or a key through this node: when those changes will have been paid for.
+/// Whose rate a change counts against. Whoever holds a right pays apart from those who can end it, and so cannot hinder them.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Spender {
+    /// Those keys of the account with this id that may manage its keys.
+    Member(String),
+    /// All its other keys.
+    LimitedKeys(String),
+    /// All whom a policy lets change a bucket without a key.
+    Strangers,
+}
+
+/// For each spender who has lately changed a bucket or a key through this node: when those changes will have been paid for.
 #[derive(Default)]
-pub(crate) struct RateLimits(Mutex<BTreeMap<String, Instant>>);
+pub(crate) struct RateLimits(Mutex<BTreeMap<Spender, Instant>>);
 
 impl RateLimits {
-    pub(crate) fn spend(&self, owner: &str, bytes: u64) -> Result<()> {
+    pub(crate) fn spend(&self, spender: &Spender, bytes: u64) -> Result<()> {
         let (mut paid_at, now) = (self.0.lock(), Instant::now());
         paid_at.retain(|_, at| *at > now);
-        let paid_at = paid_at.entry(owner.to_owned()).or_insert(now);
+        let paid_at = paid_at.entry(spender.clone()).or_insert(now);
         if *paid_at > now + TIME_PER_BUDGET {
             return Err(Error::ChangedTooOften);
         }
@@ -136,15 +152,16 @@ impl Objects {
         Ok(())
     }
 
-    /// Counts a change of this record, which takes no more room, against its owner's rate.
-    pub fn charge_change(&self, bucket: &Bucket) -> Result<()> {
-        self.rate_limits.spend(&bucket.owner, bucket.record_bytes())
+    /// Counts a change of this record, which takes no more room, against the spender's rate.
+    pub fn charge_change(&self, bucket: &Bucket, spender: &Spender) -> Result<()> {
+        self.rate_limits.spend(spender, bucket.record_bytes())
     }
 
-    /// Like [`Self::configure`], for a change that a member asks for. It is charged to the bucket's owner.
+    /// Like [`Self::configure`], for a change that a member asks for. The room that it takes is the owner's.
     pub async fn configure_within_limits(
         &self,
         bucket: &Bucket,
+        spender: &Spender,
         edit: impl Fn(&mut BucketSettings) + Send + Sync,
     ) -> Result<Arc<Bucket>> {
         let edited = |held: &Bucket| {
@@ -155,7 +172,7 @@ impl Objects {
         // An operator's changes are not charged, and must not keep the owner from making one that takes no more room.
         let lacking =
             |held: &Bucket| edited(held).record_bytes().saturating_sub(held.held_bytes.max(held.record_bytes()));
-        self.rate_limits.spend(&bucket.owner, edited(bucket).record_bytes())?;
+        self.rate_limits.spend(spender, edited(bucket).record_bytes())?;
         let mut seen = bucket.clone();
         loop {
             let (more, first) = (lacking(&seen), bucket.holding_key(self.cluster.partitions()));

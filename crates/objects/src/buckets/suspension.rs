@@ -16,7 +16,18 @@ use crate::{Bucket, Error, Objects, Result, schema::bucket_state::Standing};
 impl Objects {
     /// Fails if the bucket is condemned, and `standing` is anything else.
     pub async fn set_standing(&self, bucket: &Bucket, standing: Standing) -> Result<Arc<Bucket>> {
+        let changed = self.change_standing(bucket, |_| standing).await?;
+        if changed.standing == standing { Ok(changed) } else { Err(Error::BeingDeleted) }
+    }
+
+    /// Replaces the standing by what `change` makes of it, unless the bucket is condemned.
+    pub(crate) async fn change_standing(
+        &self,
+        bucket: &Bucket,
+        change: impl Fn(Standing) -> Standing + Send + Sync,
+    ) -> Result<Arc<Bucket>> {
         let set = |held: &mut Bucket| {
+            let standing = change(held.standing);
             if ![standing, Standing::Condemned].contains(&held.standing) {
                 held.state.force_step();
                 held.standing = standing;
@@ -25,11 +36,9 @@ impl Objects {
         let changed = urgently(self.change_bucket_rights(bucket, set)).await?;
         if !changed.exists() {
             return Err(Error::NoSuchBucket);
-        } else if changed.standing != standing {
-            return Err(Error::BeingDeleted);
         }
         // Also if nothing has changed, since whoever made the change may have failed here.
-        if standing != Standing::InService && rule("suspension_seals_the_shards") {
+        if changed.standing != Standing::InService && rule("suspension_seals_the_shards") {
             self.seal_with_step(&changed).await?;
         }
         Ok(Arc::new(changed))

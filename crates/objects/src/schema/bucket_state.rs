@@ -81,6 +81,8 @@ pub enum Standing {
     Suspended,
     /// It is being [deleted by force](crate::upkeep::forced_deletion), and has lost objects or is about to. This is final.
     Condemned,
+    /// Suspended by the deletion with this number, while that [counts what it holds](crate::upkeep::last_count).
+    BeingCounted(u64),
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@ pub(crate) mod deletion;
 pub(crate) mod fitting;
 pub(crate) mod forced_deletion;
 pub(crate) mod housekeeping;
+pub(crate) mod last_count;
 pub(crate) mod moving;
 pub(crate) mod notes;
 pub(crate) mod notice;

@@ -119,9 +119,10 @@ impl Objects {
     pub async fn configure_lifecycle(
         self: &Arc<Self>,
         bucket: &Bucket,
+        spender: &crate::Spender,
         edit: impl Fn(&mut BucketSettings) + Send + Sync,
     ) -> Result<()> {
-        let bucket = self.configure_within_limits(bucket, edit).await?;
+        let bucket = self.configure_within_limits(bucket, spender, edit).await?;
         // Also if nothing has changed, since whoever made the change may have failed here.
         if !self.cluster.has_format(Format::RELEASE_0_4) {
             sleep(LEASE_OF_0_3).await;

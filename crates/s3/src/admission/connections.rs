@@ -14,7 +14,10 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use super::Payer;
+use super::{
+    Payer,
+    visitors::{READER, Reader},
+};
 
 /// A client opens this many side by side. Among payers who have no more, only age counts, so a crowd with one idle
 /// connection each cannot have such a client's new ones closed.
@@ -44,6 +47,7 @@ struct OpenConnections {
 pub(crate) struct Slot {
     place: Mutex<ConnectionPlace>,
     close: Arc<Notify>,
+    reader: Arc<Reader>,
 }
 
 struct ConnectionPlace {
@@ -78,7 +82,7 @@ impl Connections {
     }
 
     pub(super) fn add(self: &Arc<Self>, payer: Payer) -> Slot {
-        let (close, mut open) = (Arc::default(), self.open.lock());
+        let (close, mut open) = (Arc::<Notify>::default(), self.open.lock());
         let half_lives = open.halved.map_or(1, |at| at.elapsed().as_secs() / HALF_LIFE.as_secs());
         if half_lives > 0 || open.next_number.is_multiple_of(TURNOVERS_REMEMBERED * self.most as u64) {
             open.halved = Some(Instant::now());
@@ -89,7 +93,8 @@ impl Connections {
             *open.opened.entry(payer.clone()).or_default() += 1;
         }
         drop(open);
-        Slot { place: Mutex::new(self.place(payer, &close)), close }
+        let reader = Reader::new(payer.clone(), close.clone());
+        Slot { place: Mutex::new(self.place(payer, &close)), close, reader }
     }
 
     /// Closes the older half of this payer's connections.
@@ -119,6 +124,11 @@ impl Slot {
     /// Resolves when the connection must be closed to make room.
     pub(crate) async fn evicted(&self) {
         self.close.notified().await;
+    }
+
+    /// Serves a request of this connection, which is closed if it is a visitor's that [must give way](super::visitors).
+    pub(crate) fn serve<F: Future>(&self, request: F) -> impl Future<Output = F::Output> + use<F> {
+        READER.scope(self.reader.clone(), request)
     }
 
     /// The first member who signed a request on it, or else its address.

@@ -9,7 +9,10 @@ use std::{collections::HashMap, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use super::Payer;
+use super::{
+    Payer,
+    visitors::{PIECE, READER, Reader, Visit, Visits},
+};
 
 pub(crate) const BYTES_PER_WEIGHT: u64 = 64 << 10;
 
@@ -33,15 +36,23 @@ pub(super) struct Fairness {
 struct HeldPermits {
     total: usize,
     by_payer: HashMap<Payer, usize>,
+    visits: Visits,
 }
 
 pub(crate) struct Permit {
     fairness: Arc<Fairness>,
     payer: Payer,
     weight: usize,
+    /// If it is a visitor's: its number among the [`Visits`], and his connection.
+    visit: Option<(u64, Arc<Reader>)>,
 }
 
 impl Fairness {
+    /// With room for requests that hold this much memory.
+    pub(super) fn within(bytes: u64) -> Arc<Self> {
+        Self::new((bytes / BYTES_PER_WEIGHT / 2) as usize)
+    }
+
     pub(super) fn new(limit: usize) -> Arc<Self> {
         Arc::new(Self { limit, held: Mutex::default() })
     }
@@ -66,17 +77,21 @@ impl Fairness {
         let weight = weight.min(self.limit / 2);
         let mut held = self.held.lock();
         let own = held.by_payer.get(payer).copied().unwrap_or(0);
-        if held.total + own + weight > 2 * self.limit {
+        let reader = payer.is_visitor().then(|| READER.try_with(Arc::clone).ok()).flatten();
+        let lacking = (held.total + own + weight).saturating_sub(2 * self.limit);
+        if lacking > 0 {
+            reader.into_iter().for_each(|reader| held.visits.make_room(&Visit { reader, weight }, lacking));
             return None;
         }
         held.add(payer, weight);
-        Some(Permit { fairness: self.clone(), payer: payer.clone(), weight })
+        let visit = reader.map(|reader| (held.visits.add(Visit { reader: reader.clone(), weight }), reader));
+        Some(Permit { fairness: self.clone(), payer: payer.clone(), weight, visit })
     }
 
     /// Takes it even if there is no room. The caller bounds how often.
     pub(super) fn overdraw(self: &Arc<Self>, payer: &Payer, weight: usize) -> Permit {
         self.held.lock().add(payer, weight);
-        Permit { fairness: self.clone(), payer: payer.clone(), weight }
+        Permit { fairness: self.clone(), payer: payer.clone(), weight, visit: None }
     }
 }
 
@@ -90,16 +105,32 @@ impl HeldPermits {
     }
 }
 
+/// Bytes of a response that have not been sent yet.
+struct Charged(Bytes, Arc<Permit>);
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Charged {
+    fn drop(&mut self) {
+        self.1.visit.iter().for_each(|(_, reader)| reader.note_taken());
+    }
+}
+
 impl Permit {
     /// Keeps the permit until the last of these bytes has been sent, so that a client who reads nothing pays for them.
     pub(crate) fn attach(self: &Arc<Self>, bytes: Bytes) -> Bytes {
-        struct Charged(Bytes, #[expect(dead_code, reason = "it is only held")] Arc<Permit>);
-        impl AsRef<[u8]> for Charged {
-            fn as_ref(&self) -> &[u8] {
-                &self.0
-            }
-        }
+        self.visit.iter().for_each(|(_, reader)| reader.note_offered());
         Bytes::from_owner(Charged(bytes, self.clone()))
+    }
+
+    /// The same, and for a visitor in small pieces.
+    pub(crate) fn attach_in_pieces(self: Arc<Self>, mut bytes: Bytes) -> impl Iterator<Item = Bytes> {
+        let most = if self.visit.is_some() { PIECE } else { usize::MAX };
+        std::iter::from_fn(move || (!bytes.is_empty()).then(|| self.attach(bytes.split_to(bytes.len().min(most)))))
     }
 
     /// For memory that is in use already, and so cannot be refused.
@@ -114,6 +145,7 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let mut held = self.fairness.held.lock();
         held.total -= self.weight;
+        self.visit.iter().for_each(|&(number, _)| held.visits.remove(number));
         let Some(own) = held.by_payer.get_mut(&self.payer) else { return };
         *own -= self.weight;
         if *own == 0 {

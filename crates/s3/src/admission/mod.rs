@@ -8,6 +8,8 @@
 //! |---|---|---|---|
 //! | Open connections | `connections` | 1/2 | 1/8 |
 //! | Requests in progress | `fairness` | 1/4 | 1/8 |
+//! | Requests in progress by links, which have a further 1/8 | `fairness` | | |
+//! | Downloads that strangers and holders of links do not read | `visitors` | | |
 //! | Calls to other sites that a short request can cause | `rate` | | |
 //! | Streams of HTTP/2 | `streams` | | |
 //! | Large uploads on the site's line at once | `uploads` | | |
@@ -21,6 +23,7 @@ mod fairness;
 mod rate;
 mod streams;
 mod uploads;
+mod visitors;
 
 use std::{
     hash::{BuildHasher, RandomState},
@@ -79,7 +82,11 @@ const LONGEST_REFUSAL: Duration = Duration::from_secs(4);
 pub(crate) enum Payer {
     /// By the id of their account, so that more keys bring no greater share.
     Member(String),
-    /// Whoever has a presigned link or a signed form of this account. They act as the member, but pay apart from her.
+    /// The keys of this account that cannot end its keys, so that a stolen one cannot hinder those that can. And the URLs
+    /// that its members' page has presigned for itself.
+    Limited(String),
+    /// Whoever has a shared link, another presigned URL or a signed form of this account. They act as the member, but pay
+    /// apart from her.
     Links(String),
     Stranger(IpAddr),
 }
@@ -95,9 +102,14 @@ impl Payer {
 
     pub(crate) fn member(&self) -> Option<&str> {
         match self {
-            Self::Member(id) | Self::Links(id) => Some(id),
+            Self::Member(id) | Self::Limited(id) | Self::Links(id) => Some(id),
             Self::Stranger(_) => None,
         }
+    }
+
+    /// Whether it can be anybody: a stranger, or the holder of a link.
+    fn is_visitor(&self) -> bool {
+        matches!(self, Self::Links(_) | Self::Stranger(_))
     }
 }
 
@@ -112,7 +124,7 @@ impl Share {
     fn new(connection_bytes: u64, request_bytes: u64, rate: u64) -> Self {
         Self {
             connections: Connections::new((connection_bytes / BYTES_PER_CONNECTION) as usize),
-            requests: Fairness::new((request_bytes / BYTES_PER_WEIGHT / 2) as usize),
+            requests: Fairness::within(request_bytes),
             traffic: RateLimit::new(rate, PAYERS_AT_FULL_RATE),
         }
     }
@@ -121,6 +133,8 @@ impl Share {
 pub(crate) struct Admission {
     members: Share,
     strangers: Share,
+    /// The requests in progress of all [`Payer::Links`], which would otherwise let anybody take members' room.
+    by_links: Arc<Fairness>,
     /// It counts microseconds.
     refusals: RateLimit,
     compression: RateLimit,
@@ -141,6 +155,7 @@ impl Admission {
         Self {
             members: Share::new(bytes / 2, bytes / 4, RATE_OF_A_MEMBER),
             strangers: Share::new(bytes / 8, bytes / 8, RATE_OF_A_STRANGER),
+            by_links: Fairness::within(bytes / 8),
             refusals: RateLimit::new(1_000_000, 1),
             compression: RateLimit::new(RATE_OF_COMPRESSION, 1),
             uploads: UploadQueue::default(),
@@ -152,6 +167,10 @@ impl Admission {
 
     fn share(&self, payer: &Payer) -> &Share {
         if payer.member().is_some() { &self.members } else { &self.strangers }
+    }
+
+    fn requests(&self, payer: &Payer) -> &Arc<Fairness> {
+        if matches!(payer, Payer::Links(_)) { &self.by_links } else { &self.share(payer).requests }
     }
 
     /// A new connection is always let in. It is a stranger's until it has carried a signed request.
@@ -170,12 +189,7 @@ impl Admission {
         if Urgency::current().priority == Priority::VITAL {
             self.take_turn(payer).await?.begin_request();
         }
-        let (mut turn, arrived) = (self.admit(payer, bytes), Instant::now());
-        if turn.is_err() && payer.member().is_none() {
-            // The refusal may have made a hoarder give way.
-            Box::pin(sleep(GIVING_WAY_TAKES)).await;
-            turn = self.admit(payer, bytes);
-        }
+        let (arrived, turn) = (Instant::now(), self.admit_patiently(payer, bytes).await);
         if turn.is_err() {
             self.delay_refusal(payer, arrived).await;
         }
@@ -217,9 +231,19 @@ impl Admission {
         self.admit_many(payer, fairness::weight_of_transfer(bytes))
     }
 
+    /// The same, but a visitor tries twice, since the first refusal may have made others give way.
+    pub(crate) async fn admit_patiently(&self, payer: &Payer, bytes: Option<u64>) -> Result<Permit> {
+        let first = self.admit(payer, bytes);
+        if first.is_ok() || !payer.is_visitor() {
+            return first;
+        }
+        Box::pin(sleep(GIVING_WAY_TAKES)).await;
+        self.admit(payer, bytes)
+    }
+
     /// For a request that holds as much as `count` small ones.
     pub(crate) fn admit_many(&self, payer: &Payer, count: usize) -> Result<Permit> {
-        let permit = self.share(payer).requests.take(payer, count);
+        let permit = self.requests(payer).take(payer, count);
         // Addresses cost little, so a few of them could each hold half of what is left, until nothing is.
         if permit.is_none()
             && payer.member().is_none()
@@ -258,7 +282,7 @@ impl Admission {
 
     /// Of the requests in progress that share their room with this payer's.
     pub(crate) fn weight_beside(&self, payer: &Payer) -> usize {
-        self.share(payer).requests.weight()
+        self.requests(payer).weight()
     }
 }
 

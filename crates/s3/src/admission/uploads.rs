@@ -128,7 +128,7 @@ impl Admission {
         needs_memory: bool,
         outflow: &Outflow,
     ) -> UploadTurn {
-        let (queue, requests, weight) = (&self.uploads, &self.share(payer).requests, weight_of_transfer(Some(bytes)));
+        let (queue, requests, weight) = (&self.uploads, self.requests(payer), weight_of_transfer(Some(bytes)));
         let long = if is_from_a_browser { Kind::LongFromABrowser } else { Kind::Long };
         let lane = queue.lane(payer, if bytes <= WINDOW { Kind::Short } else { long });
         let _first = lane.first.lock().await;

@@ -149,7 +149,7 @@ impl Shared {
         let span = tracing::debug_span!("request", %id);
         let urgency = request.extensions().get::<Urgency>().copied();
         let routed = pin!(self.route(request, client, &exchange).instrument(span));
-        let routed = pin!(Urgency::request(urgency, routed));
+        let routed = pin!(client.slot.serve(Urgency::request(urgency, routed)));
         let mut response = match exchange.presence.clone() {
             Some(presence) => Pending::serve(self.context.clone(), presence, routed).await,
             None => routed.await,
@@ -222,9 +222,8 @@ impl Shared {
             self.operation_of(&head, &query).inspect(|operation| exchange.name(operation));
         }
         let is_old_link = query.has(signature::V2_PARAMETER);
-        let is_link = query.has("X-Amz-Signature") || is_old_link;
-        let payer_of = if is_link { Payer::Links } else { Payer::Member };
-        let (payer, key) = identify_as(&self.context, client, signer, payer_of).await?;
+        let is_presigned = query.has("X-Amz-Signature") || is_old_link;
+        let (payer, key) = identify_as(&self.context, client, signer, is_presigned).await?;
         exchange.hold(self.context.admission.enter(&payer, self.bytes_to_charge(&head, &query, &body)).await?);
         names::check_is_understood(&self.context, &head, &query, payer.member())?;
         if is_old_link && !matches!(names::path(&self.context.names.settings(), &head)?, S3Path::Object { .. }) {
@@ -318,17 +317,23 @@ impl Shared {
 
 /// Who pays for a request, and which key signed it. One whose signature is wrong costs its address as much as one that has none.
 async fn identify(context: &Context, client: &Client, signer: Result<Option<Signer>>) -> Result<(Payer, SigningKey)> {
-    identify_as(context, client, signer, Payer::Member).await
+    identify_as(context, client, signer, false).await
 }
 
 async fn identify_as(
     context: &Context,
     client: &Client,
     signer: Result<Option<Signer>>,
-    payer_of: fn(String) -> Payer,
+    is_presigned: bool,
 ) -> Result<(Payer, SigningKey)> {
     if let Ok(Some(Signer { account, key, .. })) = signer {
-        let member = if key.is_link() { Payer::Links(account) } else { payer_of(account) };
+        let member = if key.is_link() || (is_presigned && !key.is_sign_in()) {
+            Payer::Links(account)
+        } else if is_presigned || !key.may_manage() {
+            Payer::Limited(account)
+        } else {
+            Payer::Member(account)
+        };
         context.admission.note_signer(&client.slot, &member);
         return Ok((member, Some(Arc::new(key))));
     }

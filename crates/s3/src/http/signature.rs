@@ -351,6 +351,9 @@ async fn v2(keys: &impl Keys, request: &Parts, query: &Query, mode: Mode) -> Res
             PresignedUrlV2::parse(query.as_slice()).map_err(|_| refusal!(AccessDenied, "The URL is incomplete."))?;
         let expires = dates::from_seconds(url.expires_time.as_second());
         check_end(keys, expires, times.later, EXPIRED).await?;
+        // It has no start, so it is taken to begin a week before its end.
+        let latest = times.later + MAX_SKEW + Duration::from_secs(MAX_PRESIGNED_SECONDS.into());
+        require!(expires <= latest, AccessDenied, "A presigned URL lasts a week at most. For longer, share a link.");
         (url.access_key, url.signature)
     } else {
         let header = AuthorizationV2::parse(text(&request.headers, AUTHORIZATION).unwrap_or_default());

@@ -21,7 +21,8 @@ impl Call<'_> {
         require!(s3s::path::check_bucket_name(bucket), InvalidBucketName);
         require!(path.len() <= MAX_KEY_BYTES, KeyTooLongError);
         let lasts = Duration::from_secs(self.get("Seconds")?.parse().map_err(|_| invalid("Seconds is a number."))?);
-        Ok(secret_of(&self.context.objects.share(&self.signer.id, bucket, path, lasts).await.map_err(refuse)?))
+        let bucket = self.context.current_bucket(self.payer, bucket).await?;
+        Ok(secret_of(&self.context.objects.share(&self.signer.id, &bucket, path, lasts).await.map_err(refuse)?))
     }
 
     /// A link sees only itself, which tells its holder where it leads.
@@ -34,7 +35,7 @@ impl Call<'_> {
                 ("Bucket", &link.bucket),
                 // XML cannot carry every key.
                 ("Path", &utf8_percent_encode(&link.path, NON_ALPHANUMERIC).to_string()),
-                ("Expiration", &iso_date(link.expires)),
+                ("Expiration", &iso_date(key.expires?)),
             ]);
             (self.signer.may_manage() || key.id == self.signer.id).then(|| terms + &secret_of(&key))
         };

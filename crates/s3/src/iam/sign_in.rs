@@ -154,6 +154,7 @@ impl Call<'_> {
     }
 
     pub(super) async fn remove_method(&self) -> Result<String> {
+        self.manager()?;
         let handle = self.handle()?;
         let Some(method) = self.account.web.methods.iter().find(|it| it.handle == handle) else {
             // An earlier try may have removed it without reaching every node.

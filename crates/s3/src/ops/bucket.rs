@@ -28,7 +28,7 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
     let wishes = input.create_bucket_configuration.unwrap_or_default();
     let tags = wishes.tags.filter(|tags| !tags.is_empty()).map(documents::tagging).transpose()?;
     let location = wishes.location_constraint.map(|site| site.as_str().to_owned());
-    let mut new = NewBucket { location, ..NewBucket::default() };
+    let mut new = NewBucket { location, spender: Some(call.spender()), ..NewBucket::default() };
     if let Some(shards) = call.header(SHARDS_HEADER) {
         new.shards = shards.parse().ok().filter(|shards| (1..=MAX_SHARDS).contains(shards));
         require!(new.shards.is_some(), InvalidArgument, "{SHARDS_HEADER} is from 1 to {MAX_SHARDS}.");
@@ -53,6 +53,8 @@ pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> 
 
     // Asking again for one's own bucket succeeds, as in S3's first region, unless that would hide a difference.
     call.context.check_name_is_in_service(&call.payer, &input.bucket).await?;
+    let documents = call.objects().known_bucket(&input.bucket).map_or(0, |known| cost_of_documents(&known));
+    call.context.admission.charge(&call.payer, COST_OF_LOOKUP + documents).await?;
     let bucket = call.objects().create_bucket(&input.bucket, owner, new).await?;
     let is_as_asked = bucket.settings.acl == acl && (grants.is_empty() || bucket.settings.grants == grants);
     require!(is_as_asked, BucketAlreadyOwnedByYou, "You already have this bucket, with another ACL.");
@@ -136,7 +138,7 @@ pub(crate) async fn put_bucket_versioning(
     let status = STATUSES.into_iter().find(|(name, _)| status.as_ref().is_some_and(|it| it.as_str() == *name));
     let (_, versioning) = status.ok_or_else(|| refusal!(MalformedXML, "The status is Enabled or Suspended."))?;
     // Each change is gossiped to every node, and is charged as any other change of the settings is.
-    call.objects().charge_change(&bucket)?;
+    call.objects().charge_change(&bucket, &call.spender())?;
     call.objects().set_versioning(&bucket, versioning).await?;
     reply(PutBucketVersioningOutput::default())
 }

@@ -59,7 +59,7 @@ pub(crate) async fn put_object_lock_configuration(
     let default = rule.map(|rule| default_from(rule, token.is_some())).transpose()?;
     let can_roll = default.is_some_and(|it| it.mode == Mode::Compliance);
     require!(token.is_none() || can_roll, InvalidArgument, "Only a default retention in COMPLIANCE mode can roll.");
-    call.objects().charge_change(&bucket)?;
+    call.objects().charge_change(&bucket, &call.spender())?;
     call.objects().set_bucket_lock(&bucket, default).await?;
     reply(PutObjectLockConfigurationOutput::default())
 }

@@ -50,10 +50,13 @@ fn page_size(wanted: Option<i32>) -> Result<usize> {
 
 impl Call<'_> {
     /// A member as S3 shows one. Their canonical id is the id of their account. Its name is the operator's label
-    /// for them, which strangers do not see.
+    /// for them, which neither strangers nor the visitors of a shared link see.
     async fn member(&self, id: &str) -> Result<Owner> {
         let name = self.context.account(&self.payer, id).await?.map(|account| account.name);
-        Ok(Owner { id: Some(id.to_owned()), display_name: self.caller().and(name) })
+        Ok(Owner {
+            id: Some(id.to_owned()),
+            display_name: self.caller().and(name).filter(|_| self.shared_link().is_none()),
+        })
     }
 
     /// For listings, which may be open to every member. Only the owner sees the name.

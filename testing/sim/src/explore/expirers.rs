@@ -48,7 +48,7 @@ impl Expirers {
             sleep(dice.millis(1..=dice.pick(&[500, 3_000, 8_000]))).await;
             let bucket = self.bucket.clone();
             let removal = world.as_member(any_node(), |it| async move {
-                it.configure_lifecycle(&bucket, |it| it.lifecycle.clear()).await
+                it.configure_lifecycle(&bucket, &bucket.owner_as_spender(), |it| it.lifecycle.clear()).await
             });
             if let Ok(Ok(())) = timeout(3 * PROMPT, removal).await
                 && let Ok(Ok(left)) = timeout(PROMPT, self.list(world, any_node(), folder)).await

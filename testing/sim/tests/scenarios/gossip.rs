@@ -13,7 +13,11 @@ const BUDGET: u64 = 1 << 20;
 fn put_policy(w: &World, node: NodeId, bucket: &Arc<Bucket>, size: usize) -> impl Started<Arc<Bucket>> + use<> {
     let (bucket, policy) = (bucket.clone(), Bytes::from(vec![b' '; size]));
     w.as_member(node, |objects| async move {
-        objects.configure_within_limits(&bucket, |it| _ = it.documents.insert(Document::Policy, policy.clone())).await
+        objects
+            .configure_within_limits(&bucket, &bucket.owner_as_spender(), |it| {
+                _ = it.documents.insert(Document::Policy, policy.clone())
+            })
+            .await
     })
 }
 

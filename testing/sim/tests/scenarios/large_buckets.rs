@@ -170,7 +170,10 @@ fn bundles_that_are_held_up_at_any_step_delete_nothing_once_their_rule_is_remove
                 w.until("many batches are under way", async || count(w, &bucket).await < MANY as u64 - 300).await;
                 sleep(TRIP * trips).await;
                 let (held, member) = (w.net().hold(Calls::named("Bundle").from(w.nodes()[0])), w.nodes()[1]);
-                w.objects(member).configure_lifecycle(&bucket, |it| it.lifecycle.clear()).await.unwrap();
+                w.objects(member)
+                    .configure_lifecycle(&bucket, &bucket.owner_as_spender(), |it| it.lifecycle.clear())
+                    .await
+                    .unwrap();
                 let is_there = async |key: String| w.objects(member).get(&bucket, &key).await.unwrap().is_some();
                 let left = async || stream::iter(keys(MANY)).map(is_there).buffered(500).collect::<Vec<_>>().await;
                 let before = left().await;
@@ -190,7 +193,10 @@ fn a_small_bucket_expires_while_long_passes_are_held_up() {
             let long_ago =
                 vec![Rule { expiry: Some(Expiry::At(cobble_model::Date::from_micros(0))), ..Rule::default() }];
             let expire = async |bucket: Arc<Bucket>| {
-                gateway.configure_lifecycle(&bucket, |it| it.lifecycle = long_ago.clone()).await.unwrap();
+                gateway
+                    .configure_lifecycle(&bucket, &bucket.owner_as_spender(), |it| it.lifecycle = long_ago.clone())
+                    .await
+                    .unwrap();
             };
             let small = filled(w, "small", 1, &keys(10)).await;
             let large = join_all((0..4).map(async |number| filled(w, &format!("large{number}"), 1, &keys(100)).await));

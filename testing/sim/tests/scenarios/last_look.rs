@@ -165,7 +165,8 @@ fn changes_that_were_given_up_take_none_of_their_owners_budget() {
                 },
                 |objects, bucket| {
                     Box::pin(async move {
-                        let enlarged = objects.configure_within_limits(&bucket, |it| {
+                        let owner = bucket.owner_as_spender();
+                        let enlarged = objects.configure_within_limits(&bucket, &owner, |it| {
                             it.documents.insert(Document::Policy, vec![0; 20_000].into());
                         });
                         enlarged.await.map(drop)

@@ -36,6 +36,7 @@ mod hung_disks;
 mod invitations;
 mod joins;
 mod large_buckets;
+mod last_counts;
 mod last_look;
 mod late_copies;
 mod leases;

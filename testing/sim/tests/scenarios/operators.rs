@@ -54,13 +54,20 @@ fn a_change_that_fails_and_takes_effect_hands_over_its_secrets() {
 /// The account has no working key, so the rotation leaves its keys as they are.
 #[test]
 fn a_rotation_that_loses_its_first_round_still_ends_the_links() {
+    const HOUR: Duration = Duration::from_secs(3600);
     needs_rule("operators_edit_is_never_skipped", || {
         Setup::default().run(async |w| {
             let [node, other] = [w.nodes()[0], w.nodes()[1]];
             let rival = w.objects(other);
             let id = rival.create_account("ada").await.unwrap().id.clone();
-            rival.share(&id, "photos", "", Duration::from_secs(3600)).await.unwrap();
-            rival.delete_key(&id, Manager::Operator).await.unwrap();
+            // A sign-in for which no key was typed, so that the link outlasts both keys.
+            let sign_in = NewKey { expires: Some(rival.now() + HOUR), ..NewKey::named("members-page") };
+            let sign_in = rival.add_key(&id, Manager::Operator, sign_in).await.unwrap().id;
+            let bucket = rival.create_bucket("photos", &id, Default::default()).await.unwrap();
+            rival.share(&sign_in, &bucket, "", HOUR).await.unwrap();
+            for key in [&id, &sign_in] {
+                rival.delete_key(key, Manager::Operator).await.unwrap();
+            }
 
             let (delayed, account) = (w.net().hold(Calls::named("Accept").from(node)), id.clone());
             let rotation = w.as_member(node, |it| async move { it.rotate_account(&account, Duration::ZERO).await });

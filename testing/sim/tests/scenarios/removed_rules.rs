@@ -97,7 +97,10 @@ impl Scene<'_> {
     async fn change_rules(&self, rules: (Vec<Rule>, Vec<VersionRule>)) {
         let bucket = self.bucket.clone();
         let change = self.w.as_member(self.member, |it| async move {
-            it.configure_lifecycle(&bucket, |it| (it.lifecycle, it.version_rules) = rules.clone()).await
+            it.configure_lifecycle(&bucket, &bucket.owner_as_spender(), |it| {
+                (it.lifecycle, it.version_rules) = rules.clone()
+            })
+            .await
         });
         change.await.unwrap();
     }

@@ -80,7 +80,11 @@ fn a_thief_who_changes_a_bucket_through_sixty_nodes_does_not_keep_it_from_being_
             let open = async |node| {
                 let bucket = bucket.clone();
                 let opened = w.as_member(node, |objects| async move {
-                    objects.configure_within_limits(&bucket, |settings| settings.acl = Acl::PublicRead).await
+                    objects
+                        .configure_within_limits(&bucket, &bucket.owner_as_spender(), |settings| {
+                            settings.acl = Acl::PublicRead
+                        })
+                        .await
                 });
                 drop(opened.await);
             };

@@ -1,0 +1,97 @@
+//! Which access key has made each shared link and each sign-in by a typed key, and which bucket a link was made for.
+//!
+//! Invariant: neither works while that key does not, and a link opens no later bucket of the same name. What a sign-in makes
+//! counts as made by the key that was typed, so a link outlasts the sign-in.
+
+use std::collections::BTreeMap;
+
+use cobble_model::BucketId;
+use serde::{Deserialize, Serialize};
+
+use super::{AccessKey, Account, Handle, ID_LENGTH, KeyState, keys::earlier, web::parts_of};
+
+/// What follows the account's id in the id of a stored key.
+type KeySuffix = String;
+
+#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Origins {
+    /// The key that was typed for each.
+    sign_ins: BTreeMap<KeySuffix, KeySuffix>,
+    pub links: BTreeMap<Handle, LinkOrigin>,
+}
+
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct LinkOrigin {
+    /// Absent if the member had signed in by a passkey or the provider.
+    pub maker: Option<KeySuffix>,
+    pub bucket: BucketId,
+}
+
+fn suffix_of(id: &str) -> &str {
+    id.get(ID_LENGTH..).unwrap_or_default()
+}
+
+impl Origins {
+    pub(super) fn is_empty(&self) -> bool {
+        self.sign_ins.is_empty() && self.links.is_empty()
+    }
+}
+
+impl Account {
+    fn key_with_suffix(&self, suffix: &str) -> Option<&AccessKey> {
+        self.keys.iter().find(|key| suffix_of(&key.id) == suffix)
+    }
+
+    /// The access key that stands behind `signer`: itself, or the one that was typed for it.
+    pub(super) fn maker_behind(&self, signer: &str) -> Option<KeySuffix> {
+        match self.key(signer)?.is_traded() {
+            true => self.web.origins.sign_ins.get(suffix_of(signer)).cloned(),
+            false => Some(suffix_of(signer).into()),
+        }
+    }
+
+    /// Notes that `signer` has made the key `id`, if that is a sign-in.
+    pub(super) fn note_maker(&mut self, id: &str, signer: &str) {
+        let maker = self.maker_behind(signer).filter(|_| self.key(id).is_some_and(AccessKey::is_traded));
+        self.web.origins.sign_ins.extend(maker.map(|maker| (suffix_of(id).into(), maker)));
+    }
+
+    /// The key of the link with this handle, switched off and ending with its maker.
+    pub(super) fn bound_by_maker(&self, handle: Handle, key: AccessKey) -> Option<AccessKey> {
+        let Some(maker) = self.web.origins.links.get(&handle).and_then(|it| it.maker.as_ref()) else {
+            return Some(key);
+        };
+        let maker = self.key_with_suffix(maker)?;
+        Some(AccessKey { state: maker.state, expires: earlier(key.expires, maker.expires), ..key })
+    }
+
+    /// Whether the link whose key has this id was made for another bucket than this one.
+    pub fn is_link_to_another_bucket(&self, id: &str, bucket: BucketId) -> bool {
+        parts_of(id).and_then(|(handle, ..)| self.web.origins.links.get(&handle)).is_some_and(|it| it.bucket != bucket)
+    }
+
+    /// Call it after each edit of keys. A sign-in that is the edit's `signer` stays, since the member is just using it.
+    pub(super) fn end_what_ended_keys_made(&mut self, signer: Option<&str>) {
+        for (sign_in, maker) in self.web.origins.sign_ins.clone() {
+            let id = format!("{}{sign_in}", self.id);
+            let maker = self.key_with_suffix(&maker).filter(|key| key.state == KeyState::Active && key.may_manage());
+            match maker.map(|maker| maker.expires) {
+                Some(end) => {
+                    self.keys.iter_mut().filter(|it| it.id == id).for_each(|it| it.expires = earlier(it.expires, end));
+                }
+                None if signer == Some(&id) => drop(self.web.origins.sign_ins.remove(&sign_in)),
+                None => self.keys.retain(|key| key.id != id),
+            }
+        }
+        let mut links = std::mem::take(&mut self.web.links);
+        links.retain(|link| self.link_key(link).is_some_and(|key| key.state != KeyState::Revoked));
+        self.web.links = links;
+    }
+
+    /// Forgets the origins of the sign-ins and links that are gone.
+    pub(super) fn prune_origins(&mut self) {
+        let Origins { sign_ins, links } = &mut self.web.origins;
+        sign_ins.retain(|sign_in, _| self.keys.iter().any(|key| suffix_of(&key.id) == sign_in));
+        links.retain(|handle, _| self.web.links.iter().any(|link| link.handle == *handle));
+    }
+}
