@@ -28,6 +28,8 @@ That also deleted the special rule for a node that has just returned.
 Grantors change with the layout, so the model `grantors.rs` was written first. It shows that announcing new ones, as for new sites, is not enough: a quorum of them can lack an earlier change.
 So the proposer pulls from a quorum of the old ones, and a quorum of the new ones pulls from it. A change that comes later learns of the new ones from the old ones' replies.
 
+A grantor waits up to a second for its disk to save a change. One that comes back with another disk gives no lease until it holds those of a quorum of the others, has the records of them all, or has got its vote back.
+
 The replies and the handover need format 9. Until the switch, a relay still speaks for its whole site.
 
 ## What it costs

@@ -113,7 +113,7 @@ def test_a_stolen_disk_and_an_old_answer_of_a_passkey_sign_nobody_in_after_the_g
         return sealed(key, now + ticket[40:-4] + bytes([ticket[-4] ^ number]) + ticket[-3:])
 
     def her_answer_to(ticket):
-        options = json.dumps({"challenge": encoded(ticket[:16])})
+        options = json.dumps({"challenge": encoded(blake3(encoded(ticket).encode()).digest()[:16])})
         body = f"<Options>{options}</Options><Ticket>{encoded(ticket)}</Ticket>"
         return passkey.answer(SimpleNamespace(body=body.encode()))
 

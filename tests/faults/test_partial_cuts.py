@@ -65,13 +65,13 @@ def test_a_node_that_reaches_one_other_site_obeys_no_revoked_key(new_cluster, co
     time.sleep(8)
     with apart(([stray], [lyon, gent]), *([] if control else [([lyon], [porto])])):
         time.sleep(15)
-        read = each(lambda path: stray.s3("GET", path).status == 200 and path, objects)
-        path, got = need([path for path in read if path], "an object that it can read")[0], []
+        got = Counter()
         for key in keys:
             if lyon.cli("key", "revoke", key.access_key):  # Lyon has a quorum of about half of the accounts.
-                got.append(stray.s3("PUT", path, b"defaced", key=key).status)
+                got.update(each(lambda path: stray.s3("PUT", path, b"defaced", key=key).status, objects, 16))
             time.sleep(0.7)
-    assert 200 not in got, f"a PUT with each key, sent after its revocation had succeeded, got {got}"
+    assert 200 not in got, f"the PUTs with each key, sent after its revocation had succeeded, got {dict(got)}"
+    assert got or not control, "no revocation has succeeded"
 
 
 @slow
@@ -91,3 +91,4 @@ def test_no_side_of_a_cut_through_a_site_obeys_a_revoked_key(new_cluster, contro
         time.sleep(10)
         got = Counter(each(lambda path: other.s3("DELETE", path, key=stolen).status, objects if other else [], 20))
     assert not got[204], f"10 s after its revocation, the key's DELETEs get {dict(got)} at {other.zone}"
+    assert other or not control, "no revocation has succeeded"

@@ -1,7 +1,7 @@
 //! WebAuthn. The library's state of a ceremony travels with the browser as a **ticket**, sealed and dated by the cluster.
 //!
-//! Invariant: the challenge that a passkey signs is a hash of its whole ticket. So not even a thief who has the seal's key can
-//! give an old answer a new date.
+//! Invariant: the challenge of a sign-in is a hash of its whole ticket. So not even a thief who has the seal's key can give an
+//! old answer a new date.
 
 use std::{fmt::Display, num::NonZeroU32};
 
@@ -32,8 +32,6 @@ const USER: usize = 20;
 /// Every node keeps it. A usual passkey takes under a hundred bytes.
 const MAX_STORED: usize = 1024;
 const SIGNING_IN: &str = "sign in";
-/// The library's encoding of a state begins with its challenge.
-const CHALLENGE_BYTES: usize = 16;
 
 pub struct Challenge {
     /// For `navigator.credentials`, in WebAuthn's JSON.
@@ -53,6 +51,11 @@ pub struct Passkeys<'a> {
 struct Seal {
     key: [u8; 32],
     now: Date,
+}
+
+/// The challenge of the sign-in with this ticket. The library's own random one is only a nonce within the ticket.
+fn challenge_of(ticket: &str) -> [u8; 16] {
+    short_hash(ticket.as_bytes())
 }
 
 fn refused(reason: impl Display) -> Error {
@@ -87,24 +90,19 @@ impl Seal {
         blake3::keyed_hash(&self.key, &[purpose.as_bytes(), b"\0", dated].concat())
     }
 
-    /// The ticket, and the challenge that stands for it.
-    fn close(&self, purpose: &str, state: &[u8]) -> (String, Vec<u8>) {
+    fn close(&self, purpose: &str, state: &[u8]) -> String {
         let dated = [&self.now.micros().to_be_bytes(), state].concat();
-        let tag = *self.tag(purpose, &dated).as_bytes();
-        (BASE64URL_NOPAD.encode(&[&tag, &dated[..]].concat()), tag[..CHALLENGE_BYTES].to_vec())
+        BASE64URL_NOPAD.encode(&[self.tag(purpose, &dated).as_bytes(), &dated[..]].concat())
     }
 
-    /// The state, with the ticket's challenge in place of the library's random one.
     fn open(&self, purpose: &str, ticket: &str) -> Result<Vec<u8>> {
         let bytes = BASE64URL_NOPAD.decode(ticket.as_bytes()).unwrap_or_default();
-        let opened = || {
-            // Hashes compare in constant time.
-            let (tag, dated) = bytes.split_first_chunk::<32>().filter(|(tag, it)| self.tag(purpose, it) == **tag)?;
-            let (&time, state) = dated.split_first_chunk()?;
-            let is_recent = Date::from_micros(u64::from_be_bytes(time)).abs_diff(self.now) < CHALLENGE_LASTS;
-            is_recent.then_some([&tag[..CHALLENGE_BYTES], state.get(CHALLENGE_BYTES..)?].concat())
-        };
-        opened().ok_or_else(|| refused("it took too long; try again"))
+        // Hashes compare in constant time.
+        let sealed = bytes.split_first_chunk::<32>().filter(|(tag, dated)| self.tag(purpose, dated) == **tag);
+        let is_recent =
+            |time: [u8; 8]| Date::from_micros(u64::from_be_bytes(time)).abs_diff(self.now) < CHALLENGE_LASTS;
+        let state = sealed.and_then(|(_, dated)| dated.split_first_chunk()).filter(|(time, _)| is_recent(**time));
+        state.map(|(_, state)| state.to_vec()).ok_or_else(|| refused("it took too long; try again"))
     }
 }
 
@@ -117,10 +115,8 @@ impl<'a> Passkeys<'a> {
     }
 
     /// The library would judge its timeout by this machine's clock. So it is given none, and the ticket's date counts.
-    fn challenge(&self, purpose: &str, state: &[u8], mut options: Value) -> Challenge {
+    fn challenge(ticket: String, mut options: Value) -> Challenge {
         options["timeout"] = json!(CHALLENGE_LASTS.as_secs() * 1000 / 2);
-        let (ticket, challenge) = self.seal.close(purpose, state);
-        options["challenge"] = json!(BASE64URL_NOPAD.encode(&challenge));
         Challenge { options: options.to_string(), ticket }
     }
 
@@ -137,7 +133,7 @@ impl<'a> Passkeys<'a> {
         let mut options = json!(options);
         // They are only labels, and the library would refuse a name that has a space.
         (options["user"]["name"], options["user"]["displayName"]) = (json!(account.name), json!(account.name));
-        Ok(self.challenge(&account.id, &state.encode().map_err(refused)?, options))
+        Ok(Self::challenge(self.seal.close(&account.id, &state.encode().map_err(refused)?), options))
     }
 
     pub fn finish_making(&self, account: &str, ticket: &str, answer: &str) -> Result<Credential> {
@@ -158,14 +154,18 @@ impl<'a> Passkeys<'a> {
         let mut options = DiscoverableCredentialRequestOptions::passkey(&self.party);
         options.0.timeout = NonZeroU32::MAX;
         let (state, options) = options.start_ceremony().map_err(refused)?;
-        Ok(self.challenge(SIGNING_IN, &state.encode().map_err(refused)?, json!(options)))
+        let (ticket, mut options) = (self.seal.close(SIGNING_IN, &state.encode().map_err(refused)?), json!(options));
+        options["challenge"] = json!(BASE64URL_NOPAD.encode(&challenge_of(&ticket)));
+        Ok(Self::challenge(ticket, options))
     }
 
     /// It takes one lookup of an account, and writes only once the answer has proved good.
     pub async fn finish_sign_in(&self, ticket: &str, answer: &str) -> Result<AccessKey> {
         let unknown = || refused("no account has it any more; ask an operator for a link");
-        let sealed = self.seal.open(SIGNING_IN, ticket)?;
-        let state = DiscoverableAuthenticationServerState::decode(&sealed).map_err(refused)?;
+        let (sealed, challenge) = (self.seal.open(SIGNING_IN, ticket)?, challenge_of(ticket));
+        // The library's encoding of this state begins with its challenge.
+        let state = [&challenge, sealed.get(challenge.len()..).unwrap_or_default()].concat();
+        let state = DiscoverableAuthenticationServerState::decode(&state).map_err(refused)?;
         let answer = DiscoverableAuthentication::<USER>::from_json_relaxed(answer.as_bytes()).map_err(refused)?;
         let (user, id) = (answer.response().user_handle(), id_of(answer.raw_id().as_ref()));
         let account = match self.objects.current_account(&String::from_utf8_lossy(user.as_ref())).await {
@@ -184,7 +184,7 @@ impl<'a> Passkeys<'a> {
             ..Default::default()
         };
         state.verify(&self.party, &answer, &mut passkey, &options).map_err(refused)?;
-        Ok(self.objects.sign_in_once(&account, &id, short_hash(&sealed)).await?)
+        Ok(self.objects.sign_in_once(&account, &id, challenge).await?)
     }
 }
 
@@ -212,10 +212,8 @@ mod tests {
     #[test]
     fn a_ticket_opens_only_unchanged_in_time_and_for_its_purpose() {
         let seal = Seal { key: [1; 32], now: Date::from_seconds(1 << 30) };
-        let (ticket, challenge) = seal.close("ada", b"sixteen of noncestate");
-        let later = Seal { now: seal.now + CHALLENGE_LASTS / 2, ..seal };
-        assert_eq!(later.open("ada", &ticket).unwrap(), [&challenge[..], b"state"].concat());
-        assert_ne!(later.close("ada", b"sixteen of noncestate").1, challenge, "an answer fits only one date");
+        let ticket = seal.close("ada", b"state");
+        assert_eq!(Seal { now: seal.now + CHALLENGE_LASTS / 2, ..seal }.open("ada", &ticket).unwrap(), b"state");
         assert!(Seal { now: seal.now + CHALLENGE_LASTS, ..seal }.open("ada", &ticket).is_err());
         assert!(Seal { key: [2; 32], ..seal }.open("ada", &ticket).is_err());
         assert!(seal.open("bob", &ticket).is_err());

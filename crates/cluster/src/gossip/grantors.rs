@@ -8,12 +8,12 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_model::{Format, Layout, NodeId, layout::Sites, mutation::rule};
 use cobble_peers::rpc::{Call, Refusal, Router};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
-    GLANCE,
+    GLANCE, SPREAD_WAIT,
     most_sites::{BaseVersion, proposed_in},
     names::PROPOSED_VOTERS,
     pull::pull_wholly,
@@ -74,6 +74,35 @@ impl Cluster {
         };
         self.with_enough_of(old, collect).await?;
         self.with_enough_of(new, |node| async move { self.peers.call(node, &TakeAllRecords).await.ok() }).await
+    }
+
+    /// Resolves once this node has every change that it had acknowledged as a grantor before its start. If its disk is an old
+    /// or a new one, that takes the leases of a quorum of the others, or the records of them all.
+    pub(super) async fn recall_changes(self: &Arc<Self>) {
+        let by_disk_or_leases = async {
+            while !self.judges_by_gossip() && rule("grantor_with_another_disk_waits") && !self.has_its_vote().await {
+                sleep(GLANCE).await;
+            }
+        };
+        let from_all = async {
+            loop {
+                sleep(SPREAD_WAIT).await;
+                let Some(layout) = self.layout() else { continue };
+                let mut others = nodes_of(&self.grantors(&layout));
+                others.retain(|&node| node != self.id() && !self.is_expelled(node));
+                if others.iter().all(|&node| self.is_up(node))
+                    && join_all(others.iter().map(|&node| self.take_all_of(node))).await.iter().all(Option::is_some)
+                {
+                    break;
+                }
+            }
+        };
+        tokio::select! { biased; () = by_disk_or_leases => {}, () = from_all => {} }
+    }
+
+    async fn has_its_vote(&self) -> bool {
+        let Some(layout) = self.layout().filter(|_| self.is_ready()) else { return false };
+        matches!(self.rebirth(&layout).await, Ok(None))
     }
 
     async fn take_all_of(self: &Arc<Self>, node: NodeId) -> Option<()> {

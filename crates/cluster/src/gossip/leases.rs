@@ -10,7 +10,10 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -101,12 +104,14 @@ pub(super) struct Leases {
     needed: Mutex<Vec<(Sites, Instant)>>,
     /// When each node last got one from this node.
     granted: Mutex<BTreeMap<NodeId, Instant>>,
+    /// Whether [`Cluster::recall_changes`] has ended.
+    has_recalled: AtomicBool,
 }
 
 impl Leases {
     pub(super) fn new(random: u64) -> Self {
-        let (of_grantors, of_quorum, needed, granted) = Default::default();
-        Self { started: Instant::now(), start: random, of_grantors, of_quorum, needed, granted }
+        let (of_grantors, of_quorum, needed, granted, has_recalled) = Default::default();
+        Self { started: Instant::now(), start: random, of_grantors, of_quorum, needed, granted, has_recalled }
     }
 }
 
@@ -128,8 +133,12 @@ impl Cluster {
         Moment(Instant::now(), self.time_with_sleep())
     }
 
+    fn may_grant(&self) -> bool {
+        self.is_caught_up() && self.gossip.leases.has_recalled.load(Relaxed)
+    }
+
     fn grant_lease(&self, holder: NodeId, last: Option<Cursor>) -> Option<Grant> {
-        let leases = self.is_caught_up().then_some(&self.gossip.leases)?;
+        let leases = self.may_grant().then_some(&self.gossip.leases)?;
         // First, so that a change which comes too late for the grant finds it noted.
         leases.granted.lock().insert(holder, Instant::now());
         let map = self.gossip.map.read();
@@ -196,7 +205,7 @@ impl Cluster {
                 break;
             }
             if grantor == self.id() {
-                timely.extend(self.is_caught_up().then_some(grantor));
+                timely.extend(self.may_grant().then_some(grantor));
                 continue;
             }
             let mut leases = self.gossip.leases.of_grantors.lock();
@@ -241,7 +250,7 @@ impl Cluster {
     }
 
     fn count_leases(&self, needed: &[Sites]) {
-        let own = self.is_caught_up().then(|| (self.id(), self.moment()));
+        let own = self.may_grant().then(|| (self.id(), self.moment()));
         let leases = self.gossip.leases.of_grantors.lock();
         let held = leases.iter().filter_map(|(grantor, lease)| Some((*grantor, lease.held?.0)));
         let began: BTreeMap<NodeId, Moment> = held.chain(own).collect();
@@ -258,6 +267,11 @@ impl Cluster {
 }
 
 pub(crate) async fn run(cluster: Arc<Cluster>) {
+    let grantor = cluster.clone();
+    cluster.spawn(async move {
+        grantor.recall_changes().await;
+        grantor.gossip.leases.has_recalled.store(true, Relaxed);
+    });
     let mut switched = Instant::now();
     loop {
         let _ = timeout(TICK, cluster.next_screening()).await;

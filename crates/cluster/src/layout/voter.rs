@@ -165,7 +165,7 @@ impl Cluster {
     }
 
     /// The step that gives this node its vote back, if the layout names it as a voter in another life.
-    pub(super) async fn rebirth(&self, layout: &Layout) -> Result<Option<Step>> {
+    pub(crate) async fn rebirth(&self, layout: &Layout) -> Result<Option<Step>> {
         let Some(named) = layout.voter(self.id()) else { return Ok(None) };
         let reborn = LayoutVoter { life: self.life().await?, ..named };
         Ok((reborn != named)

@@ -21,6 +21,14 @@ pub fn grantor_and_mate(w: &World, site: usize) -> [NodeId; 2] {
     nodes.try_into().unwrap()
 }
 
+/// Waits for a cut to be noticed, and returns a key whose revocation is then acknowledged and no longer pushed to anybody.
+async fn revoke_one<'a>(w: &World, through: NodeId, keys: &'a [String]) -> &'a str {
+    w.wait(20).await;
+    let revocations = join_all(keys.iter().map(|key| revoke(w, through, key))).await;
+    w.wait(20).await;
+    &keys[revocations.iter().position(Result::is_ok).unwrap()]
+}
+
 #[test]
 fn one_side_of_a_cut_through_a_site_revokes_keys_and_neither_obeys_a_revoked_one() {
     let scenario = |nodes_per_site| {
@@ -88,10 +96,7 @@ fn new_grantors_do_not_take_over_without_the_changes_of_the_old_ones() {
             let pulls = island.iter().copied().fold(Calls::named("BranchSums"), Calls::from);
             let no_pulls = w.net().lose(rest.iter().copied().fold(pulls, Calls::to));
             w.net().cut(&island, &rest);
-            w.wait(20).await;
-            let revocations = join_all(keys.iter().map(|key| revoke(w, near, key))).await;
-            let revoked = &keys[revocations.iter().position(Result::is_ok).unwrap()];
-            w.wait(20).await;
+            let revoked = revoke_one(w, near, &keys).await;
             w.net().heal();
             w.wait(20).await;
             let _ = w.remove(near, &[leaving]).await;
@@ -102,6 +107,29 @@ fn new_grantors_do_not_take_over_without_the_changes_of_the_old_ones() {
             w.net().heal();
             w.wait(20).await;
             assert_eq!(w.apply_layout(near).await.unwrap(), 2);
+        })
+    });
+}
+
+/// It comes back on the other side of the cut, whose nodes take themselves to be caught up.
+#[test]
+fn a_grantor_that_has_lost_its_disk_gives_no_lease_without_what_it_had() {
+    needs_rule("grantor_with_another_disk_waits", || {
+        with_nodes_per_site(2).run(async |w| {
+            let (near, far, [grantor, mate]) = (w.site(0)[0], w.site(1)[0], grantor_and_mate(w, 2));
+            let (keys, mut island) = (keys(w, near).await, [w.site(1), vec![mate]].concat());
+            w.net().cut(&island, &w.nodes_except(&island));
+            let revoked = revoke_one(w, near, &keys).await;
+            w.crash(grantor);
+            w.wipe(grantor);
+            island.push(grantor);
+            w.net().cut(&[grantor], &w.site(0));
+            w.net().join(&[grantor], &island);
+            w.restart(grantor).await;
+            w.wait(30).await;
+            assert!(!works(w, far, revoked).await.unwrap_or(false), "a revoked key works");
+            w.net().heal();
+            all_hold_leases(w).await;
         })
     });
 }
