@@ -1,6 +1,7 @@
 """The guides' steps after the theft of a key or of a disk."""
 
 import base64
+import json
 import os
 import re
 import subprocess

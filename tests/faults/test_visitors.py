@@ -61,7 +61,8 @@ def test_the_holder_of_a_shared_link_takes_none_of_the_members_room(lyon, contro
     page = key_in(call(lyon, key, "CreateAccessKey", UserName=f"name=members-page,until={day}"))
     with ExitStack() as held:
         need(stalled := stall_downloads(held, lyon, film), "stalled downloads")
-        statuses = [lyon.s3("GET", presigned(lyon, by, path), key=STRANGER).status for by in (page, key) for path in own]
+        urls = [presigned(lyon, signer, path) for signer in (page, key) for path in own]
+        statuses = [lyon.s3("GET", url, key=STRANGER).status for url in urls]
     assert set(statuses) == {200}, f"he holds {stalled} downloads, and those of her page get {statuses}"
 
 

@@ -17,6 +17,7 @@ use super::{
     most_sites::{BaseVersion, proposed_in},
     names::PROPOSED_VOTERS,
     pull::pull_wholly,
+    to_all::until,
 };
 use crate::{Cluster, Result};
 
@@ -60,7 +61,8 @@ impl Cluster {
     /// Announces the grantors of `next` if they are new, and hands them the records of those of `base`.
     pub(super) async fn announce_grantors(self: &Arc<Self>, base: &Layout, next: &Layout) -> Result<()> {
         let (old, new) = (Sites::of_voters(base), Sites::of_voters(next));
-        if old == new || self.format() < Format::RELEASE_0_5 || !(rule("new_grantors_are_announced") && rule("voters_hear_of_new_sites")) {
+        let are_announced = rule("new_grantors_are_announced") && rule("voters_hear_of_new_sites");
+        if old == new || self.peers.formats.state().format < Format::RELEASE_0_5 || !are_announced {
             return Ok(());
         }
         let announcement = &self.announce(PROPOSED_VOTERS, base, &new).await?;
@@ -76,14 +78,12 @@ impl Cluster {
         self.with_enough_of(new, |node| async move { self.peers.call(node, &TakeAllRecords).await.ok() }).await
     }
 
-    /// Resolves once this node has every change that it had acknowledged as a grantor before its start. If its disk is an old
-    /// or a new one, that takes the leases of a quorum of the others, or the records of them all.
+    /// Resolves once this node has every change that it had acknowledged as a grantor before its start. Unless it
+    /// [has its disk](Self::note_changes_are_recalled), that takes the leases of a quorum of the others, or the records of them all.
     pub(super) async fn recall_changes(self: &Arc<Self>) {
-        let by_disk_or_leases = async {
-            while !self.judges_by_gossip() && rule("grantor_with_another_disk_waits") && !self.has_its_vote().await {
-                sleep(GLANCE).await;
-            }
-        };
+        let by_disk_or_leases = until(|| {
+            self.has_recalled_changes() || self.judges_by_gossip() || !rule("grantor_with_another_disk_waits")
+        });
         let from_all = async {
             loop {
                 sleep(SPREAD_WAIT).await;
@@ -98,11 +98,6 @@ impl Cluster {
             }
         };
         tokio::select! { biased; () = by_disk_or_leases => {}, () = from_all => {} }
-    }
-
-    async fn has_its_vote(&self) -> bool {
-        let Some(layout) = self.layout().filter(|_| self.is_ready()) else { return false };
-        matches!(self.rebirth(&layout).await, Ok(None))
     }
 
     async fn take_all_of(self: &Arc<Self>, node: NodeId) -> Option<()> {

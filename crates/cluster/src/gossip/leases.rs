@@ -134,7 +134,16 @@ impl Cluster {
     }
 
     fn may_grant(&self) -> bool {
-        self.is_caught_up() && self.gossip.leases.has_recalled.load(Relaxed)
+        self.is_caught_up() && self.has_recalled_changes()
+    }
+
+    pub(super) fn has_recalled_changes(&self) -> bool {
+        self.gossip.leases.has_recalled.load(Relaxed)
+    }
+
+    /// Lets this node give leases. Call it once it is known to have lost no change that it had acknowledged as a grantor.
+    pub(crate) fn note_changes_are_recalled(&self) {
+        self.gossip.leases.has_recalled.store(true, Relaxed);
     }
 
     fn grant_lease(&self, holder: NodeId, last: Option<Cursor>) -> Option<Grant> {
@@ -270,7 +279,7 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
     let grantor = cluster.clone();
     cluster.spawn(async move {
         grantor.recall_changes().await;
-        grantor.gossip.leases.has_recalled.store(true, Relaxed);
+        grantor.note_changes_are_recalled();
     });
     let mut switched = Instant::now();
     loop {

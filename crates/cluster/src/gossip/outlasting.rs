@@ -114,7 +114,7 @@ impl Outlasting<'_> {
     async fn ask(&self, node: NodeId, relay: bool) -> Result<(), Failure> {
         let peers = &self.cluster.peers;
         let call = OutlastLeases { records: self.records.clone(), holders: self.holders.clone(), relay };
-        if self.cluster.format() >= Format::RELEASE_0_5 && rule("each_grantor_speaks_for_itself") {
+        if peers.formats.state().format >= Format::RELEASE_0_5 && rule("each_grantor_speaks_for_itself") {
             let outlasted = peers.call(node, &by_node::OutlastLeases(call, self.base)).await?;
             self.cluster.take_records(&outlasted.announcements);
             self.done.lock().extend(outlasted.nodes);

@@ -165,7 +165,7 @@ impl Cluster {
     }
 
     /// The step that gives this node its vote back, if the layout names it as a voter in another life.
-    pub(crate) async fn rebirth(&self, layout: &Layout) -> Result<Option<Step>> {
+    pub(super) async fn rebirth(&self, layout: &Layout) -> Result<Option<Step>> {
         let Some(named) = layout.voter(self.id()) else { return Ok(None) };
         let reborn = LayoutVoter { life: self.life().await?, ..named };
         Ok((reborn != named)
@@ -206,8 +206,21 @@ impl Cluster {
     }
 }
 
+/// A node that needs no vote back has the disk on which it saved changes of rights, or has acknowledged none as a voter.
+async fn give_leases_once_the_vote_is_sound(cluster: Arc<Cluster>) {
+    loop {
+        if let Some(layout) = cluster.layout().filter(|_| cluster.is_ready())
+            && let Ok(None) = cluster.rebirth(&layout).await
+        {
+            return cluster.note_changes_are_recalled();
+        }
+        sleep(cobble_peers::TICK).await;
+    }
+}
+
 /// A voter whose life was unknown when it was appointed claims its vote once it is back.
 pub(super) async fn keep_the_right_to_vote(cluster: Arc<Cluster>) {
+    cluster.spawn(give_leases_once_the_vote_is_sound(cluster.clone()));
     loop {
         sleep(CHECK_EVERY).await;
         if cluster.is_ready() {
