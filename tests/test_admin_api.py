@@ -76,7 +76,7 @@ def test_a_missing_field_lifts_no_limit(cluster, api):
     node.cli("key", "expire", key["access_key_id"], "--never")
     node.cli("account", "quota", "limited", "--size", "1GB")
     shown = api(f"keys/{key['access_key_id']}")[1]
-    assert (shown["expires"], shown["quota"]) == (None, {"bytes": 10**9, "objects": None})
+    assert (shown["expires"], shown["quota"]) == (None, {"bytes": 10**9, "objects": 2})
     assert "in_seconds" in describe(cluster)["components"]["schemas"]["Expiry"]["required"]
 
 
