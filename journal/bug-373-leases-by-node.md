@@ -44,3 +44,4 @@ By the code, and not measured:
 ## Tests
 
 The models `leases.rs` and `grantors.rs`, the scenarios of `grantors.rs`, and `tests/faults/test_partial_cuts.py`.
+The two seeds pass, but show nothing any more: other changes had drawn their runs anew, and they passed before this fix too.

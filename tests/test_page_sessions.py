@@ -59,7 +59,7 @@ def test_a_sign_in_makes_keys_only_if_the_provider_tells_of_a_recent_login(clust
     assert (status, "SignInAgain" in answer) == ((200, False) if is_heeded else (403, True))
 
 
-def test_a_typed_key_signs_in_while_no_key_can_be_made(person):
+def test_a_typed_key_signs_in_while_no_key_can_be_made_and_makes_none_unattended(person):
     person.visit(person.origin)
     person.script("""const send = XMLHttpRequest.prototype.send;
         XMLHttpRequest.prototype.send = function (body) {
@@ -70,6 +70,11 @@ def test_a_typed_key_signs_in_while_no_key_can_be_made(person):
     person.type("[name=secret]", person.key["secret_access_key"] + Keys.ENTER)
     person.wait_for("main", person.bucket)
     assert person.script("return sessionStorage.length") == 0
+    person.press("Keys")
+    person.press("New key")
+    person.wait_for("dialog", "The secret that you signed in with")
+    person.script("const now = Date.now; Date.now = () => now() + 600_000")
+    person.wait_for("body", "Your sign-in has ended")
 
 
 @pytest.mark.known_issue(469, "the first key is gone")

@@ -4,7 +4,7 @@ import { Client } from "./api/http";
 import { abandonVisit } from "./api/sign-in";
 import { count, messageOf } from "./format";
 import { link, useRoute } from "./route";
-import { finishErrand, forgetSession, type Session, signOut, storedSession } from "./session";
+import { finishErrand, forgetSession, isOverdue, type Session, signOut, storedSession } from "./session";
 import "./style.css";
 import { Ask } from "./ui";
 import { Queue } from "./uploads/queue";
@@ -24,14 +24,12 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
   const [isCancelLate, setCancelLate] = useState(false);
   const [showsDeletedIn, showDeletedIn] = useState<string>();
   const [isLeaving, setLeaving] = useState(false);
+  function expire() {
+    forgetSession(session);
+    onEnd("Your sign-in has ended. Sign in again to go on.");
+  }
   const [{ member, queue }] = useState(() => {
-    const client = new Client(session.key, {
-      onDeadKey() {
-        forgetSession(session);
-        onEnd("Your sign-in has ended. Sign in again to go on.");
-      },
-      onLateCancel: () => setCancelLate(true),
-    });
+    const client = new Client(session.key, { onDeadKey: expire, onLateCancel: () => setCancelLate(true) });
     return { member: { ...session, client }, queue: new Queue(client, () => redraw()) };
   });
   useEffect(() => {
@@ -42,6 +40,13 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
       queue.halt();
     };
   }, [queue]);
+  const [began] = useState(() => Date.now());
+  useEffect(() => {
+    const check = () => isOverdue(session, Date.now() - began, queue.unfinished.length > 0) && expire();
+    const watch = setInterval(check, 1000);
+    check();
+    return () => clearInterval(watch);
+  });
   const tabs = [
     { name: "Files" },
     ...(session.only.length ? [] : [{ name: "Storage", view: "storage" }]),

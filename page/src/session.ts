@@ -37,9 +37,16 @@ const KEY_NAME = "members-page";
 /** Closed tabs leave their keys behind, and must not use up the account's 20. */
 const MOST_SESSIONS = 5;
 const HOUR_MS = 3600_000;
+const FRESH_MS = 600_000;
 
 export const isSessionKey = (key: KeyInfo) => key.name === KEY_NAME && key.until !== undefined;
 export const isTraded = (session: Session) => !session.provenBy && session.key.id !== session.signedInWith;
+
+/** No node ends a sign-in that uses the typed key itself, so the tab does. One that could make keys goes soon. */
+export function isOverdue(session: Session, ageMs: number, isUploading: boolean) {
+  const lastsMs = session.mayManageKeys && !isUploading ? FRESH_MS : 36 * HOUR_MS;
+  return session.key.id === session.signedInWith && ageMs >= lastsMs;
+}
 
 export function storedSession(): Session | undefined {
   return JSON.parse(sessionStorage.getItem(STORED_AS) ?? "null") ?? undefined;
@@ -111,7 +118,7 @@ export async function lastingly<T>(
   signal: AbortSignal,
   work: (client: Client) => Promise<T>,
 ) {
-  if (isTraded(member)) {
+  if (!member.provenBy) {
     return work(member.client.until(signal, { id: member.signedInWith, secret: secret.trim() })).catch(explainBadKey);
   }
   try {

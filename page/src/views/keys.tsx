@@ -74,9 +74,11 @@ export function Keys({ member }: { member: Member }) {
           action={(_, signal) => deleteKey(member.client.until(signal), doomed.id)}
           onClose={close}
         >
-          <p>Whatever uses this key stops working. Your files stay.</p>
+          <p>Whatever uses this key stops working, and so do the links that were made with it. Your files stay.</p>
           {isUnlimited(doomed) && (
-            <p>If it was stolen, also end every key, and remove every way to sign in, that you did not make.</p>
+            <p>
+              If it was stolen, also end every key and link, and remove every way to sign in, that you did not make.
+            </p>
           )}
         </Ask>
       )}

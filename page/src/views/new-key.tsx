@@ -3,7 +3,7 @@ import { useState } from "preact/hooks";
 import type { Key } from "../api/http";
 import { createKey, type Terms } from "../api/iam";
 import { listBuckets } from "../api/s3";
-import { isTraded, lastingly, type Member } from "../session";
+import { lastingly, type Member } from "../session";
 import { CloseButton, Copyable, Dialog, Form, useLoad } from "../ui";
 
 /** No text of the member's is in these, but a bucket's name, which needs no quoting. */
@@ -26,15 +26,12 @@ function settings({ id, secret }: Key, bucket: string, account: string) {
 
 /** What `lastingly` needs. */
 export function SecretField({ member }: { member: Member }) {
-  if (!isTraded(member)) return null;
+  if (member.provenBy) return null;
   return (
     <label>
       The secret that you signed in with
       <input name="secret" type="password" required autocomplete="current-password" />
-      <small>
-        The page has not kept it, and needs it to make something that lasts. If you have ended that key, first sign in
-        with another.
-      </small>
+      <small>It is needed to make something that lasts. If you have ended that key, first sign in with another.</small>
     </label>
   );
 }
