@@ -222,6 +222,10 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-335-checksum-of-a-completion.md](bug-335-checksum-of-a-completion.md): a completion did not keep the checksum that it showed
 - [bug-341-343-372-462-467-470-what-tools-send.md](bug-341-343-372-462-467-470-what-tools-send.md): smaller faults of the front
 - [bug-346-unknown-host-names.md](bug-346-unknown-host-names.md): a bucket's name in an unknown host name was overlooked
+- [bug-364-368-369-others-room.md](bug-364-368-369-others-room.md): thieves, guests and visitors used up what others needed
+- [bug-365-374-375-ends-that-ended-too-little.md](bug-365-374-375-ends-that-ended-too-little.md): links, sign-ins and passkeys' answers outlasted their end, and a suspension was lifted
+- [bug-370-371-372-rescue-names-and-quotas.md](bug-370-371-372-rescue-names-and-quotas.md): a rescue that failed, a name that was shown, and a limit that was lifted
+- [bug-373-leases-by-node.md](bug-373-leases-by-node.md): a revoked key worked where a cut went through a site
 - [bug-367-links-of-version-2.md](bug-367-links-of-version-2.md): boto3's links gave more than they were made for
 - [bug-461-uploads-on-a-thin-line.md](bug-461-uploads-on-a-thin-line.md): large uploads never arrived over a thin line
 - [bug-140-steps-under-way.md](bug-140-steps-under-way.md): how a new default of object lock stops the steps that are under way, with a site away too
@@ -294,6 +298,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-405-406-510-who-counts.md](bug-405-406-510-who-counts.md): a node counted because it answered, and timers lived only in memory
 - [bug-610-four-sites-and-a-lost-vote.md](bug-610-four-sites-and-a-lost-vote.md): with four sites, a dead one and a new disk froze the layout
 - [bug-650-stand-in-dismissed-by-a-stale-audit.md](bug-650-stand-in-dismissed-by-a-stale-audit.md): a leaving stand-in went before a late replica had its blocks
+- [bug-505-slow-visitors-over-http2.md](bug-505-slow-visitors-over-http2.md): over HTTP/2, a slow visitor who kept reading was cut off
+- [bug-508-stand-ins-and-last-copies.md](bug-508-stand-ins-and-last-copies.md): a stand-in with room does not fetch blocks that have one copy left (open)
 - [bug-156-431-rows-that-free-nothing.md](bug-156-431-rows-that-free-nothing.md): promises, references and tombstones used up a full node's reserve
 - [bug-199-settings-on-a-full-disk.md](bug-199-settings-on-a-full-disk.md): `disk add` failed on a disk with no free byte
 - [bug-416-parts-of-a-deleted-bucket.md](bug-416-parts-of-a-deleted-bucket.md): a deleted bucket's parts kept their room if its name was used again
@@ -322,6 +328,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-344-false-alarms.md](bug-344-false-alarms.md): two false alarms of `doctor`
 - [bug-318-deleted-log.md](bug-318-deleted-log.md): a node went on acknowledging into a log that was deleted
 - [bug-320-two-replicas-in-one-site.md](bug-320-two-replicas-in-one-site.md): two replicas in one site acknowledged writes alone
+- [bug-661-untraded-sign-ins.md](bug-661-untraded-sign-ins.md): a tab whose key was not traded made keys at any age
 - [bug-366-566-sign-ins.md](bug-366-566-sign-ins.md): old sign-ins made keys, and a typed key could not sign in with sites away
 - [bug-469-580-581-smaller-faults-of-the-page.md](bug-469-580-581-smaller-faults-of-the-page.md): a drop took over a tool's upload, and the page's smaller faults
 - [bug-410-415-new-system-and-stalled-log.md](bug-410-415-new-system-and-stalled-log.md): a node was stopped by its user's number, or by its logger

@@ -9,7 +9,9 @@ So it now assumes the limit (`s3/src/http/old_links.rs`): the link lists nothing
 |---|---|
 | Refuse listings that have a prefix | The holder removes it |
 | Turn version 2 off by default | It breaks every download link that boto3 has made, and those are safe |
-| Refuse a link that ends in over a week | Its end is signed, so it gives what its maker chose, and it ends with its key. It has no start either, so a refused link would come alive in its last week |
+
+Such a link could also last for ever. That was left at first, since its end is signed and it has no start. But a week is the stated bound of presigned URLs, so it is now refused while its end is further off.
+It does work in its last week: only a record of every refused link could prevent that.
 
 **Cost:** such links need version 4 to list, replace or delete. Their uploads are conditional writes, which take a trip more, and a repetition after a lost answer gets 403. One that was made with `IfMatch` can create the object if it has been deleted.
 

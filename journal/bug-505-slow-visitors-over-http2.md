@@ -7,8 +7,6 @@
 **Cause.** From its 60th second on, a connection is dropped after any 120 s in which no frame was taken from a body (`has_sent` in `crates/s3/src/http/http2.rs`).
 A frame is a whole block, so that happens once each stream gets less than a block in 120 s.
 
-**It is open,** and no fix was tried.
+**The fix.** A visitor's body is cut into frames of 64 KiB, which [bug 368](bug-364-368-369-others-room.md) needed too. The socket's written bytes would not do, since they count answers to pings, by which a stalling client could stay.
 
-**A possible fix.** Cut bodies into small frames. The socket's written bytes would not do, since they count answers to pings, by which a stalling client could stay.
-
-**Test.** `test_a_slow_visitor_who_keeps_reading_gets_a_whole_gallery` in `tests/faults/test_visitors.py`, which is expected to fail.
+**Test.** `test_a_slow_visitor_who_keeps_reading_gets_a_whole_gallery` in `tests/faults/test_visitors.py`.

@@ -47,8 +47,7 @@ By the code:
 
 - **A machine's kernel [counts the time](bug-clock-step-slows-requests.md) for which it stands still.** A virtual machine that is frozen with its clocks goes on with the lease that it had, for up to 3.5 s of its own time. Nothing in it can tell that time has passed.
   The only cure is to ask others before each answer, which is the second option above.
-- **No group of nodes is cut off from their own sites and the changing node, and yet spans most sites.** That takes a split inside a site. To the rest, such a node looks just like a dead one. A rule that covered it would have to
-  refuse revocations while single nodes are dead in a few sites, which at 120 old desktops is most days. With three sites the least case is three cuts at once: a site is cut off from the other two, except for one node, which is
-  cut off from its own site and from the third.
+
+Counting by sites also assumed that no cut goes through one. [Bug 373](bug-373-leases-by-node.md) ended that, by the third option above.
 
 **Tests.** The model `testing/proofs/src/leases.rs`, the scenarios of `leases.rs`, and `nor_does_a_node_that_its_own_site_cannot_reach_either`. Every random run keeps changing one right, and judges it at every node (`explore/rights.rs`).

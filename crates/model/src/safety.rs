@@ -109,10 +109,13 @@ pub fn assess(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
     let vital = blockless_without.into_iter().filter(|&(_, more)| is_too_many(blockless + more));
     found.needed.extend(vital.map(|(site, _)| site.clone()));
     found.needed.extend(nodes.values().filter(|node| node.is_only_relay).map(|node| node.site.clone()));
-    // Changes of keys and of buckets' settings need most voters of most sites.
-    let sites = Sites::of_voters(layout);
-    let are_most_without =
-        |lost: Option<&Site>| sites.is_quorum(|id| nodes.get(&id).is_some_and(|it| it.up && Some(&it.site) != lost));
+    // Changes of keys and of buckets' settings need an answer from most sites, and a quorum of any voters.
+    let (sites, voters) = (Sites::of(layout), Sites::of_voters(layout));
+    let are_most_without = |lost: Option<&Site>| {
+        let answers = |id| nodes.get(&id).is_some_and(|it| it.up && Some(&it.site) != lost);
+        sites.are_most(|_, ids| ids.iter().copied().any(answers))
+            && (voters.nodes.is_empty() || voters.is_quorum(answers))
+    };
     if !sites.nodes.is_empty() {
         found.is_degraded |= !are_most_without(None);
         let up: BTreeSet<&Site> = nodes.values().filter(|node| node.up).map(|node| &node.site).collect();

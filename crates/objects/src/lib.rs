@@ -32,7 +32,12 @@ pub use accounts::{
     Manager, NewKey, Place, Scope, SharedLink, SignInMethod, Signer, WebAccess, short_hash,
 };
 pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
-pub use buckets::{catalog::NewBucket, domain::MAX_HOST, holdings::{MAX_BUCKETS, Spender}, usage::Census};
+pub use buckets::{
+    catalog::NewBucket,
+    domain::MAX_HOST,
+    holdings::{MAX_BUCKETS, Spender},
+    usage::Census,
+};
 use cobble_cluster::Cluster;
 pub use cobble_cluster::Times;
 pub use cobble_model::{BLOCK_SIZE, Date, Format, lock, shards::MAX_SHARDS};
