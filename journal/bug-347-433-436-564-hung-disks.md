@@ -17,7 +17,8 @@
 - On `meta/`, reads that have not reached the disk fail. A commit is never given up, since it may still land. Reads and commits are watched apart, so a disk whose syncs hang still votes on reads.
 - The probe also syncs a page every ten seconds, so an idle disk shows that it hangs or is read-only.
 - `disk add`, `disk drain` and the start wait for a data disk only until it has hung. The file that marks a drain follows the operator's last order, however late it is written.
-- Blocks on a disk that cannot be read take no room.
+- Blocks on a disk that cannot be read take no room. Such a disk may hold a last copy, so its removed node is not safe to stop while any block is endangered.
+- `status` names each failed disk. A node that has one adds its disks to its short report, which needs no new format.
 
 | Rejected, by reasoning | Why |
 |---|---|
@@ -32,9 +33,9 @@ and a read of `meta/` that has reached the disk is heard out. An excerpt for res
 Small blocks that waited for a hung `meta/` held a thread each, with no bound.
 
 **Tests.** `disk/src/watchdog.rs`, `disk/src/blocks/hang_tests.rs`, and in `tests/faults/`: `test_hung_disks.py`, `test_hangs_under_load.py` and `test_status_names_a_node_whose_disk_hangs_on_a_read`.
-The hangs are staged by `LD_PRELOAD` and by named pipes.
+The hangs are staged by `LD_PRELOAD`, by named pipes, and by freezing an ext4.
 
 **Cost.** One sync for each disk every ten seconds, and a thread for each watchdog. Each commit and each read that misses the caches takes a lock twice.
 A hung commit is called failing after 10 s, where it was 5. A disk that stalls for over 10 s and recovers costs two audits, and the blocks that were fetched meanwhile.
 
-**What remains.** A node whose `meta/` hangs during its start does not start, and so counts as dead. A removed node's dead disk was not read, so it may hold a last copy: `doctor` names both the disk and any lost objects.
+**What remains.** A node whose `meta/` hangs during its start does not start, and so counts as dead.

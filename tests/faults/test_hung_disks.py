@@ -127,7 +127,7 @@ def test_status_names_a_disk_that_goes_bad_in_an_idle_cluster_until_it_is_well(n
     disk = BadDisk(porto, porto.dir / folder)
     porto.restart()
     objects = lyon.store("photo", 5, 200_000)
-    is_named = lambda: f"The disk {porto.dir / folder} of" in lyon.cli("status")
+    is_named = lambda: f"The disk {porto.dir / folder} of" in (lyon.cli("status") or "")
     disk.set(state)
     assert eventually(lambda: is_named() and lyon.status()["safety"] != "safe", 90), lyon.cli("status")
     objects |= porto.store("meanwhile", 5, 200_000)
@@ -159,7 +159,7 @@ def test_a_frozen_file_system_is_a_hung_disk(new_cluster):
             if restarts:
                 porto.start()
             objects |= lyon.store(f"meanwhile-{restarts}", 20, 200_000)
-            assert eventually(lambda: "it has hung" in lyon.cli("status"), 60), lyon.cli("status")
+            assert eventually(lambda: "it has hung" in (lyon.cli("status") or ""), 60), lyon.cli("status")
             assert eventually(lambda: hold_the_same(cluster.nodes), 90), "its other disk does not take the blocks"
             run("fsfreeze", "--unfreeze", point)
             assert eventually(lambda: "it has hung" not in lyon.cli("status"), 60), lyon.cli("status")

@@ -207,3 +207,21 @@ def test_a_bind_mount_of_an_absent_disks_bare_folder_is_no_new_disk(new_cluster,
         run("umount", "--lazy", lyon.dir / "meta", disk)
     mount(disk, lyon.dir / "meta")
     assert refuses_to_start(lyon)
+
+
+@slow
+def test_a_drain_goes_on_when_its_disk_is_mounted_late(new_cluster, mount):
+    cluster = new_cluster(partitions=64)
+    lyon, _, porto = cluster.nodes
+    mount(disk := cluster.root / "disk", point := cluster.root / "second")
+    need(porto.cli("disk", "add", point), "a second disk")
+    lyon.store("large", 30, 200_000)
+    need(eventually(lambda: hold_the_same(cluster.nodes) and packed(point), 60), "blocks on it")
+    porto.stop()
+    (point / "draining").touch()  # As if the node had stopped just after the command.
+    run("umount", point)
+    porto.start()
+    need(eventually(lambda: "not mounted" in (porto.cli("disk", "list") or ""), 60), "a start without the disk")
+    mount(disk, point)
+    assert eventually(lambda: str(point) not in porto.cli("disk", "list"), 60), porto.cli("disk", "list")
+    assert not packed(point) and eventually(lambda: hold_the_same(cluster.nodes), 60)
