@@ -302,16 +302,15 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-508-stand-ins-and-last-copies.md](bug-508-stand-ins-and-last-copies.md): a stand-in with room does not fetch blocks that have one copy left (open)
 - [bug-156-431-rows-that-free-nothing.md](bug-156-431-rows-that-free-nothing.md): promises, references and tombstones used up a full node's reserve
 - [bug-199-settings-on-a-full-disk.md](bug-199-settings-on-a-full-disk.md): `disk add` failed on a disk with no free byte
+- [bug-347-439-inodes.md](bug-347-439-inodes.md): a disk without inodes counted as having room, and its node could not start
 - [bug-416-parts-of-a-deleted-bucket.md](bug-416-parts-of-a-deleted-bucket.md): a deleted bucket's parts kept their room if its name was used again
 - [bug-432-two-full-nodes.md](bug-432-two-full-nodes.md): two full nodes got no room from a deletion or a new node
 - [bug-435-465-blocks-beside-a-full-node.md](bug-435-465-blocks-beside-a-full-node.md): a full node mended no block, and made deletions and PUTs of versions fail
+- [bug-437-btrfs-kept-room.md](bug-437-btrfs-kept-room.md): under btrfs, deleted objects kept most of their room
 - [bug-560-full-node-never-returns.md](bug-560-full-node-never-returns.md): a full node that has had stand-ins never returns, and frees nothing
 - [bug-561-full-learner.md](bug-561-full-learner.md): while a joining node is full, no node frees a block of its partitions
 - [bug-562-full-node-that-refills.md](bug-562-full-node-that-refills.md): a full node that must refill its entries never votes, and no node frees anything
 - [bug-564-drain-of-a-hung-disk.md](bug-564-drain-of-a-hung-disk.md): a plain `disk drain` of a hung disk makes `drain --force` and `disk add` hang too (open)
-- [bug-560-full-node-never-returns.md](bug-560-full-node-never-returns.md): a full node that has had stand-ins never returns, and frees nothing (open)
-- [bug-561-full-learner.md](bug-561-full-learner.md): while a joining node is full, no node frees a block of its partitions (open)
-- [bug-562-full-node-that-refills.md](bug-562-full-node-that-refills.md): a full node that must refill its entries never votes, and no node frees anything (open)
 - [bug-347-433-436-564-hung-disks.md](bug-347-433-436-564-hung-disks.md): a hung disk was not a failed one
 - [bug-438-layouts-behind-a-hung-disk.md](bug-438-layouts-behind-a-hung-disk.md): a change of layout made a node with a hung disk grow until it was killed
 - [bug-620-only-data-disk-not-mounted.md](bug-620-only-data-disk-not-mounted.md): a node whose only data disk was not mounted did not start

@@ -4,7 +4,7 @@
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| A full node never mended a flipped bit (435) | The sound copy counted as new data | It needs no room. The damaged one is not removed first, since a read error may pass. A full node's audit names damaged blocks apart from the many that it lacks |
+| A full node never mended a flipped bit (435) | The sound copy counted as new data | It passes the capacity, and borrows from the reserve. The damaged one is not removed first, since a read error may pass. A full node's audit names damaged blocks apart from the many that it lacks |
 | With a site away too, deleting a current version got 507 (435) | The older version claims its blocks in two sites, and the full node lacked them | If there is no room, a quorum takes the reference without the bytes |
 | A versioned PUT of one block got 507 if a site failed during it (465) | Its copies were counted again, and only longer uploads could move a block | It may move too, until its entry leaves |
 

@@ -46,7 +46,6 @@ def test_an_idle_node_notices_a_dead_disk_under_btrfs(new_cluster, monkeypatch, 
 
 
 @slow
-@known_issue(437, "45 MB were deleted")
 @needs_program("mkfs.btrfs")
 @with_control
 def test_deleted_objects_give_their_room_back_under_btrfs(new_cluster, monkeypatch, control):

@@ -42,7 +42,6 @@ def test_a_node_returns_after_the_others_were_exchanged(new_cluster, control):
 
 
 @slow
-@known_issue(439, "it does not serve")
 @with_control
 def test_a_node_starts_on_a_disk_without_inodes(new_cluster, control):
     """While gent is stopped, another program uses up its disk's inodes, or in the control its bytes."""

@@ -8,7 +8,7 @@ import time
 import pytest
 from absences import id_of, kill_and_await_stand_ins, row_of
 from data_disks import QUICK_COLLECTION, held_by, megabytes
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from injector import hold_the_same
 from layouts import join
 from steps import (
@@ -165,7 +165,7 @@ def test_uploads_that_a_full_node_refuses_leave_it_room_to_delete(new_cluster, r
 
 @slow
 @with_control
-@pytest.mark.parametrize("limit", ["capacity", pytest.param("disk", marks=known_issue(435, "has no sound copy"))])
+@pytest.mark.parametrize("limit", ["capacity", "disk"])
 def test_a_full_node_mends_a_flipped_bit(new_cluster, limit, control):
     """Large objects fill the cluster, which the control stops short of. One bit of one of them flips on porto."""
     size = {"capacity": ("30MB", "60MB"), "disk": ("80m", "300m")}[limit][control]

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod in_place;
+mod inodes;
 mod mounts;
 mod probe;
 mod reserve;

@@ -15,6 +15,8 @@ use std::{
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
+use crate::inodes::Inodes;
+
 const BALLAST: &str = "ballast";
 /// The reserve is a fiftieth of the disk, within these bounds. Of a tiny disk it is a quarter.
 const MIN_RESERVE: u64 = 128 << 20;
@@ -32,6 +34,7 @@ pub struct Reserve {
     ballast: AtomicU64,
     kept_back: u64,
     changing_ballast: Mutex<()>,
+    inodes: Inodes,
 }
 
 impl Reserve {
@@ -61,6 +64,7 @@ impl Reserve {
         if self.measure() {
             self.release();
         }
+        self.inodes.release_if_due(&self.folder);
     }
 
     pub fn disk_size(&self) -> u64 {
@@ -76,12 +80,16 @@ impl Reserve {
         self.available.load(Relaxed)
     }
 
+    fn free_beyond(&self, kept: u64) -> u64 {
+        if self.inodes.are_short() { 0 } else { self.available().saturating_sub(kept) }
+    }
+
     pub fn free_for_blocks(&self) -> u64 {
-        self.available.load(Relaxed).saturating_sub(self.reserve())
+        self.free_beyond(self.reserve())
     }
 
     pub fn free_for_rows(&self) -> u64 {
-        self.available.load(Relaxed).saturating_sub(self.reserve() / 4 * 3)
+        self.free_beyond(self.reserve() / 4 * 3)
     }
 
     /// What blocks may take, if rows are to have room for this many bytes more.
@@ -92,6 +100,15 @@ impl Reserve {
     /// Counts a block against the free space until the next measurement, if it fits.
     pub fn take_for_block(&self, bytes: u64, for_rows: u64) -> bool {
         let kept = self.reserve().max((self.reserve() / 4 * 3).saturating_add(for_rows));
+        !self.inodes.are_short() && self.take(bytes, kept)
+    }
+
+    /// The same for a block that replaces a damaged copy, whose room then comes back. It may borrow from the reserve.
+    pub(crate) fn take_for_replacement(&self, bytes: u64) -> bool {
+        self.take(bytes, self.reserve() / 8)
+    }
+
+    fn take(&self, bytes: u64, kept: u64) -> bool {
         let take = |available: u64| available.checked_sub(bytes).filter(|&left| left >= kept);
         self.available.fetch_update(Relaxed, Relaxed, take).is_ok()
     }
@@ -101,6 +118,7 @@ impl Reserve {
         if let Ok(stats) = rustix::fs::statvfs(&self.folder) {
             self.size.store(stats.f_blocks.saturating_mul(stats.f_frsize), Relaxed);
             self.available.store(stats.f_bavail.saturating_mul(stats.f_frsize), Relaxed);
+            self.inodes.note(stats.f_files, stats.f_favail);
         }
         self.available.load(Relaxed) < self.ballast.load(Relaxed).min(self.reserve() / 4)
     }
@@ -130,11 +148,18 @@ impl Reserve {
 
     /// Measures the disk, and releases the ballast or brings it up to `wanted` bytes.
     pub fn tend(&self, wanted: u64) {
-        if self.measure() {
+        let is_running_out = self.measure();
+        self.inodes.release_if_due(&self.folder);
+        if is_running_out {
             return self.release();
         }
         let _alone = self.changing_ballast.lock();
         let wanted = wanted.min(self.reserve() / 2) / STEP * STEP;
+        if wanted > 0
+            && let Err(error) = self.inodes.keep_ballast(&self.folder)
+        {
+            tracing::debug!("cannot keep a ballast of inodes in {}: {error}", self.folder.display());
+        }
         if wanted > self.ballast.load(Relaxed) && self.free_for_blocks() > 0 {
             match self.grow_ballast(wanted + self.kept_back) {
                 Ok(()) => self.ballast.store(wanted, Relaxed),

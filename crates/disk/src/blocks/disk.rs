@@ -272,7 +272,12 @@ impl Disk {
         if let Some(error) = self.refusal() {
             return Err(error);
         }
-        if self.is_draining() || !self.reserve.take_for_block(bytes.len() as u64, self.kept_for_rows()) {
+        let (reserve, len) = (&self.reserve, bytes.len() as u64);
+        let replaces = || self.run(move |shelf| shelf.is_indexed(partition, hash));
+        if self.is_draining()
+            || !(reserve.take_for_block(len, self.kept_for_rows())
+                || replaces().await? && reserve.take_for_replacement(len))
+        {
             return Err(DiskError::Full);
         }
         self.run(move |shelf| shelf.put(partition, hash, bytes.clone())).await.inspect_err(|error| {

@@ -6,6 +6,7 @@
 use std::{
     fs::File,
     io,
+    num::NonZeroU64,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use cobble_model::{BlockHash, PartitionId};
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::{
-    fs::{Advice, FallocateFlags, SeekFrom, fadvise, fallocate, seek},
+    fs::{Advice, FallocateFlags, SeekFrom, fadvise, fallocate, fstatfs, seek},
     io::Errno,
 };
 
@@ -25,6 +26,7 @@ const PAGE: u32 = 4096;
 const HEADER: usize = size_of::<Name>() + 2 * size_of::<u32>();
 /// Far above any block. It bounds what a damaged length can make us allocate.
 pub const MAX_LEN: u32 = 8 << 20;
+const BTRFS_MAGIC: u32 = 0x9123_683E;
 const EXTENSION: &str = "pack";
 
 /// The partition, then the hash, so that names sort by partition.
@@ -93,6 +95,16 @@ pub fn write(file: &File, place: Place, name: &Name, bytes: &[u8]) -> io::Result
     next_step();
     file.write_all_at(&header(name, bytes), place.offset.into())?;
     file.write_all_at(bytes, place.body())
+}
+
+/// btrfs gives back no part of an extent while another is in use, and puts all that one sync writes into one extent.
+pub fn frees_only_whole_extents(file: &File) -> bool {
+    fstatfs(file).is_ok_and(|found| found.f_type as u32 == BTRFS_MAGIC)
+}
+
+/// Gives the record that was just written an extent of its own. On pages that are dirty, this advice starts their writing.
+pub fn end_extent(file: &File, place: Place) {
+    let _ = fadvise(file, place.offset.into(), NonZeroU64::new(place.span().into()), Advice::DontNeed);
 }
 
 pub fn read(file: &File, place: Place) -> io::Result<Bytes> {

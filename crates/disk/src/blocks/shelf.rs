@@ -163,8 +163,11 @@ impl Shelf {
     }
 
     pub fn remove(&self, partition: PartitionId, hash: BlockHash) -> io::Result<()> {
-        let name = pack::name(partition, hash);
-        if self.index.place(&name)?.is_some() { self.change(name, None) } else { Ok(()) }
+        if self.is_indexed(partition, hash)? { self.change(pack::name(partition, hash), None) } else { Ok(()) }
+    }
+
+    pub fn is_indexed(&self, partition: PartitionId, hash: BlockHash) -> io::Result<bool> {
+        Ok(self.index.place(&pack::name(partition, hash))?.is_some())
     }
 
     pub fn get(&self, partition: PartitionId, hash: BlockHash) -> io::Result<Option<Bytes>> {
@@ -298,11 +301,14 @@ impl Shelf {
         }
         let is_new = end.offset == 0;
         let file = File::options().write(true).create_new(is_new).open(pack::path(&self.root, end.pack))?;
-        let start = end.offset;
+        let (start, keeps_apart) = (end.offset, pack::frees_only_whole_extents(&file));
         let write = || {
             for (name, bytes) in last_words.into_iter().filter_map(|(name, bytes)| Some((name, bytes?))) {
                 let place = Place { len: bytes.len() as u32, ..*end };
                 pack::write(&file, place, &name, bytes)?;
+                if keeps_apart {
+                    pack::end_extent(&file, place);
+                }
                 places.insert(name, Some(place));
                 *end = place.next();
             }

@@ -14,7 +14,7 @@ use cobble_model::{
 };
 use cobble_peers::rpc::{Call, Refusal, Router};
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{
     Txn,
@@ -95,7 +95,7 @@ enum Share {
     Successor = 2,
     Read = 4,
     /// A deletion that no member waits for: one of a whole bucket's, or one that repair brings.
-    Erasure = 6,
+    Erasure = 5,
     Deletion = 7,
 }
 
@@ -329,6 +329,10 @@ pub async fn reclaim_while_full(table: Arc<Table>) {
         let is_exhausted =
             table.replica.store.reclaim().await.is_ok() && table.replica.store.size() >= before.rows.used;
         exhausted_at = is_exhausted.then_some(position);
-        sleep(began.elapsed() * REST_FACTOR).await;
+        // Deletions fill the log meanwhile, and only reclaiming frees that.
+        let (until, floor) = (Instant::now() + began.elapsed() * REST_FACTOR, table.room().available / 4 * 3);
+        while Instant::now() < until && table.room().available >= floor {
+            sleep_until(until.min(Instant::now() + RECLAIM_PAUSE)).await;
+        }
     }
 }
