@@ -307,6 +307,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-432-two-full-nodes.md](bug-432-two-full-nodes.md): two full nodes got no room from a deletion or a new node
 - [bug-435-465-blocks-beside-a-full-node.md](bug-435-465-blocks-beside-a-full-node.md): a full node mended no block, and made deletions and PUTs of versions fail
 - [bug-437-btrfs-kept-room.md](bug-437-btrfs-kept-room.md): under btrfs, deleted objects kept most of their room
+- [bug-630-ballast-went-too-early.md](bug-630-ballast-went-too-early.md): the program that filled a disk took the ballast's room too
 - [bug-560-full-node-never-returns.md](bug-560-full-node-never-returns.md): a full node that has had stand-ins never returns, and frees nothing
 - [bug-561-full-learner.md](bug-561-full-learner.md): while a joining node is full, no node frees a block of its partitions
 - [bug-562-full-node-that-refills.md](bug-562-full-node-that-refills.md): a full node that must refill its entries never votes, and no node frees anything

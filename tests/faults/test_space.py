@@ -5,7 +5,8 @@ import time
 from collections import Counter
 from contextlib import suppress
 
-from harness import each, eventually, need, with_control
+import pytest
+from harness import each, eventually, need, slow, with_control
 
 
 @with_control
@@ -52,7 +53,16 @@ def test_small_objects_stop_at_the_capacity_and_go_on_after_deletions(new_cluste
         assert eventually(lambda: lyon.s3("PUT", "/photos/again", os.urandom(size)).status == 200, 60)
 
 
-def test_disks_that_something_else_has_filled_still_start_read_and_delete(new_cluster):
+def take_all_room(node):
+    with open(node.dir / "hog", "ab", buffering=0) as hog:
+        for step in (1 << 20, 1):
+            with suppress(OSError):
+                while hog.write(bytes(step)):
+                    pass
+
+
+@pytest.mark.parametrize("takes_more", [False, pytest.param(True, marks=slow)], ids=["at-once", "as-the-ballast-goes"])
+def test_disks_that_something_else_has_filled_still_start_read_and_delete(new_cluster, takes_more):
     cluster = new_cluster(disk="512m")
     lyon, gent, porto = cluster.nodes
     kept = lyon.store("kept", 300, 16_000) | lyon.store("large", 5, 500_000)
@@ -62,11 +72,13 @@ def test_disks_that_something_else_has_filled_still_start_read_and_delete(new_cl
     gent.stop()
     porto.stop()
     for node in cluster.nodes:
-        with open(node.dir / "hog", "wb", buffering=0) as hog:
-            for step in (1 << 20, 1):
-                with suppress(OSError):
-                    while hog.write(bytes(step)):
-                        pass
+        take_all_room(node)
+        if takes_more and node is lyon:
+            deadline = time.monotonic() + 30
+            while "using its ballast" not in lyon.log.read_text():
+                need(time.monotonic() < deadline, "lyon to give up its ballast")
+                time.sleep(0.01)
+            take_all_room(lyon)
     gent.start()
     porto.start()
 

@@ -10,6 +10,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -23,6 +24,9 @@ const MIN_RESERVE: u64 = 128 << 20;
 const MAX_RESERVE: u64 = 1 << 30;
 /// The ballast grows by whole steps, so that it seldom has to.
 const STEP: u64 = 1 << 20;
+/// A program that is filling the disk takes whatever is freed, until it meets the end and gives up. So a running node frees
+/// a quarter of its ballast first, and the rest this much later.
+const REST_FOLLOWS_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Reserve {
@@ -33,7 +37,8 @@ pub struct Reserve {
     /// Without what is kept back.
     ballast: AtomicU64,
     kept_back: u64,
-    changing_ballast: Mutex<()>,
+    /// With the time at which the ballast last gave up a first part.
+    changing_ballast: Mutex<Option<Instant>>,
     inodes: Inodes,
 }
 
@@ -62,7 +67,8 @@ impl Reserve {
         let held = fs::metadata(self.folder.join(BALLAST)).map_or(0, |file| file.len());
         self.ballast.store(held.saturating_sub(self.kept_back), Relaxed);
         if self.measure() {
-            self.release();
+            let _alone = self.changing_ballast.lock();
+            self.release_down_to(0);
         }
         self.inodes.release_if_due(&self.folder);
     }
@@ -124,8 +130,20 @@ impl Reserve {
     }
 
     pub fn release(&self) {
-        let _alone = self.changing_ballast.lock();
-        if self.ballast.swap(0, Relaxed) > 0 && self.cut_ballast(self.kept_back).is_ok() {
+        let mut began = self.changing_ballast.lock();
+        match *began {
+            None => {
+                self.release_down_to(self.ballast.load(Relaxed) / 4 * 3);
+                *began = Some(Instant::now());
+            }
+            Some(began) if began.elapsed() >= REST_FOLLOWS_AFTER => self.release_down_to(0),
+            Some(_) => {}
+        }
+    }
+
+    /// The caller holds `changing_ballast`.
+    fn release_down_to(&self, bytes: u64) {
+        if self.ballast.swap(bytes, Relaxed) > 0 && self.cut_ballast(self.kept_back + bytes).is_ok() {
             tracing::warn!("the disk of {} is full: using its ballast to go on deleting", self.folder.display());
             self.measure();
         }
@@ -153,7 +171,8 @@ impl Reserve {
         if is_running_out {
             return self.release();
         }
-        let _alone = self.changing_ballast.lock();
+        let mut began = self.changing_ballast.lock();
+        began.take_if(|_| self.free_for_blocks() > 0);
         let wanted = wanted.min(self.reserve() / 2) / STEP * STEP;
         if wanted > 0
             && let Err(error) = self.inodes.keep_ballast(&self.folder)
