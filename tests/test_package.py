@@ -1,6 +1,7 @@
 """The Debian package, installed by dpkg into a throwaway copy of this machine."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -76,14 +77,13 @@ def test_a_node_starts_from_its_disk_after_a_new_system_has_given_its_user_anoth
     assert "runs as cobble" in run("unshare", "--mount", "sh", "-ec", INSTALL + NEW_SYSTEM + SERVE, env=settings).stdout
 
 
-@pytest.mark.slow
-@pytest.mark.known_issue(410, "the data disk is shut")
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can install a package")
 @pytest.mark.parametrize("between", [NEW_SYSTEM, ""], ids=["fault", "control"])
 def test_a_further_data_disk_is_used_after_a_new_system_too(package, tmp_path, between):
     add_disk = """
     install -d -m 0700 -o cobble -g cobble /var/second
-    sed -i '1i data_disks = ["/var/second"]' /var/lib/cobble/cobble.toml
+    install -d -m 0700 -o cobble -g cobble "/var/disk #3"
+    sed -i -e '1i data_disks = ["/var/second", # not "/var/other"]' -e "1i '/var/disk #3']" /var/lib/cobble/cobble.toml
     """
     settings = environment(package, tmp_path, private_address())
     said = run("unshare", "--mount", "sh", "-ec", INSTALL + add_disk + between + SERVE, env=settings)
@@ -92,7 +92,7 @@ def test_a_further_data_disk_is_used_after_a_new_system_too(package, tmp_path, b
 
 # systemd is the first process of new namespaces, and knows no unit but ours. The machine that it sees has 1 GiB.
 BOOT = """
-mkdir /run/units && cp $unit /run/units
+mkdir -p /run/units && cp $unit /run/units
 for target in sysinit basic local-fs network shutdown; do echo '[Unit]' >/run/units/$target.target; done
 mount -t tmpfs groups /sys/fs/cgroup
 exec env container=test SYSTEMD_UNIT_PATH=/run/units /lib/systemd/systemd --unit=cobble.service
@@ -128,12 +128,36 @@ def small_machine():
                 os.rmdir(folder)
 
 
+def boot(groups, settings, prepare=""):
+    enter = "".join(f"echo $$ >{group}/cgroup.procs\n" for group in groups)
+    start = f'{enter}exec unshare --cgroup --mount --pid --ipc --uts --mount-proc --kill-child sh -ec "$0"'
+    return subprocess.Popen(["sh", "-ec", start, INSTALL + prepare + BOOT], env=settings)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can boot systemd")
+def test_the_guides_next_command_works_as_soon_as_the_service_has_been_started(package, small_machine, tmp_path):
+    """The node takes two seconds longer than usual to listen."""
+    (layers := tmp_path / "layers").mkdir()
+    said = tmp_path / "said"
+    next_command = f"""
+    sed -i -e '/^Wants=/a Wants=next.service' -e "s|^ExecStart=\\(.*\\)|ExecStart=sh -c 'sleep 2; exec \\1'|" $unit
+    mkdir /run/units
+    printf '%s\\n' [Unit] After=cobble.service [Service] 'ExecStart=cobble invite' StandardOutput=file:{said} \\
+      >/run/units/next.service
+    """
+    systemd = boot(small_machine[0], environment(package, layers, private_address()), next_command)
+    try:
+        wait_for("the command to answer", lambda: said.exists() and re.search("cobble1|error: .*\n", said.read_text()))
+        assert "cobble1" in said.read_text()
+    finally:
+        systemd.kill()
+        systemd.wait()
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can boot systemd")
 def test_systemd_holds_the_node_to_its_share_of_the_memory(package, small_machine, tmp_path):
     (groups, machine_limit), host = small_machine, private_address()
-    enter = "".join(f"echo $$ >{group}/cgroup.procs\n" for group in groups)
-    boot = f'{enter}exec unshare --cgroup --mount --pid --ipc --uts --mount-proc --kill-child sh -ec "$0"'
-    systemd = subprocess.Popen(["sh", "-ec", boot, INSTALL + BOOT], env=environment(package, tmp_path, host))
+    systemd = boot(groups, environment(package, tmp_path, host))
     service = machine_limit.parent / "system.slice/cobble.service"
     try:
         stated_limit = lambda: [it for it in metrics(host) if it.startswith("cobble_memory_limit_bytes ")]

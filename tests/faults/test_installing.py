@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from packages import needs_program
 from steps import run
 
@@ -88,7 +88,6 @@ def machine(tmp_path):
 
 
 @slow
-@known_issue(414, "after 150 s the screen says")
 @needs_program("qemu-system-x86_64")
 @with_control
 def test_the_machine_reboots_at_the_end_of_the_guides_steps_for_encrypting_its_disk(machine, control):
@@ -103,7 +102,6 @@ def test_the_machine_reboots_at_the_end_of_the_guides_steps_for_encrypting_its_d
 
 
 @slow
-@known_issue(414, "unlocked, and not mounted")
 @needs_program("qemu-system-x86_64")
 @with_control
 def test_a_further_encrypted_disk_is_mounted_when_its_key_server_comes_late(machine, control):
@@ -122,22 +120,3 @@ def test_a_further_encrypted_disk_is_mounted_when_its_key_server_comes_late(mach
     assert eventually(lambda: time.sleep(3) or machine.succeeds("findmnt /mnt/second"), 60), (
         "it is unlocked, and not mounted"
     )
-
-
-@slow
-@known_issue(414, "just after a start", by_chance=True)
-@with_control
-def test_the_guides_next_command_works_as_soon_as_the_service_has_been_started(lyon, control):
-    """`systemctl start` returns once the process exists, unless the unit has a `Type`. The control waits for the
-    node."""
-    if re.search(r"(?m)^(Type=notify|ExecStartPost=)", (DOCS.parent / "packaging/cobble.service").read_text()):
-        return
-    outcomes = []
-    for command in (["invite"], ["wait"]) * 3:
-        lyon.stop()
-        lyon.start()
-        need(not control or eventually(lyon.status, 60), "the node to start")
-        outcomes.append((command[0], bool(lyon.cli(*command))))
-        need(eventually(lyon.cluster.is_whole, 60), "a whole cluster")
-
-    assert all(has_worked for _, has_worked in outcomes), f"just after a start: {outcomes}"
