@@ -2,7 +2,7 @@
 
 import time
 
-from harness import wait_for
+from harness import private_address, wait_for
 from members import Members
 
 
@@ -92,3 +92,26 @@ def test_a_node_that_is_in_a_cluster_takes_no_token(new_cluster):
             refused = node.cli(*command, check=False)
             assert refused.returncode == 1 and "is in a cluster" in refused.stderr
     assert file.read_text() == before
+
+
+def test_nodes_that_all_have_new_addresses_find_each_other_by_a_token(new_cluster):
+    cluster = new_cluster(partitions=16).form()
+    lyon, *others = cluster.nodes
+    members = Members(cluster)
+    members.work(cluster.nodes)
+    for node in cluster.nodes:
+        node.stop()
+    host = private_address()
+    for node in cluster.nodes:
+        file = node.dir / "cobble.toml"
+        file.write_text(file.read_text().replace(node.host, host))
+        node.s3_url, node.admin_url = (url.replace(node.host, host) for url in (node.s3_url, node.admin_url))
+        node.host = host
+        node.start()
+    token = invite(lyon)
+    assert [node.status()["safety"] for node in cluster.nodes] == ["cut_off"] * 3
+    assert "its own" in lyon.cli("join", token, check=False).stderr
+    for node in others:
+        node.cli("join", token)
+    wait_for("all to hear all", lambda: all(node.status()["safety"] == "safe" for node in cluster.nodes))
+    members.check(cluster.nodes)

@@ -23,7 +23,6 @@ def retire(seen_from, *nodes):
 
 
 @slow
-@known_issue(412, "it is not back")
 @with_control
 def test_a_node_returns_after_the_others_were_exchanged(new_cluster, control):
     """graz is away and is removed. The other sites get new machines, all but one in the control. Then graz returns."""

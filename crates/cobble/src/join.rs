@@ -1,7 +1,7 @@
-//! `cobble join`: gives a new token to a node whose first one did not get it in.
+//! `cobble join`: gives a new token to a node whose first one did not get it in, or leads a node back to its cluster.
 //!
-//! Only a node that has never met another takes one, so no data ever changes from one cluster to another. A node that
-//! is running notices its new settings, and starts again by itself.
+//! Only a node that has never met another takes one of another cluster, so no data ever changes from one cluster to another.
+//! A node that is running notices its new settings, and starts again by itself.
 
 use std::{
     thread,
@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use cobble_admin::api::{Invitation, Status};
 use cobble_cluster::Token;
 
 use crate::{commands::spinner, folder::Folder, spare_layout};
@@ -26,18 +27,27 @@ pub struct Join {
 impl Join {
     pub fn run(self, folder: &Folder) -> Result<()> {
         let Token { cluster, partitions, .. } = self.token;
+        let client = folder.client()?;
+        if has_met_others(folder, client.status().ok().as_ref()) && folder.settings()?.origin()?.cluster == cluster {
+            client.post::<()>("rejoin", &Invitation { token: self.token.to_string() })?;
+            eprintln!("The node has reached its cluster, and catches up by itself.");
+            return Ok(());
+        }
         let lines = format!("cluster = \"{cluster:016x}\"\npartitions = {partitions}\njoin = \"{}\"", self.token);
         try_again(folder, &lines)
     }
+}
+
+fn has_met_others(folder: &Folder, status: Option<&Status>) -> bool {
+    status.is_some_and(|status| status.nodes.len() != 1) || !folder.peers().is_empty() || spare_layout::exists(folder)
 }
 
 /// Puts the settings of `lines` in place of the folder's, and reports what comes of that.
 pub fn try_again(folder: &Folder, lines: &str) -> Result<()> {
     let client = folder.client()?;
     let status = client.status().ok();
-    let is_alone = status.as_ref().is_none_or(|status| status.nodes.len() == 1);
     ensure!(
-        is_alone && folder.peers().is_empty() && !spare_layout::exists(folder),
+        !has_met_others(folder, status.as_ref()),
         "{} already holds a node that is in a cluster, and needs no token: for a new node, choose another --dir",
         folder.path().display()
     );

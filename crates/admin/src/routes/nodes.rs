@@ -24,7 +24,7 @@ const MIN_ID_DIGITS: usize = 6;
 pub(super) fn routes() -> Routes {
     let nodes =
         Routes::new().routes(routes!(node)).routes(routes!(remove)).routes(routes!(restore)).routes(routes!(expel));
-    nodes.routes(routes!(catch_up)).routes(routes!(invite)).routes(routes!(draft_trust_list))
+    nodes.routes(routes!(catch_up)).routes(routes!(invite)).routes(routes!(rejoin)).routes(routes!(draft_trust_list))
 }
 
 /// Makes a join token, which works while this node runs
@@ -32,6 +32,12 @@ pub(super) fn routes() -> Routes {
 async fn invite(State(admin): State<Arc<Admin>>, Json(wanted): Json<NewInvitation>) -> Answer<Invitation> {
     let token = admin.cluster.invite(wanted.uses, Duration::from_secs(wanted.valid_seconds)).await?;
     Ok(Json(Invitation { token: token.to_string() }))
+}
+
+/// Has this node find its own cluster again, through the node that made a join token
+#[utoipa::path(post, path = "/rejoin", request_body = Invitation, responses((status = OK)))]
+async fn rejoin(State(admin): State<Arc<Admin>>, Json(invitation): Json<Invitation>) -> Answer<()> {
+    Ok(Json(admin.cluster.find_again(&invitation.token.parse()?).await?))
 }
 
 /// Has this node learn of every account, key and bucket that there is. It fails without a majority of the sites

@@ -52,7 +52,7 @@ enum Order {
 fn kind_of<'a>(route: &'a str, body: &Value) -> Option<(&'a str, Log, Order)> {
     use Order::{LogFirst, Urgent};
     Some(match route.trim_start_matches("/v1/") {
-        "catch-up" | "trust-list/draft" => return None,
+        "catch-up" | "rejoin" | "trust-list/draft" => return None,
         "layout/accept-loss" if body["confirm"] == false => return None,
         "accounts" => ("create account", Log::Accounts, LogFirst),
         "member-invitations" => ("invite member", Log::Accounts, LogFirst),

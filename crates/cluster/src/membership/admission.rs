@@ -22,7 +22,7 @@ const TOKEN_PREFIX: &str = "cobble1";
 /// How often a node tries again to get in, and afterwards checks that its record is true.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 /// How long one try at one node may take before the next is tried.
-const TRY_LIMIT: Duration = Duration::from_secs(10);
+pub(super) const TRY_LIMIT: Duration = Duration::from_secs(10);
 /// Ten of the longest round trips. After this much silence the operator is told, while the try goes on.
 const SILENCE_REPORTED_AFTER: Duration = Duration::from_secs(3);
 const NEW_TOKEN: &str = "give this node a new one with `cobble join TOKEN`";
@@ -33,7 +33,7 @@ pub struct Token {
     pub partitions: u16,
     pub generation: Generation,
     pub(crate) founder: NodeId,
-    inviter: Contact,
+    pub(super) inviter: Contact,
     secret: [u8; 16],
 }
 
@@ -248,7 +248,7 @@ async fn show_token(cluster: &Cluster, own: &NodeRecord, Token { inviter, secret
 }
 
 /// A node answers no stranger whom it cannot admit, so silence is all that a token from before a trust list meets.
-fn silence_of(Contact { id, addresses }: &Contact) -> String {
+pub(super) fn silence_of(Contact { id, addresses }: &Contact) -> String {
     format!(
         "node {id:?}, which made the token, does not answer at {}. Check that it runs, that its router forwards that \
          UDP port, and that `advertise` in its cobble.toml is its public address. If that changes the address, or if \

@@ -11,10 +11,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use cobble_model::NodeId;
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::admission::{TRY_LIMIT, Token, silence_of};
 use crate::{
-    Cluster, Contact,
+    Cluster, Contact, Error,
     gossip::{self, names::ADMITTED},
 };
 
@@ -91,6 +92,7 @@ async fn vet(cluster: Arc<Cluster>, contact: Contact) {
     cluster.unvetted.lock().remove(&id);
 }
 
+const FOREIGN_TOKEN: &str = "the token is of another: for a new node, choose another --dir";
 const FOREIGN_CONTACTS: &str = "the nodes in its file `peers` are of another cluster than its cobble.toml names. To \
     return to them, copy `cluster` from their cobble.toml. To leave them, empty the folder and run `cobble init` again";
 
@@ -101,6 +103,45 @@ impl Cluster {
         let mut contacts = self.unvetted.lock().clone();
         contacts.extend(self.peers.contacts().into_iter().map(|contact| (contact.id, contact)));
         contacts.into_values().collect()
+    }
+
+    /// Leads a node that reaches none of the nodes it knows back to its cluster, through the maker of a token.
+    ///
+    /// The token only says who and where that is. Its maker must know this node already, so nobody is admitted.
+    pub async fn find_again(self: &Arc<Self>, token: &Token) -> Result<(), Error> {
+        let refuse = |why: &str| Err(Error::Refused(format!("this node is in a cluster, and {why}")));
+        let contact = &token.inviter;
+        if token.cluster != self.settings.origin.cluster {
+            return refuse(FOREIGN_TOKEN);
+        }
+        if token.generation != self.peers.generation {
+            return refuse("it has another trust list than the token: both nodes need the latest, and a new token");
+        }
+        if contact.id == self.id() || self.is_expelled(contact.id) {
+            return refuse("the token is its own, or an expelled node's: run `cobble invite` on another");
+        }
+        self.host.net.introduce(contact.id, &contact.addresses);
+        let outcome = match timeout(TRY_LIMIT, self.until_judged(contact.id)).await {
+            Ok(true) => {
+                self.peers.trust(contact);
+                gossip::start_pull(self, contact.id);
+                return Ok(());
+            }
+            Ok(false) => refuse(FOREIGN_TOKEN),
+            Err(_) => Err(Error::Refused(format!("{}. Nor is an expelled node answered", silence_of(contact)))),
+        };
+        let known = self.contacts().into_iter().find(|known| known.id == contact.id);
+        self.host.net.introduce(contact.id, &known.map(|known| known.addresses).unwrap_or_default());
+        outcome
+    }
+
+    async fn until_judged(self: &Arc<Self>, node: NodeId) -> bool {
+        loop {
+            match self.shares_cluster_with(node).await {
+                Ok(is_shared) => return is_shared,
+                Err(_) => sleep(ASK_EVERY).await,
+            }
+        }
     }
 
     fn is_unvetted(&self, node: NodeId) -> bool {
