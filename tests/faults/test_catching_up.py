@@ -69,7 +69,6 @@ def test_a_refill_ends_while_members_keep_uploading(new_cluster, control):
 
 
 @slow
-@known_issue(413, "of 20,000 objects porto had")
 @pytest.mark.parametrize("third", ["slow", "choked", "sound", "dead"], ids=["disk", "line", "control", "control-dead"])
 def test_a_site_that_returns_catches_up_from_the_sound_replica_beside_a_slow_one(small_cluster, third):  # noqa: F811
     """porto has missed 20,000 small objects. lyon has them all, and is sound and idle. Each read of gent's disk takes
@@ -96,7 +95,6 @@ def test_a_site_that_returns_catches_up_from_the_sound_replica_beside_a_slow_one
 
 
 @slow
-@known_issue(413, "partitions still move")
 @with_control
 def test_a_new_node_fills_from_the_two_sound_replicas_beside_a_choked_one(small_cluster, control):  # noqa: F811
     """The operator adds a node in graz to three sites with 20,000 small objects. gent is nearest to it, and has an

@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use crate::{
     Table,
     edits_of_0_3::convert_expiry_markers,
-    recovery::join::find_sources,
+    recovery::sources::find_sources,
     repair::{ENTRIES_PER_CHANGE, calls::AskStatus, pull::PullError},
     replica::{State, Txn, calls::PartitionEpoch, index},
 };

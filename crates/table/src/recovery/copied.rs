@@ -27,7 +27,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::join::find_sources;
+use super::sources::find_sources;
 use crate::{
     Table,
     replica::{Acceptance, State, Txn, calls::PartitionEpoch},

@@ -24,19 +24,18 @@ use cobble_model::{
 };
 use cobble_peers::{Result, rpc::Refusal};
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt,
     future::{join_all, select_ok},
-    stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::returning::are_two_sound;
+use super::sources::{ENQUIRY_LIMIT, are_two_sound, find_sources, until_outpaced};
 use crate::{
     Table,
     repair::{
         ENTRIES_PER_CHANGE, PAGE_BYTES,
-        calls::{AskStatus, ReplicaStatus},
+        calls::ReplicaStatus,
         pull::{Mode, Pull, PullError, Surplus},
         round::{PullOrder, pull_all},
     },
@@ -50,8 +49,6 @@ use crate::{
 
 /// Partitions that join together, and so begin to count together.
 const GROUP: Limit = Limit::new(256, 3);
-/// How long a join waits for an answer to its first trip.
-const ENQUIRY_LIMIT: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// Time for the fast writes that began before a join ended to finish.
 const FAST_WRITES_SETTLE: Duration = Duration::from_secs(4);
@@ -235,37 +232,6 @@ async fn prune_before_returning(table: &Arc<Table>, joins: &mut Vec<Join>) {
     });
 }
 
-/// Finds two sources for each partition where it can: undamaged ones if there are, or one site's damage would spread to
-/// a second. One in this node's own site comes first, to spare the WAN.
-pub(crate) async fn find_sources(
-    table: &Arc<Table>,
-    candidates: Vec<NodeId>,
-    partition_epochs: &[PartitionEpoch],
-) -> Vec<Vec<(NodeId, ReplicaStatus)>> {
-    let call = &AskStatus(partition_epochs.to_vec());
-    let ask = |node| async move { (node, timeout(ENQUIRY_LIMIT, table.peers.call(node, call)).await) };
-    let mut replies: FuturesUnordered<_> = candidates.into_iter().map(ask).collect();
-    let mut sources = vec![Vec::new(); partition_epochs.len()];
-    let wants_more =
-        |found: &[(NodeId, ReplicaStatus)]| found.iter().filter(|(_, status)| !status.is_damaged).count() < 2;
-    while sources.iter().any(|found: &Vec<_>| wants_more(found))
-        && let Some((node, reply)) = replies.next().await
-    {
-        let Ok(Ok(standings)) = reply else { continue };
-        for (found, status) in sources.iter_mut().zip(standings).filter(|(found, _)| wants_more(found)) {
-            found.extend(status.map(|status| (node, status)));
-        }
-    }
-    let is_remote =
-        |&(node, _): &(NodeId, ReplicaStatus)| table.peers.site_of(node).as_ref() != Some(table.peers.site());
-    for found in &mut sources {
-        found.sort_by_key(|(_, status)| status.is_damaged);
-        found.truncate(2);
-        found.sort_by_key(is_remote);
-    }
-    sources
-}
-
 async fn enquire(table: &Arc<Table>, candidates: Vec<NodeId>, partition_epochs: &[PartitionEpoch]) -> Vec<Join> {
     let sources = find_sources(table, candidates, partition_epochs).await;
     let join = |(&partition_epoch, sources): (&PartitionEpoch, _)| Join {
@@ -377,7 +343,7 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
     let mut pulled: BTreeMap<PartitionId, Join> =
         joins.into_iter().map(|join| (join.partition_epoch.partition, join)).collect();
     let sources = if rule("join_from_both") { sources } else { &sources[..sources.len().min(1)] };
-    for &source in sources {
+    for (rank, &source) in sources.iter().enumerate() {
         let order = |join: &Join| PullOrder {
             partition_epoch: join.partition_epoch,
             mode: Mode::Join { earlier_resolved_watermark: join.watermarks.resolved },
@@ -388,6 +354,7 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
             biased;
             pulls = pull_all(table, source, &orders) => pulls?,
             () = table.until_away(source) => return Ok(()),
+            () = until_outpaced(table, source, rank, orders.first().map(|it| it.partition_epoch)) => return Ok(()),
         };
         let advance = |pull: Pull| {
             let mut join = pulled.remove(&pull.terms.partition_epoch.partition)?;

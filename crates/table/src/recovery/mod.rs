@@ -14,6 +14,7 @@ pub(crate) mod join;
 pub(crate) mod resync;
 mod returning;
 pub(crate) mod scrub;
+pub(crate) mod sources;
 pub(crate) mod witness;
 
 use std::sync::Arc;

@@ -18,7 +18,7 @@ use cobble_model::{NodeId, PartitionId, Placement, Stamp, Watermarks, mutation::
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
-use super::join::find_sources;
+use super::sources::{are_two_sound, find_sources, until_outpaced};
 use crate::{
     Table,
     repair::{
@@ -188,18 +188,17 @@ impl Table {
         let mode = if rule("returning_node_mirrors_an_owner") { mode } else { Mode::Merge };
         let orders =
             Vec::from_iter(some.into_iter().map(|it| PullOrder { partition_epoch: it, mode, announces: false }));
+        // Pruning fetches nothing, and so has no pace.
+        let sample = orders.first().filter(|_| !matches!(mode, Mode::Prune)).map(|it| it.partition_epoch);
         let pulls = tokio::select! {
             biased;
             pulls = pull_all(self, source, &orders) => pulls.ok()?,
             () = self.until_away(source) => return None,
+            () = until_outpaced(self, source, 0, sample) => return None,
         };
         for pull in &pulls {
             self.drop_uncompared(pull).await.ok()?;
         }
         Some(pulls.iter().map(|pull| pull.terms.partition_epoch.partition).collect())
     }
-}
-
-pub(super) fn are_two_sound(sources: &[(NodeId, ReplicaStatus)]) -> bool {
-    sources.iter().filter(|(_, status)| !status.is_damaged).count() >= 2
 }

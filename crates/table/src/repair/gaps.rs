@@ -31,6 +31,7 @@ use tokio::{
 use super::{
     PAGE_BYTES,
     calls::{Compressed, Digest, EntryPage, Fill, PartitionList},
+    claims::Claim,
     pull::{Mode, PullError, Terms},
     source::status,
 };
@@ -71,21 +72,22 @@ pub(super) async fn fill(table: &Arc<Table>, source: NodeId, partitions: &[Parti
     let claim = |&partition: &PartitionId| {
         let (partition_epoch, own) = (state.whole_partition_epoch(partition)?, state.partition(partition));
         let (own_incarnation, source_incarnation) = (own.incarnation(state.id), own.incarnation(source));
-        let claim = table.repair.claims.try_take(partition)?;
+        let claim = table.repair.try_claim(partition, source)?;
         Some((Terms { partition_epoch, own_incarnation, source, source_incarnation }, claim))
     };
     let (terms, claims): (Vec<Terms>, Vec<_>) = partitions.iter().filter_map(claim).unzip();
     let under_way = table.repair.fills.0.subscribe();
-    let bundles: Vec<_> = terms.chunks(BUNDLE.get()).map(|bundle| fill_bundle(table, source, bundle)).collect();
+    let bundles: Vec<_> =
+        terms.chunks(BUNDLE.get()).map(|bundle| fill_bundle(table, source, bundle, &claims)).collect();
     stream::iter(bundles).buffer_unordered(MAX_BUNDLES.get()).try_collect::<()>().await?;
     drop((claims, under_way));
     let _ = timeout(OTHERS_LIMIT, table.repair.fills.0.closed()).await;
     Ok(())
 }
 
-async fn fill_bundle(table: &Arc<Table>, source: NodeId, bundle: &[Terms]) -> Result<(), PullError> {
+async fn fill_bundle(table: &Arc<Table>, source: NodeId, bundle: &[Terms], claims: &[Claim]) -> Result<(), PullError> {
     let gaps = &find_gaps(table, bundle).await?;
-    let fetch = |some| fetch_page(table, source, some, gaps).map_ok(move |covered| some.split_at(covered));
+    let fetch = |some| fetch_page(table, source, some, gaps, claims).map_ok(move |covered| some.split_at(covered));
     let mut pages = FuturesUnordered::from_iter([fetch(bundle)]);
     while let Some((covered, rest)) = pages.try_next().await? {
         // What will take several more pages is halved, so that they travel side by side.
@@ -110,10 +112,19 @@ async fn find_gaps(table: &Table, bundle: &[Terms]) -> Result<Vec<Span>, PullErr
 }
 
 /// Returns how many of the partitions the page covered: at least one.
-async fn fetch_page(table: &Arc<Table>, source: NodeId, bundle: &[Terms], gaps: &[Span]) -> Result<usize, PullError> {
+async fn fetch_page(
+    table: &Arc<Table>,
+    source: NodeId,
+    bundle: &[Terms],
+    gaps: &[Span],
+    claims: &[Claim],
+) -> Result<usize, PullError> {
     let since =
         bundle.iter().map(|terms| table.repair.late.since(terms.partition_epoch.partition, Duration::MAX)).min();
     let mut turn = table.peers.lines.admit_page(source, PAGE_BYTES.get(), since.unwrap_or_else(Instant::now)).await;
+    if claims.iter().any(Claim::is_lost) {
+        return Err(PullError::Outpaced);
+    }
     let call = Fill {
         partitions: PartitionList::new(bundle.iter().map(|terms| terms.partition_epoch.partition)),
         terms: digest(bundle.iter().map(|terms| (terms.partition_epoch, terms.source_incarnation))),
@@ -122,6 +133,7 @@ async fn fetch_page(table: &Arc<Table>, source: NodeId, bundle: &[Terms], gaps: 
     };
     let packed = table.peers.call(source, &call).await?;
     turn.arrived(packed.len());
+    table.repair.paces.arrived(source, packed.len());
 
     let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
     let pages = table.work_on_page(move || packed.unpack()).await.flatten();

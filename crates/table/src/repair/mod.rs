@@ -6,14 +6,17 @@
 //! - An [`anti_entropy`] session with a peer finds the shared partitions that differ. A [`round`] then has that
 //!   [`source`] take a snapshot, and makes one [`pull`] for each partition, as fast as the line allows.
 //! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
+//! - Each partition comes from the one source that [`claims`] it. Their [`paces`] decide when another takes over.
 //! - Finished pulls raise the [`watermarks`], below which tombstones are purged.
 
 pub(crate) mod anti_entropy;
 mod apply;
 mod backlog;
 pub(crate) mod calls;
+mod claims;
 mod gaps;
 mod late;
+mod paces;
 pub(crate) mod pull;
 pub(crate) mod round;
 pub(crate) mod source;
@@ -64,7 +67,8 @@ const AWAY_LOOKS: u32 = 2;
 pub(crate) struct Repair {
     pub(crate) anti_entropy: anti_entropy::AntiEntropy,
     pub(crate) snapshots: source::Snapshots,
-    claims: round::BusyPartitions,
+    claims: claims::Claims,
+    pub(crate) paces: paces::Paces,
     laggards: round::Laggards,
     /// Until when joins and mirrors rest, unless the disk gets room.
     joins_rest_until: Mutex<Option<Instant>>,
@@ -86,6 +90,7 @@ impl Repair {
             anti_entropy: Default::default(),
             snapshots: Default::default(),
             claims: Default::default(),
+            paces: Default::default(),
             laggards: Default::default(),
             joins_rest_until: Default::default(),
             resolved_watermarks: Default::default(),

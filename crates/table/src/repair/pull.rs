@@ -28,6 +28,7 @@ use super::{
         Compressed, Descend, EntryPage, Fetch, Outline, ReplicaStatus, ReportBadTree, SnapshotSpan, SourceDamage,
         SourceView,
     },
+    claims::Claim,
     span_queue::{ComparedSpan, SpanQueue},
 };
 use crate::{
@@ -65,6 +66,8 @@ pub(crate) enum PullError {
     Inconsistent,
     #[error("the placement or an incarnation has changed")]
     Overtaken,
+    #[error("a faster source has taken over")]
+    Outpaced,
 }
 
 /// What a pull does with what it finds.
@@ -231,7 +234,7 @@ impl Pull {
     }
 
     /// Once this succeeds, the replica has every entry of the source's snapshot, or something newer.
-    pub(super) async fn run(&self) -> Result<(), PullError> {
+    pub(super) async fn run(&self, claim: Option<&Claim>) -> Result<(), PullError> {
         if self.mode.is_undoing() && !self.damage.names.is_empty() {
             return Err(PullError::Overtaken);
         }
@@ -242,7 +245,7 @@ impl Pull {
             found.into_iter().for_each(|part| span_queue.add(part));
             self.table.repair.backlog.lacks(self.terms.partition_epoch.partition, span_queue.missing);
             while let Some(part) = span_queue.begin_next() {
-                steps.push(async move { (part, self.step(part.span, part.theirs).await) });
+                steps.push(async move { (part, self.step(part.span, part.theirs, claim).await) });
             }
             let Some((part, outcome)) = steps.next().await else { break };
             span_queue.end(part);
@@ -255,7 +258,12 @@ impl Pull {
     }
 
     /// Settles a span, or returns those of its parts that differ.
-    async fn step(&self, span: Span, theirs: Fingerprint) -> Result<Vec<ComparedSpan>, PullError> {
+    async fn step(
+        &self,
+        span: Span,
+        theirs: Fingerprint,
+        claim: Option<&Claim>,
+    ) -> Result<Vec<ComparedSpan>, PullError> {
         let Some(ComparedSpan { mine, .. }) = self.compare(&[(span, theirs)]).await?.pop() else {
             return Ok(Vec::new());
         };
@@ -283,7 +291,7 @@ impl Pull {
                 }
             }
         }
-        self.fetch(span, theirs).await?;
+        self.fetch(span, theirs, claim).await?;
         Ok(Vec::new())
     }
 
@@ -292,7 +300,7 @@ impl Pull {
         parts.within(span).ok_or(PullError::Inconsistent)
     }
 
-    async fn fetch(&self, span: Span, theirs: Fingerprint) -> Result<(), PullError> {
+    async fn fetch(&self, span: Span, theirs: Fingerprint, claim: Option<&Claim>) -> Result<(), PullError> {
         let (table, Terms { source, partition_epoch, .. }) = (&self.table, self.terms);
         let mut unmatched: Vec<Item> = Vec::new();
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
@@ -301,10 +309,14 @@ impl Pull {
         let since = table.repair.late.since(partition_epoch.partition, table.age_of_time(span.first));
         loop {
             let mut turn = table.peers.lines.admit_page(source, wanted_bytes, since).await;
+            if claim.is_some_and(Claim::is_lost) {
+                return Err(PullError::Outpaced);
+            }
             let have = unmatched.iter().take(MAX_NAMED.get()).map(|item| item.id).collect();
             let call = Fetch { place: self.place(span), bookmark, have, max_bytes: turn.bytes as u32 };
             let fetched = table.peers.call(source, &call).await?;
             turn.arrived(fetched.page.len());
+            table.repair.paces.arrived(source, fetched.page.len());
 
             let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
             let page = table.work_on_page(move || unpack(partition_epoch, &fetched.page)).await.flatten();

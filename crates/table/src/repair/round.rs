@@ -9,7 +9,7 @@ use cobble_model::{
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{OwnedMutexGuard, Semaphore},
+    sync::Semaphore,
     time::{Instant, sleep},
 };
 
@@ -59,25 +59,6 @@ pub(crate) struct PullOrder {
     pub announces: bool,
 }
 
-/// The partitions that are being repaired, so that no entry is fetched from both peers.
-#[derive(Default)]
-pub(super) struct BusyPartitions(Mutex<BTreeMap<PartitionId, Arc<tokio::sync::Mutex<()>>>>);
-
-impl BusyPartitions {
-    fn claim(&self, partition: PartitionId) -> Arc<tokio::sync::Mutex<()>> {
-        if rule("one_source_at_a_time") { self.0.lock().entry(partition).or_default().clone() } else { Arc::default() }
-    }
-
-    pub(super) fn try_take(&self, partition: PartitionId) -> Option<OwnedMutexGuard<()>> {
-        self.claim(partition).try_lock_owned().ok()
-    }
-
-    /// Takes a partition for one pull. It does not wait for a heavy one, since there are others to get on with.
-    async fn take(&self, partition: PartitionId, is_heavy: bool) -> Option<OwnedMutexGuard<()>> {
-        if is_heavy { self.try_take(partition) } else { Some(self.claim(partition).lock_owned().await) }
-    }
-}
-
 /// Returns the pulls that were finished. The others failed or were put off, and are for the caller to try again.
 pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Result<Vec<Pull>, PullError> {
     let partitions: Vec<PartitionId> = orders.iter().map(|order| order.partition_epoch.partition).collect();
@@ -90,7 +71,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
     let (_, views) = table.replica.freeze(&partitions).await;
     let mut earlier: BTreeMap<PartitionId, _> =
         views.into_iter().flatten().map(|view| (view.partition, view)).collect();
-    let pulls = open(table, source, orders).await?;
+    let pulls = open(table, source, orders).await.inspect_err(|_| table.repair.paces.failed(source))?;
     let surveys = pulls.into_iter().map(move |(order, pull)| {
         let earlier = earlier.remove(&order.partition_epoch.partition);
         async move { (order, pull.survey(earlier).await, pull) }
@@ -114,12 +95,15 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
     let walks = walks.into_iter().map(|(missing, is_repair, pull)| async move {
         let partition = pull.terms.partition_epoch.partition;
         let _turn = if missing >= HEAVY.count() { heavy_turns.acquire().await.ok() } else { None };
-        let _claim = if is_repair && pull.differs() {
-            Some(table.repair.claims.take(partition, missing >= HEAVY.count()).await?)
+        let claim = if is_repair && pull.differs() {
+            Some(table.repair.claim(partition, source, missing >= HEAVY.count()).await?)
         } else {
             None
         };
-        let outcome = pull.run().await;
+        let outcome = pull.run(claim.as_ref()).await;
+        if matches!(outcome, Err(PullError::Source(_) | PullError::Inconsistent)) {
+            table.repair.paces.failed(source);
+        }
         outcome
             .inspect_err(|error| tracing::debug!(?source, partition = partition.0, "a pull broke off: {error}"))
             .ok()?;

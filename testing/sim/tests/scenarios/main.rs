@@ -64,6 +64,7 @@ mod room;
 mod shard_moves;
 mod shared_ballots;
 mod short_pages;
+mod slow_sources;
 mod spinning;
 mod staging;
 mod stamp_clock;

@@ -1,0 +1,87 @@
+//! Choosing the replicas from which a node joins a partition, and choosing again if they turn out to be slow.
+
+use std::{sync::Arc, time::Duration};
+
+use cobble_model::NodeId;
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    Table,
+    repair::calls::{AskStatus, ReplicaStatus},
+    replica::calls::PartitionEpoch,
+};
+
+/// How long a join waits for an answer to its first trip.
+pub(super) const ENQUIRY_LIMIT: Duration = Duration::from_secs(4);
+/// How long it waits for a faster source once it has two. Writes may be waiting for the learner.
+const WAIT_FOR_FASTER: Duration = Duration::from_secs(1);
+
+/// Finds two sources for each partition where it can: undamaged ones if there are, or one site's damage would spread to
+/// a second. The faster comes first, and otherwise one in this node's own site, to spare the WAN.
+pub(crate) async fn find_sources(
+    table: &Arc<Table>,
+    mut candidates: Vec<NodeId>,
+    partition_epochs: &[PartitionEpoch],
+) -> Vec<Vec<(NodeId, ReplicaStatus)>> {
+    let call = &AskStatus(partition_epochs.to_vec());
+    let ask = |&node: &NodeId| async move { (node, timeout(ENQUIRY_LIMIT, table.peers.call(node, call)).await) };
+    let mut replies: FuturesUnordered<_> = candidates.iter().map(ask).collect();
+    let (mut sources, mut answered) = (vec![Vec::new(); partition_epochs.len()], Vec::new());
+    loop {
+        let has_enough = sources.iter().all(|found| are_two_sound(found));
+        if has_enough && answered.iter().all(|&node| faster_among(table, &candidates, node) == 0) {
+            break;
+        }
+        let next = if has_enough {
+            timeout(WAIT_FOR_FASTER, replies.next()).await.ok().flatten()
+        } else {
+            replies.next().await
+        };
+        let Some((node, reply)) = next else { break };
+        candidates.retain(|&other| other != node);
+        let Ok(Ok(standings)) = reply else { continue };
+        answered.push(node);
+        for (found, status) in sources.iter_mut().zip(standings) {
+            found.extend(status.map(|status| (node, status)));
+        }
+    }
+    let is_remote = |node| table.peers.site_of(node).as_ref() != Some(table.peers.site());
+    for found in &mut sources {
+        found.sort_by_cached_key(|(node, status)| (status.is_damaged, faster_among(table, &answered, *node)));
+        found.truncate(2);
+        found.sort_by_cached_key(|&(node, _)| (faster_among(table, &answered, node), is_remote(node)));
+    }
+    sources
+}
+
+/// How many of `rivals` outpace `source`.
+fn faster_among(table: &Table, rivals: &[NodeId], source: NodeId) -> usize {
+    rivals.iter().filter(|&&rival| table.repair.paces.outpaces(rival, source)).count()
+}
+
+/// Runs beside a pull from `source`, which was chosen at this `rank` among a partition's sources. Resolves once
+/// [`find_sources`] would put a faster one there.
+pub(super) async fn until_outpaced(table: &Arc<Table>, source: NodeId, rank: usize, sample: Option<PartitionEpoch>) {
+    let Some(sample) = sample else { return std::future::pending().await };
+    let paces = &table.repair.paces;
+    let mut stint = paces.begin(source);
+    loop {
+        sleep(stint.length).await;
+        paces.measure(&mut stint);
+        let owners = table.replica.state().placement(sample.partition).map(|placement| placement.owners());
+        let mut candidates = Vec::from_iter(owners.into_iter().flatten());
+        candidates.retain(|&node| node != table.peers.id() && !table.peers.is_away(node));
+        if faster_among(table, &candidates, source) <= rank {
+            continue;
+        }
+        let found = find_sources(table, candidates, &[sample]).await.concat();
+        if are_two_sound(&found) && found.iter().take(rank + 1).all(|&(rival, _)| paces.outpaces(rival, source)) {
+            return paces.leave(&stint);
+        }
+    }
+}
+
+pub(super) fn are_two_sound(sources: &[(NodeId, ReplicaStatus)]) -> bool {
+    sources.iter().filter(|(_, status)| !status.is_damaged).count() >= 2
+}
