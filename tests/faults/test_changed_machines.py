@@ -1,7 +1,7 @@
 """Nodes that start among new peers, or on a disk without inodes."""
 
 from absences import row_of
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from injector import hold_the_same
 from layouts import apply_and_wait, join
 from losses import id_of
