@@ -38,7 +38,17 @@ node of the layout before a change of rights.
 A node that can reach the thief and no node that knows of the expulsion cannot know better. It trusts him until it does, and what he does to data, the layout or other nodes' standing with its help stays. Only the nodes
 that he invites are put out again. If whole sites have missed the expulsion, and with his are most, he can also make keys. They see just what they would if the other sites were merely away, so no rule of theirs
 can tell. `expel` could only refuse to work without most sites, which would keep nobody out. The records are not signed, so a changed program needs a trust list, as before.
-Keys and admissions that an operator signs would limit the harm, but [no command may need such a key](bug-71-thiefs-move.md#why-the-move-cannot-be-prevented). So the README lists this among its assumptions.
+Keys and admissions that an operator signs would limit the harm, but [no command may need such a key](bug-71-thiefs-move.md#why-the-move-cannot-be-prevented).
+
+**What was tried for 0.5.** In a prototype, a node gave no right until every site that is not expelled had answered it since its return. Each row is one run on real nodes, which asks for a key in each of 12 accounts.
+
+| | Keys made without that rule | With it |
+|---|---|---|
+| Four sites. Two have expelled the thief, and are away when he and the fourth start | 9 | 0 |
+| Three sites and no thief. One is away, and a node restarts | 12 | 0 |
+
+It stops the thief just as it stops everybody after any reboot with a site away, which must keep working. So it was not kept. Signed records were not built: his node's signature is good wherever the expulsion is unknown.
+This stays a [known issue](../README.md#known-issues).
 
 **Tests.** The scenarios of `expulsions.rs` and `most_sites.rs`, of which the last shows that a rotation ends the keys which he makes in this way. In `tests/faults/`: `test_an_expelled_node_cannot_come_back_through_a_site_that_was_away`,
 `test_half_of_the_sites_that_are_cut_off_with_a_stolen_node_obey_no_revoked_key` and `test_a_thief_makes_no_key_through_a_node_that_missed_his_expulsion`.

@@ -21,6 +21,17 @@ The marked test passed with it. It was not kept, for these reasons:
 
 Keeping a copy only where two replicas left at once does not help: the thief then moves one at a time.
 
+**A second try: also finding who has kept them.** A prototype for 0.5 never erased entries, and a trust list's first layout asked each trusted node which partitions it still held.
+A thief moved all 16 partitions away from six honest sites, with 40 small objects. There was one run of each, on real nodes.
+
+| The thief | After the trust list and `accept-loss` |
+|---|---|
+| only moves | All 40 can be read |
+| first runs `bucket delete --yes` | All 40 get 404 |
+
+So the first reason above can be overcome, and a move alone can be undone. The other two stand, blocks were not tried, and one more command of the thief's defeats it. It was not kept.
+A whole fix would also have to keep what is deleted for some days, and find room for both.
+
 ## Why the move cannot be prevented
 
 `layout remove` and `layout apply --yes` work at any node, with nothing but its folder. The thief has the folder. So whatever he sends, an honest operator could have sent from that node, byte for byte, and the others must obey or break the command.
