@@ -73,3 +73,16 @@ the first cut alone. Each is one run. With 120 nodes at a tenth of the peak thos
 - A node that dies in the first 12 hours of a site's absence takes some quorums until one of them is back. With three sites that holds for the whole absence.
 - A node that dies again halfway back waits its 15 minutes anew.
 - Old blocks have two copies for three days, as before, unless a second replica falls silent.
+
+## Runs that begin with stand-ins
+
+`cobble-sim run --absence` keeps a node dead, with stand-ins, through all faults. A third of its clusters have four sites of one node. A key is then revoked, and the node returns or is replaced by itself.
+These runs and those of `--deaths` must come to rest: three copies of everything, and a further change of a key and of the layout at the first try.
+
+| Mix and seeds | Passed | Notes |
+|---|---|---|
+| `--absence`, 0 to 499, before the fix of [610](bug-610-four-sites-and-a-lost-vote.md) | 484 of 500 | Two were faults of the harness. The others that were replayed passed with the fix |
+| `--absence`, 1000 to 2699 | 1,700 of 1,700 | 51 times the run had to start the dead node: operators had left two other sites, or `doctor` named lost votes |
+| `--deaths`, 5000 to 5299 | 299 of 300 | In 5053, nodes kept catching up and losing that again, so all 15 were never caught up at once. It is not traced. A storm's packet loss and wrong clocks are never ended |
+
+They ran on the work that became e25c896e, before it was rebased.
