@@ -40,7 +40,7 @@ async fn accept_loss(State(admin): State<Arc<Admin>>, Json(asked): Json<AcceptLo
 
 async fn describe(admin: &Admin, survey: &LossSurvey) -> Loss {
     let (cluster, lost) = (&admin.cluster, BTreeSet::from_iter(survey.partitions()));
-    let plan = if survey.gone().is_empty() { None } else { cluster.plan_layout().await.ok() };
+    let plan = if survey.gone().is_empty() { None } else { cluster.plan_after_loss(survey).await.ok() };
     let plan = plan.filter(|plan| !plan.is_empty());
     let change = match &plan {
         Some(plan) => {

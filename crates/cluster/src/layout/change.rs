@@ -10,7 +10,7 @@ use std::{
 
 use cobble_model::{
     Layout, LayoutNode, NodeId, PartitionId,
-    layout::{self, Plan},
+    layout::{self, Plan, SitePair},
     mutation::rule,
 };
 use cobble_peers::rpc::{Call, Router};
@@ -38,6 +38,14 @@ pub enum Staged {
 struct WantedNodes {
     staged: Staged,
     /// The layout version that the operator saw. Restoring a node does not undo a replacement that came later.
+    version: u32,
+}
+
+/// What operators have asked of the next layout, as of one moment.
+pub(super) struct Goal {
+    nodes: Vec<LayoutNode>,
+    fail_together: BTreeSet<SitePair>,
+    /// That of the layout which it is to follow.
     version: u32,
 }
 
@@ -79,7 +87,8 @@ impl Cluster {
 
     /// What [`Self::apply_layout`] would do now.
     pub async fn plan_layout(self: &Arc<Self>) -> Result<Plan> {
-        self.plan_from(&self.layout().unwrap_or_default()).await
+        let base = self.layout().unwrap_or_default();
+        self.plan_from(&base, &self.goal_after(&base)).await
     }
 
     /// Makes one new version with every joined node and staged change, unless there is nothing to change. Returns the
@@ -88,20 +97,24 @@ impl Cluster {
         if self.layout().is_some() {
             self.latest_layout().await?;
         }
-        self.apply(&[], false, shown).await
+        self.apply(&[], None, shown).await
     }
 
     /// For an accepted loss. Its nodes are shut out by now, so it goes on although others of the layout are silent.
-    pub(super) async fn apply_without(self: &Arc<Self>, struck: &[NodeId]) -> Result<u32> {
-        self.apply(struck, true, None).await
+    /// What has been staged since `goal` is left for the next change.
+    pub(super) async fn apply_without(self: &Arc<Self>, struck: &[NodeId], goal: &Goal) -> Result<u32> {
+        self.apply(struck, Some(goal), None).await
     }
 
-    async fn apply(self: &Arc<Self>, struck: &[NodeId], is_rescue: bool, shown: Option<&str>) -> Result<u32> {
-        let mut announced = None;
+    async fn apply(self: &Arc<Self>, struck: &[NodeId], rescue: Option<&Goal>, shown: Option<&str>) -> Result<u32> {
+        let (is_rescue, mut announced) = (rescue.is_some(), None);
         for _ in 0..MAX_REPLANS {
             let base = self.layout().unwrap_or_default();
-            let plan = self.plan_from(&base).await?;
-            if shown.is_some_and(|shown| shown != plan.id()) {
+            let latest = self.goal_after(&base);
+            let goal = rescue.filter(|_| rule("loss_applies_what_was_shown")).unwrap_or(&latest);
+            let plan = self.plan_from(&base, goal).await?;
+            let would_undo_another = goal.version != base.version && !plan.is_empty();
+            if would_undo_another || shown.is_some_and(|shown| shown != plan.id()) {
                 return Err(Error::Refused(
                     "the plan has changed since it was shown, so nothing was applied; review it again".into(),
                 ));
@@ -167,20 +180,24 @@ impl Cluster {
         self.stored_bytes_per_partition().await.saturating_mul(self.partitions().into())
     }
 
-    async fn plan_from(self: &Arc<Self>, base: &Layout) -> Result<Plan> {
-        let stored = self.stored_in_all().await;
+    pub(super) fn goal_after(&self, base: &Layout) -> Goal {
         // The layout may name nodes whose own records have not arrived here yet.
         let known: BTreeMap<NodeId, LayoutNode> =
             base.nodes.iter().cloned().chain(self.joined_nodes()).map(|node| (node.id, node)).collect();
-        let wanted: Vec<LayoutNode> = known.into_values().filter(|node| self.is_wanted(base, node.id)).collect();
+        let nodes = known.into_values().filter(|node| self.is_wanted(base, node.id)).collect();
+        Goal { nodes, fail_together: self.failing_together(base), version: base.version }
+    }
+
+    pub(super) async fn plan_from(self: &Arc<Self>, base: &Layout, goal: &Goal) -> Result<Plan> {
+        let (wanted, stored) = (&goal.nodes, self.stored_in_all().await);
         let may_have_found =
             |&id: &NodeId| base.version > 0 && base.node(id).is_none() && rule("heir_gets_what_it_found");
         let (mut geography, found) = futures::join!(
-            self.geography(&wanted, self.failing_together(base)),
+            self.geography(wanted, goal.fail_together.clone()),
             self.poll(wanted.iter().map(|node| node.id).filter(may_have_found).collect::<Vec<_>>(), &AskFoundBlocks)
         );
         geography.found_blocks = found.into_iter().filter(|(_, found)| !found.is_empty()).collect();
-        Ok(layout::plan_with(&geography, Some(base), &wanted, self.partitions(), stored)?)
+        Ok(layout::plan_with(&geography, Some(base), wanted, self.partitions(), stored)?)
     }
 
     pub(super) fn joined_nodes(&self) -> Vec<LayoutNode> {

@@ -7,7 +7,7 @@
 //! and so is every bucket and account that some node has in its gossip.
 //!
 //! Invariant: accepting acts on one [`LossSurvey`], which the operator was shown. It shuts out no other node, strikes no
-//! other vote, and gives up nothing in any other partition.
+//! other vote, applies no other layout, and gives up nothing in any other partition.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +18,7 @@ use cobble_blocks::Walk;
 use cobble_model::{
     Epoch, Key, Kind, Layout, NodeId, PartitionId, Placement,
     damage::ALL_NAMES,
-    layout::{LayoutVoter, MoveProgressStep, Step},
+    layout::{LayoutVoter, MoveProgressStep, Plan, Step},
     mutation::rule,
     ranges::{Ranges, in_two, only},
 };
@@ -27,6 +27,7 @@ use cobble_table::replica::{Txn, rows};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
+use super::change::Goal;
 use crate::{Cluster, Error, Result};
 
 /// What a reply spends on naming damage.
@@ -109,6 +110,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 /// What the nodes said, and who is taken to be gone.
 pub struct LossSurvey {
     layout: Arc<Layout>,
+    goal: Goal,
     answers: BTreeMap<NodeId, DamageReport>,
     gone: Vec<NodeId>,
     /// Those that do not answer, and have not been removed.
@@ -183,7 +185,12 @@ impl Cluster {
         let answers = BTreeMap::from_iter(self.poll(nodes.iter().copied(), &AskDamage).await);
         let missing = nodes.into_iter().filter(|node| !answers.contains_key(node));
         let (silent, gone) = missing.partition(|&node| self.is_wanted(&layout, node));
-        Ok(LossSurvey { layout, answers, gone, silent })
+        Ok(LossSurvey { goal: self.goal_after(&layout), layout, answers, gone, silent })
+    }
+
+    /// The change of layout that accepting makes, if any node is gone.
+    pub async fn plan_after_loss(self: &Arc<Self>, survey: &LossSurvey) -> Result<Plan> {
+        self.plan_from(&survey.layout, &survey.goal).await
     }
 
     /// Expels the nodes that are gone, applies the staged changes by the votes of the sites that are left, and has the
@@ -203,7 +210,7 @@ impl Cluster {
         if !survey.gone.is_empty() {
             let mut now = self.survey_loss().await?;
             now.gone.retain(|node| survey.gone.contains(node));
-            self.apply_without(&now.struck()).await?;
+            self.apply_without(&now.struck(), &survey.goal).await?;
         }
 
         let (layout, lost) = (self.layout().ok_or(Error::NoLayout)?, &survey.lost());
@@ -247,7 +254,7 @@ impl Cluster {
             if voters.nodes().next().is_some() && !voters.is_quorum(answered) {
                 return Err(Error::NoQuorum { unreachable: voters.absent_sites(answered) });
             }
-            self.plan_layout().await?;
+            self.plan_after_loss(survey).await?;
         }
         Ok(())
     }

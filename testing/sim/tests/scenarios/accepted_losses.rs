@@ -249,3 +249,26 @@ fn an_empty_disk_refills_although_too_few_sites_are_left_to_give_its_vote_back()
         })
     });
 }
+
+#[test]
+fn a_removal_that_is_staged_after_the_survey_is_left_for_the_next_change() {
+    needs_rule("loss_applies_what_was_shown", || {
+        Setup { sites: 6, ..one_partition() }.run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            for gone in [a, b] {
+                w.crash(gone);
+                w.stage(c, gone, Staged::Remove).await.unwrap();
+            }
+            w.wait(30).await;
+            let accepting = w.on(c, move |cluster| async move {
+                let survey = cluster.survey_loss().await?;
+                cluster.stage(c, Staged::Remove).await?;
+                cluster.accept_loss(&survey).await
+            });
+            accepting.await.unwrap();
+            let layout = w.cluster(c).layout().unwrap();
+            assert_eq!([a, b, c].map(|node| layout.node(node).is_some()), [false, false, true]);
+            assert!(!w.cluster(c).is_wanted(&layout, c));
+        })
+    });
+}
