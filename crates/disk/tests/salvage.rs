@@ -241,3 +241,17 @@ async fn many_bad_blocks_in_one_table_cost_only_their_own_rows() {
     assert!(model.keys().all(|key| rows.contains_key(key) != lost.contains(key)));
     assert!(model.len() - rows.len() <= SPOTS * ROWS_IN_A_BLOCK, "{} of {} are left", rows.len(), model.len());
 }
+
+/// Known issue 672. A full node reclaims.
+#[tokio::test]
+#[should_panic(expected = "the values whose rows are lost were let go")]
+async fn reclaiming_room_keeps_the_values_whose_rows_are_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    fill(dir.path(), &[1.0, 0.3], &mut StdRng::seed_from_u64(0)).await;
+    files(dir.path(), |name| name.ends_with("sst")).iter().for_each(|table| fs::remove_file(table).unwrap());
+    recover(dir.path()).await;
+    let store = RocksStore::open(dir.path()).unwrap();
+    assert!(store.keeps_orphans());
+    store.reclaim().await.unwrap();
+    assert!(store.keeps_orphans(), "the values whose rows are lost were let go");
+}

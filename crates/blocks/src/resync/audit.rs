@@ -274,8 +274,14 @@ impl BlockNeeds {
                 if *of != hash {
                     return Ok(found);
                 }
-                match row.head.as_ref().and_then(|head| Reference::block_of(&key, head)) {
-                    Some(block) => need.live = Some((block, need.live.map_or(time, |(_, oldest)| oldest.min(time)))),
+                match row.head.as_ref().map(|head| Reference::block_of(&key, head)) {
+                    Some(Some(block)) => {
+                        need.live = Some((block, need.live.map_or(time, |(_, oldest)| oldest.min(time))))
+                    }
+                    Some(None) if !mutation::rule("unreadable_reference_is_no_release") => need.released = Some(time),
+                    // A live reference that cannot be understood is treated as damage.
+                    Some(None) if self.skips_damaged_ranges => self.has_skipped = true,
+                    Some(None) => return Err(DiskError::Corrupt(format!("the reference {key:?} does not parse"))),
                     None => need.released = need.released.max(Some(time)),
                 }
             }

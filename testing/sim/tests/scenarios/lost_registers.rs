@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_cluster::{DELETED, Tuning};
 use cobble_model::NodeId;
 use cobble_objects::AccountState;
-use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, fake::Image, known_issue, needs_rule};
 
 use crate::staging::{accept_loss, outsider, stop_anti_entropy};
 
@@ -194,5 +194,24 @@ fn no_bucket_is_acknowledged_that_only_a_minority_of_the_sites_knows_of() {
                 w.until("it is made", async || w.create_bucket(a, "photos").await.is_ok()).await;
             })
         }
+    });
+}
+
+/// Known issue 671.
+#[test]
+fn a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_deleted_later() {
+    known_issue(Shows::Always, "its record is gone", || {
+        one_partition(3).run(async |w| {
+            let (replicas @ [a, _, c], late) = (w.replicas("k"), w.add_node(3).await);
+            w.crash(c);
+            set(w, a, "made", b"new").await;
+            w.crash(late);
+            lose_and_accept(w, replicas).await;
+            set(w, a, "other", DELETED).await;
+            outlast_tombstones(w).await;
+            w.restart(late).await;
+            w.wait(60).await;
+            assert!(live(w, late, "made").await.flatten().is_some(), "its record is gone");
+        })
     });
 }

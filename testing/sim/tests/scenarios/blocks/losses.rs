@@ -1,6 +1,7 @@
 //! Blocks that lose copies while their upload runs, or that belong to no object when they are lost.
 
 use cobble_cluster::Swap;
+use cobble_model::Kind;
 use cobble_sim::{Calls, needs_rule};
 
 use super::*;
@@ -125,5 +126,22 @@ fn a_block_that_only_an_absent_node_has_is_reported_only_if_an_object_needs_it()
                 }
             })
         }
+    });
+}
+
+#[test]
+fn a_reference_that_does_not_parse_keeps_its_block() {
+    needs_rule("unreadable_reference_is_no_release", || {
+        collecting().run(async |w| {
+            let node = w.nodes()[0];
+            let stored = store(w, node, "k", noise(w, 1, SMALL)).await;
+            w.converge().await;
+            let entries = w.entries(replicas(w, &stored.blocks[0])[0], stored.blocks[0].partition).await;
+            for (key, _) in entries.into_iter().filter(|(key, _)| key.kind() == Kind::REFERENCE) {
+                w.on(node, |it| async move { it.write(&key, Some(Content::default())).await }).await.unwrap();
+            }
+            w.wait(600).await;
+            stored.assert_copies(w, 3);
+        })
     });
 }
