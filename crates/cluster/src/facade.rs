@@ -204,6 +204,10 @@ impl Cluster {
         self.table.seal_all(shard, prefix, seal, limit).await
     }
 
+    pub async fn replicas_holding(&self, key: &Key, limit: Duration) -> Vec<bool> {
+        self.table.replicas_holding(key, limit).await
+    }
+
     pub async fn fence(
         &self,
         shard: PartitionId,

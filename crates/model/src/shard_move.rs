@@ -7,6 +7,9 @@
 //! Invariant: everybody who copies an entry sends the same bytes under the same stamp. So a copy may be made by any
 //! node, any number of times, and arrive at any time.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{Key, Kind, Stamp, Watermark, id::short_hash, mutation::rule};
@@ -120,6 +123,11 @@ pub fn is_final<T: PartialEq>(held: &[T]) -> bool {
 /// key that was only copied or overwritten has never been absent.
 pub fn may_erase_early(is_under_a_tombstone: bool) -> bool {
     is_under_a_tombstone || !rule("only_deleted_keys_are_erased_early")
+}
+
+/// The names of all holds in a partition.
+pub fn names_of_holds() -> Range<Bytes> {
+    Bytes::from_static(&[Kind::HOLD.0])..Bytes::from_static(&[Kind::HOLD.0 + 1])
 }
 
 /// The base, given the highest closed watermark that the new shards had announced when they were held.

@@ -12,4 +12,5 @@ pub(crate) mod pace;
 pub(crate) mod reclaiming;
 mod remains;
 pub(crate) mod revival;
+mod third_copies;
 pub(crate) mod version_expiry;

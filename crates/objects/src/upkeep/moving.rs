@@ -202,7 +202,10 @@ impl Objects {
             }
             Stage::Copying => {
                 let swaps_end = sleep(SHORTEST_COPYING * u32::from(rule("old_set_outlasts_its_swaps")));
-                let copied = self.copy_all(bucket, moving).await;
+                let mut copied = self.copy_all(bucket, moving).await;
+                if copied.is_ok() && rule("move_waits_for_the_third_copy") {
+                    copied = self.await_third_copies(bucket, moving).await;
+                }
                 if matches!(copied, Err(Error::Cluster(DiskFull))) && rule("stalled_move_erases_what_is_deleted") {
                     self.erase_deleted(bucket, moving).await?;
                 }
@@ -265,6 +268,17 @@ impl Objects {
         };
         for kind in KINDS {
             self.for_each_row(self.scan_set(&moving.other, kind), |_| true, erase_if_deleted.clone()).await?;
+        }
+        Ok(())
+    }
+
+    /// Places the holds that an accepted loss may have taken from this partition.
+    pub(super) async fn restore_holds(&self, partition: PartitionId) -> Result<()> {
+        for bucket in self.moving_buckets().into_iter().filter(|_| rule("lost_holds_are_placed_again")) {
+            let is_held = bucket.moving_to().is_some_and(|(stage, _)| stage < Stage::Clearing);
+            if let Some(set) = bucket.new_set().filter(|set| is_held && set.partitions.contains(&partition)) {
+                self.cluster.hold(partition, set.prefix, bucket.name.clone().into()).await?;
+            }
         }
         Ok(())
     }

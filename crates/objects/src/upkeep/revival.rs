@@ -13,6 +13,7 @@ use cobble_model::{
     lock::Authority,
     mutation::{Limit, rule},
     ranges::{Ranges, only},
+    shard_move::names_of_holds,
 };
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -59,6 +60,15 @@ pub(crate) async fn run(objects: Arc<Objects>) {
 impl Objects {
     /// Goes through this replica's entries at these names. No replica can tell which of them had been replaced.
     async fn review_revived(&self, partition: PartitionId, names: Ranges, half_claimed: &HalfClaimed) -> Result<()> {
+        // The partition's watermarks stand still until this is done. A node that is behind may not know of every move.
+        let holds = Ranges::from(names_of_holds());
+        if names.overlaps(names_of_holds())
+            && self.cluster.is_caught_up()
+            && self.restore_holds(partition).await.is_ok()
+        {
+            self.cluster.end_review(partition, holds.clone()).await?;
+        }
+        let names = names.without(&holds);
         let fails = |key: Key| async move {
             matches!(self.claim_again(&key, half_claimed).await, Err(Error::Cluster(_))).then(|| only(&key.name))
         };

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use super::{Fanout, Votes, tally::Count};
 use crate::{
     Table,
-    replica::calls::{At, QuorumRequest, Source, Store},
+    replica::calls::{At, QuorumRequest, Range, Source, Store},
 };
 
 /// A hold is placed once and lifted once, so a late placing loses.
@@ -60,6 +60,16 @@ impl Table {
         limit: Duration,
     ) -> Result<bool> {
         Ok(may_begin(self.ask_all(shard, sealing(shard, prefix, seal), limit).await?.votes.len()))
+    }
+
+    /// For each replica that answers, whether it holds an entry or a tombstone of this key. None is asked while the
+    /// partition moves to other nodes.
+    pub async fn replicas_holding(self: &Arc<Self>, key: &Key, limit: Duration) -> Vec<bool> {
+        // Unlike a read, a listing is answered by a replica that has made a promise to a swap.
+        let range = Range { prefix: key.name.clone(), from: key.name.clone(), delimiter: None, limit: 1, seal: None };
+        let Ok(votes) = self.ask_all(key.partition, range, limit).await else { return Vec::new() };
+        let first_rows = votes.answers().map(|page| page.rows.first());
+        first_rows.map(|row| row.is_some_and(|row| row.suffix.is_empty() && row.stamp != Stamp::default())).collect()
     }
 
     /// The votes of all replicas that answer within `limit`, in a partition that is not moving.

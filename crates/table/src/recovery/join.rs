@@ -253,10 +253,10 @@ async fn enquire(table: &Arc<Table>, candidates: Vec<NodeId>, partition_epochs: 
 async fn with_seals(table: &Arc<Table>, mut join: Join) -> Option<Join> {
     let (partition_epoch, state) = (join.partition_epoch, table.replica.state());
     let is_learner = state.placement(partition_epoch.partition)?.learners().any(|node| node == state.id);
-    let sources = join.sources.iter().filter(|(_, status)| status.has_left_shards);
-    let listings: Vec<_> = sources.map(|&(source, _)| seals_of(table, source, partition_epoch).boxed()).collect();
-    if is_learner && !listings.is_empty() && rule("learner_takes_seals") {
-        // Writes may be waiting for the learner, so it does not wait for a source that has fallen silent.
+    if is_learner && join.sources.iter().any(|(_, status)| status.has_left_shards) && rule("learner_takes_seals") {
+        let sources = join.sources.iter();
+        let listings: Vec<_> = sources.map(|&(source, _)| seals_of(table, source, partition_epoch).boxed()).collect();
+        // Writes may be waiting for the learner, so it does not wait for a source that is silent or damaged.
         join.seals = select_ok(listings).await.ok()?.0;
     }
     Some(join)

@@ -5,7 +5,7 @@ use cobble_host::DiskError;
 use cobble_model::{
     BucketId, Kind, PartitionId,
     mutation::{Limit, rule},
-    shard_move::{Access, SWAPS_ONLY},
+    shard_move::{Access, SWAPS_ONLY, names_of_holds},
 };
 
 use super::{Replica, rows};
@@ -32,14 +32,21 @@ impl Replica {
         Ok(holds.filter_map(|(name, row)| Some((BucketId(*name.last_chunk()?), row.head?))).collect())
     }
 
-    /// Whether no closed watermark may rise to an announcement that was read before this call. Damage may hide a hold.
+    /// Whether no closed watermark may rise to an announcement that was read before this call. Damage may hide a hold,
+    /// and an accepted loss may have taken one that its review has yet to place again.
     pub(crate) async fn is_held(&self, partition: PartitionId) -> bool {
+        if self.state().acceptance(partition).is_some_and(|it| it.unreviewed.overlaps(names_of_holds()))
+            && rule("loss_may_have_taken_a_hold")
+        {
+            return true;
+        }
         !self.holds(partition).await.is_ok_and(|holds| holds.is_empty()) && rule("move_holds_the_closed_watermark")
     }
 
     /// Whether some bucket has left, or is leaving, a shard in this partition, or has fenced one against plain writes.
+    /// True also if the seals cannot be read, or a learner would vote without them.
     pub(crate) async fn has_left_shards(&self, partition: PartitionId) -> bool {
-        let seals = self.heads_of(partition, Kind::SEAL).await.unwrap_or_default();
+        let Ok(seals) = self.heads_of(partition, Kind::SEAL).await else { return rule("damage_may_hide_a_seal") };
         let is_fence = |seal| seal & SWAPS_ONLY != 0 && rule("learner_takes_the_fence");
         seals.iter().any(|(_, seal)| Access::of(seal.stamp.time) != Access::Open || is_fence(seal.stamp.time))
     }

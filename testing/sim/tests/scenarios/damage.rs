@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cobble_cluster::{Staged, Tuning};
-use cobble_model::{NodeId, mutation, ranges::only};
+use cobble_model::{Kind, NodeId, PartitionId, mutation, ranges::only};
 use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
 
 use crate::staging::{
@@ -578,5 +578,31 @@ fn a_damaged_replica_still_knows_that_a_restored_folder_is_old() {
         w.restart(b).await;
         w.wait(60).await;
         w.get(c, "k").await.unwrap_err();
+    });
+}
+
+#[test]
+fn a_learner_waits_for_the_seals_that_its_sources_cannot_read() {
+    needs_rule("damage_may_hide_a_seal", || {
+        collecting().run(async |w| {
+            let (replicas, learner) = (w.replicas(""), outsider(w, ""));
+            let bucket = w.create_bucket(learner, "photos").await.unwrap();
+            w.move_bucket(learner, &bucket, 1).await.unwrap();
+            w.buckets_have_moved().await;
+            w.converge().await;
+            let _never_pulls = w.net().lose(Calls::named("Open").from(learner));
+            let seal = [&b"e\0\0"[..], &[Kind::SEAL.0], &bucket.id.0].concat();
+            for node in replicas {
+                w.disk(node).tamper(|image| image.damage.unreadable.extend([only(&seal)]));
+            }
+            w.remove(learner, &replicas[2..]).await.unwrap();
+            w.wait(5).await;
+            for node in replicas {
+                w.disk(node).tamper(|image| image.damage.unreadable = Default::default());
+            }
+            w.wait(30).await;
+            let entries = w.entries(learner, PartitionId(0)).await;
+            assert!(entries.iter().any(|(key, _)| key.kind() == Kind::SEAL));
+        })
     });
 }

@@ -44,6 +44,7 @@ mod lines;
 mod listings;
 mod long_runs_of_deletions;
 mod lookups;
+mod losses_in_moves;
 mod lost_registers;
 mod most_sites;
 mod moves;

@@ -270,3 +270,25 @@ fn erasing_tiny_objects_stops_while_members_can_still_delete_theirs() {
         })
     });
 }
+
+#[test]
+fn a_move_ends_although_the_replica_that_missed_its_copies_has_no_capacity_for_them() {
+    needs_rule("full_replica_is_sent_its_copies", || {
+        unversioned(collecting(), async |s| {
+            let third = s.w.replicas("")[2];
+            s.store_many("small", 40, 4000).await;
+            s.w.wait(5).await;
+            s.w.set_capacity(third, s.w.cluster(third).room().used() * 5 / 4).await;
+            s.w.wait(10).await;
+            s.begin_move().await;
+            s.until_stage_is(Stage::Freezing).await;
+            let no_copies_yet = s.w.net().hold(Calls::named("Read").from(s.far));
+            s.until_stage_is(Stage::Copying).await;
+            s.w.crash(third);
+            no_copies_yet.release();
+            s.w.wait(60).await;
+            s.w.restart(third).await;
+            s.w.buckets_have_moved().await;
+        })
+    });
+}

@@ -1,5 +1,6 @@
 //! A key keeps exactly the versions that were stored and not deleted. The judge checks every answer here.
 
+mod accepted_losses;
 mod aftermath;
 mod enabling;
 mod fresh_start;

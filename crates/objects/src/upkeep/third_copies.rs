@@ -1,0 +1,93 @@
+//! Waiting until a [move](super::moving) has put each entry on all three replicas of its new shard.
+//!
+//! Invariant: the old set is given up only then. A copy on two replicas is as safe as a recent write, but its object may be
+//! years old, and an accepted loss must not take it.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use cobble_cluster::{Error::DiskFull, Rank};
+use cobble_model::{Key, Kind, mutation::rule};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Bucket, Error, Objects, Result,
+    entries::freezing::MOVERS_LIMIT,
+    schema::{names::KINDS, shards::Move},
+};
+
+/// Lets a copy that two replicas have acknowledged reach the third.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+
+impl Objects {
+    /// Returns once all three replicas of the new set hold a copy, or a later write, of each live entry of the old set.
+    /// After an error the stage must begin again.
+    pub(super) async fn await_third_copies(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
+        for kind in KINDS {
+            let (mut from, mut advanced, mut is_full) = (Bytes::new(), Instant::now(), false);
+            while let Some(first) = self.first_without_third_copy(bucket, moving, (kind, &from), is_full).await? {
+                if first != from {
+                    (from, advanced) = (first, Instant::now());
+                } else if is_full {
+                    return Err(DiskFull.into());
+                }
+                sleep((advanced.elapsed() / 8).clamp(SHORTEST_PAUSE, LONGEST_PAUSE)).await;
+                if self.current(bucket).await?.moving != bucket.moving {
+                    return Err(Error::Conflict);
+                }
+                is_full = self.cluster.has_full_replica(bucket.shards()).await && self.can_move(bucket);
+            }
+        }
+        Ok(())
+    }
+
+    /// The first name of the old set, of this kind and not before `from`, that has no three copies in the new one. A full
+    /// replica takes a missed copy only from the mover, who then `sends_again`.
+    async fn first_without_third_copy(
+        &self,
+        bucket: &Bucket,
+        moving: &Move,
+        (kind, from): (Kind, &Bytes),
+        sends_again: bool,
+    ) -> Result<Option<Bytes>> {
+        let job = Arc::new((bucket.clone(), moving.clone(), Mutex::new(Vec::new())));
+        let shared = job.clone();
+        let check = move |objects: Arc<Self>, key: Key| {
+            let job = shared.clone();
+            async move {
+                let (bucket, moving, failed) = &*job;
+                let check = async {
+                    let place = bucket.current_place(&key);
+                    match objects.require_three_copies(&place).await {
+                        Err(Error::ReplicaAway) if sends_again && rule("full_replica_is_sent_its_copies") => {
+                            objects.copy_entry(bucket, moving, &key, Rank::Successor).await?;
+                            sleep(SHORTEST_PAUSE).await;
+                            objects.require_three_copies(&place).await
+                        }
+                        checked => checked,
+                    }
+                };
+                check.await.inspect_err(|_| failed.lock().push(key.name.clone()))
+            }
+        };
+        let mut scan = self.scan_set(&moving.other, kind);
+        scan.skip_to(from.to_vec());
+        match self.for_each_row(scan, |_| true, check).await {
+            // Batches begin in the order of their names, and each that has begun is finished.
+            Err(Error::ReplicaAway) => job.2.lock().iter().min().cloned().map(Some).ok_or(Error::ReplicaAway),
+            checked => checked.map(|()| None),
+        }
+    }
+
+    /// [`Error::ReplicaAway`] passes by waiting. If two replicas hold nothing, an accepted loss has taken the copy.
+    async fn require_three_copies(&self, key: &Key) -> Result<()> {
+        let answers = self.cluster.replicas_holding(key, MOVERS_LIMIT).await;
+        match answers.iter().filter(|&&holds| !holds).count() {
+            0 if answers.len() == 3 => Ok(()),
+            0 | 1 => Err(Error::ReplicaAway),
+            _ => Err(Error::StillMoving),
+        }
+    }
+}
