@@ -332,6 +332,10 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-320-two-replicas-in-one-site.md](bug-320-two-replicas-in-one-site.md): two replicas in one site acknowledged writes alone
 - [bug-661-untraded-sign-ins.md](bug-661-untraded-sign-ins.md): a tab whose key was not traded made keys at any age
 - [bug-366-566-sign-ins.md](bug-366-566-sign-ins.md): old sign-ins made keys, and a typed key could not sign in with sites away
+- [bug-651-670-old-objects-on-two-replicas.md](bug-651-670-old-objects-on-two-replicas.md): `accept-loss` took old objects that had just been rewritten
+- [bug-652-plan-of-a-loss.md](bug-652-plan-of-a-loss.md): `accept-loss` applied another layout than it had shown
+- [bug-658-lost-holds.md](bug-658-lost-holds.md): after a loss amid a move, later deletions were undone
+- [bug-671-674-cannot-tell.md](bug-671-674-cannot-tell.md): "cannot tell" was taken for "no"
 - [bug-469-580-581-smaller-faults-of-the-page.md](bug-469-580-581-smaller-faults-of-the-page.md): a drop took over a tool's upload, and the page's smaller faults
 - [bug-410-415-new-system-and-stalled-log.md](bug-410-415-new-system-and-stalled-log.md): a node was stopped by its user's number, or by its logger
 - [bug-342-domain-that-stayed.md](bug-342-domain-that-stayed.md): removing a domain succeeded, and removed nothing

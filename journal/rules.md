@@ -317,6 +317,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | One copy of the bookkeeping is enough | `bookkeeping_has_a_copy` | `the_second_copy_of_the_bookkeeping_spares_a_join` |
 | None makes an old disk | `lost_bookkeeping_means_an_old_disk` | `a_replica_that_has_lost_both_copies_does_not_count_with_its_old_records` |
 | A damaged range stops no repair of other blocks | `audit_steps_over_damaged_ranges` | `an_unproven_reference_stops_no_other_block_from_being_resynced` |
+| A reference that does not parse keeps its block | `unreadable_reference_is_no_release` | `a_reference_that_does_not_parse_keeps_its_block` |
 | An accepted loss keeps what is readable | `accepted_loss_keeps_untrusted_entries`, `forced_resyncing_hears_everybody` | `only_unproven_keys_fail_and_accepting_their_loss_keeps_what_is_readable`, `an_accepted_loss_waits_for_a_replica_that_is_only_away` |
 | A redirected learner keeps what may be the last copy | `learner_erases_only_what_two_hold` | `a_learner_that_is_redirected_keeps_the_last_copy_of_a_write` |
 | An accepted loss keeps the records that nodes have | `accepted_loss_keeps_gossiped_records` | `what_the_third_replica_missed_is_in_its_register_when_that_answers_again` |
@@ -328,6 +329,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A refilled disk counts its newest blocks as missing | `refilled_disk_has_lost_its_newest_blocks` | `an_operator_who_follows_the_assessment_loses_nothing_under_load` |
 | A block that nobody can read holds up no recovery | `recovery_ends_without_unreadable_blocks` | `a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery` |
 | Nobody counts before the heir has all that is left | `only_the_heir_joins_from_nobody`, `heir_gathers`, `damaged_range_is_gathered` | those of `accepted_losses.rs` |
+| An accepted loss applies only the layout that was shown | `loss_applies_what_was_shown` | `a_removal_that_is_staged_after_the_survey_is_left_for_the_next_change` |
 | Nothing purged comes back with it | `heir_takes_nothing_dead`, `old_disk_keeps_its_resolved_watermark` | `the_older_of_two_backups_brings_back_nothing_that_the_newer_has_purged` |
 | Its order is saved, and covers no later loss | `acceptance_is_saved`, `acceptance_is_not_restored`, `acceptance_ends_with_its_place` | those of `accepted_losses.rs` |
 | An empty disk refills without its vote | `refill_needs_no_vote` | `an_empty_disk_refills_although_too_few_sites_are_left_to_give_its_vote_back` |
@@ -429,6 +431,10 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | | `frozen_shard_takes_no_edit` | `a_frozen_shard_takes_no_edit` |
 | | `copy_waits_for_all_three` | `a_move_waits_for_a_replica_that_is_away_and_everything_works_meanwhile` |
 | | `learner_takes_seals` | `a_new_replica_takes_no_write_for_a_shard_that_its_bucket_has_left` |
+| | `damage_may_hide_a_seal` | `a_learner_waits_for_the_seals_that_its_sources_cannot_read` |
+| The old set stays until each entry has three copies | `move_waits_for_the_third_copy` | `an_old_object_outlasts_the_loss_of_the_two_replicas_that_took_its_copy` |
+| | `full_replica_is_sent_its_copies` | `a_move_ends_although_the_replica_that_missed_its_copies_has_no_capacity_for_them` |
+| Holds outlast an accepted loss | `loss_may_have_taken_a_hold`, `lost_holds_are_placed_again` | `a_move_whose_hold_was_lost_ends_and_undoes_no_later_deletion` |
 | A tombstone in the new set hides the old entry for good | `move_holds_the_closed_watermark` | `a_deletion_in_the_new_shards_outlasts_any_number_of_collections` |
 | | `resolved_watermark_hides_the_old_set` | the model |
 | | `listing_lays_tombstones_over` | `a_listing_in_mid_move_shows_exactly_what_is_there_with_any_delimiter_and_page_size` |
