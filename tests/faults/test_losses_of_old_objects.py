@@ -66,7 +66,8 @@ def test_nor_are_they_lost_if_the_survivor_runs_behind_a_thin_line(new_cluster, 
     need(eventually(lambda: len(notes_on(porto)) == len(objects), 60), "three copies")
     add_setting(porto, "site_receive_mbit = 1")
     porto.restart()
-    need(control or (move(lyon, 16) and eventually(lambda: stage(lyon) is None, 120)), "a move")
+    need(control or (move(lyon, 16) and eventually(lambda: stage(lyon) == "copying", 120)), "a move")
+    eventually(lambda: stage(lyon) is None, 60)
     replace_disks([lyon, gent])
     time.sleep(10)
     before = len(notes_on(porto))
@@ -74,6 +75,8 @@ def test_nor_are_they_lost_if_the_survivor_runs_behind_a_thin_line(new_cluster, 
     eventually(cluster.is_whole, 60)
     wrong = lyon.wrong_reads(objects)
     assert 404 not in wrong, f"of 1000 old objects {wrong}. The survivor had {before}. {lyon.headline()}"
+    assert eventually(lambda: stage(lyon) is None, 600), "the move does not end"
+    assert not lyon.wrong_reads(objects)
 
 
 @slow
@@ -111,8 +114,8 @@ def test_a_move_ends_after_accept_loss_and_undoes_no_later_deletion(new_cluster,
 @known_issue(670, r"old versions \{.*404")
 @with_control
 def test_accept_loss_keeps_old_versions_that_were_replaced_while_the_survivor_was_away(new_cluster, control):
-    """The survivor returns behind a thin line, and reads bring it the new versions long before repair brings the archived
-    ones. In the control nothing is replaced."""
+    """The survivor returns behind a thin line, and reads bring it the new versions long before repair brings the
+    archived ones. In the control nothing is replaced."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
     enable_versioning(lyon)
