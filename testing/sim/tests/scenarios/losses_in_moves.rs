@@ -7,7 +7,7 @@ use cobble_objects::Bucket;
 use cobble_sim::{Calls, Setup, World, needs_rule};
 use tokio::time::{sleep, timeout};
 
-use crate::staging::{SEVERAL_COLLECTIONS, accept_loss, collecting, missing_writes};
+use crate::staging::{SEVERAL_COLLECTIONS, accept_loss, collecting, needs_rule_without};
 
 async fn reach(w: &World, node: NodeId, bucket: &Arc<Bucket>, stage: Stage) {
     let reached = async {
@@ -73,48 +73,46 @@ fn a_move_that_waits_for_a_third_copy_serves_members_and_ends_with_a_stand_in() 
 
 #[test]
 fn a_move_whose_hold_was_lost_ends_and_undoes_no_later_deletion() {
-    for rule in ["loss_may_have_taken_a_hold", "lost_holds_are_placed_again"] {
-        needs_rule(rule, || {
-            Setup { sites: 4, partitions: 8, ..collecting() }.run(async |w| {
-                let (node, keys) = (w.nodes()[0], Vec::from_iter((0..40).map(|number| format!("{number:02}"))));
-                let bucket = w.create_bucket(node, "photos").await.unwrap();
-                w.move_bucket(node, &bucket, 1).await.unwrap();
-                w.buckets_have_moved().await;
-                let bucket = w.known_record(node, &bucket);
-                for key in &keys {
-                    w.put_object(node, &bucket, key).await.unwrap();
-                }
-                w.converge().await;
-                let replicas = |shard| w.layout().placement(shard).unwrap().replicas;
-                let old = replicas(bucket.shards()[0]);
-                let (mover, fourth) = (old[0], w.nodes_except(&old)[0]);
-                w.crash(fourth);
-                w.wait(30).await;
-                w.move_bucket(mover, &bucket, 8).await.unwrap();
-                reach(w, mover, &bucket, Stage::Draining).await;
-                let stalled = w.net().lose(Calls::named("Count"));
-                w.wait(5).await;
-                let new = w.known_record(mover, &bucket);
-                let shared = new.shards().iter().map(|&it| replicas(it)).find(|it| it.contains(&fourth)).unwrap();
-                let lost = Vec::from_iter(shared.into_iter().filter(|&node| node != fourth));
-                let holds_are_late = missing_writes(w, &w.nodes());
-                lose_and_accept(w, [lost[0], lost[1]]).await;
-                w.wait(2 * SEVERAL_COLLECTIONS).await;
-                holds_are_late.release();
-                w.wait(30).await;
+    let scenario = || {
+        Setup { sites: 4, partitions: 8, ..collecting() }.run(async |w| {
+            let (node, keys) = (w.nodes()[0], Vec::from_iter((0..40).map(|number| format!("{number:02}"))));
+            let bucket = w.create_bucket(node, "photos").await.unwrap();
+            w.move_bucket(node, &bucket, 1).await.unwrap();
+            w.buckets_have_moved().await;
+            let bucket = w.known_record(node, &bucket);
+            for key in &keys {
+                w.put_object(node, &bucket, key).await.unwrap();
+            }
+            w.converge().await;
+            let replicas = |shard| w.layout().placement(shard).unwrap().replicas;
+            let old = replicas(bucket.shards()[0]);
+            let (mover, fourth) = (old[0], w.nodes_except(&old)[0]);
+            w.crash(fourth);
+            w.wait(30).await;
+            w.move_bucket(mover, &bucket, 8).await.unwrap();
+            reach(w, mover, &bucket, Stage::Draining).await;
+            let stalled = w.net().lose(Calls::named("Count"));
+            w.wait(5).await;
+            let new = w.known_record(mover, &bucket);
+            let shared = new.shards().iter().map(|&it| replicas(it)).find(|it| it.contains(&fourth)).unwrap();
+            let lost = Vec::from_iter(shared.into_iter().filter(|&node| node != fourth));
+            lose_and_accept(w, [lost[0], lost[1]]).await;
+            w.wait(30).await;
 
-                let (deleted, kept) = keys.split_at(30);
-                for key in deleted {
-                    w.delete_object(mover, &new, key).await.unwrap();
-                }
-                w.wait(SEVERAL_COLLECTIONS).await;
-                for key in deleted {
-                    assert_eq!(w.get_object(mover, &new, key).await.unwrap(), None);
-                }
-                stalled.release();
-                w.buckets_have_moved().await;
-                assert_eq!(w.list_objects(mover, &new).await.unwrap(), kept);
-            })
-        });
-    }
+            let (deleted, kept) = keys.split_at(30);
+            for key in deleted {
+                w.delete_object(mover, &new, key).await.unwrap();
+            }
+            w.wait(SEVERAL_COLLECTIONS).await;
+            for key in deleted {
+                assert_eq!(w.get_object(mover, &new, key).await.unwrap(), None);
+            }
+            stalled.release();
+            w.buckets_have_moved().await;
+            assert_eq!(w.list_objects(mover, &new).await.unwrap(), kept);
+        })
+    };
+    needs_rule("lost_holds_are_placed_again", scenario);
+    // As if the review of the loss were slow to begin.
+    needs_rule_without("revived_version_is_claimed", "loss_may_have_taken_a_hold", scenario);
 }
