@@ -67,6 +67,7 @@ fn a_buckets_move_ends_although_the_disk_dies_under_the_node_that_began_it() {
             let bucket = w.create_bucket(other, "photos").await.unwrap();
             w.move_bucket(mover, &bucket, 1).await.unwrap();
             w.disk(mover).hang();
+            let _its_steps_fail = w.net().lose(Calls::named("Prepare").from(mover));
             is_relieved(w, mover).await;
             w.until("the move has ended", async || w.known_record(other, &bucket).moving_to().is_none()).await;
         })
