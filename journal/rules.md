@@ -556,6 +556,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | And acknowledge no change of rights | `change_of_rights_needs_most_sites` | the same |
 | All sites but the expelled ones are enough for a change of rights | `expelled_sites_do_not_count` | `keys_can_be_ended_while_half_of_the_layouts_sites_are_expelled` |
 | Of two halves only one is most | `only_one_half_is_most` | `of_two_halves_one_goes_on_and_the_other_obeys_no_revoked_key_whoever_is_expelled` |
+| Sites that never joined stop counting | `apply_ends_an_open_announcement` | `a_site_that_an_interrupted_apply_announced_counts_until_the_next_apply` |
 | Also while sites join | `new_sites_are_announced` | `sites_that_have_missed_the_joining_of_others_do_not_take_themselves_for_most` |
 | A change reaches a site that only others hear | `other_sites_pass_a_change_on` | `a_site_that_is_reached_only_through_others_obeys_no_revoked_key` |
 | A change of rights may be slow to come | `rights_need_a_lease`, `lease_needs_the_grantors_changes` | `a_node_to_which_a_revocation_is_slow_to_come_does_not_obey_the_key` |

@@ -6,7 +6,7 @@ from contextlib import ExitStack
 
 import power
 from data_disks import packed
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from injector import hold_the_same
 from packages import needs_program
 from steps import delete_in_batches, kill, run
@@ -27,7 +27,6 @@ def give_disk(node, cleanup, monkeypatch, kind, megabytes):
 
 
 @slow
-@known_issue(333, "`status` still says")
 @needs_program("mkfs.btrfs")
 @with_control
 def test_an_idle_node_notices_a_dead_disk_under_btrfs(new_cluster, monkeypatch, control):

@@ -10,7 +10,7 @@ from contextlib import suppress
 import pytest
 from absences import id_of
 from data_disks import BadDisk, held_by
-from harness import Node, each, eventually, known_issue, need, slow, with_control
+from harness import Node, each, eventually, need, slow, with_control
 from injector import Disk, findings, hold_the_same
 from layouts import apply_and_wait, await_absence, join
 from steps import FOUR_SITES, MB, doctors_findings, enable_versioning, failures, kill, run
@@ -46,7 +46,6 @@ def data_disk_of(node):
 
 
 @slow
-@known_issue(333, "PUTs got .* and DELETEs")
 @with_control
 def test_a_site_that_status_calls_spare_is_not_needed_to_change_a_version(new_cluster, control):
     """One data disk dies in porto, except in the control. If status then says that gent can be lost, it is."""
@@ -100,7 +99,6 @@ def test_status_calls_no_site_spare_while_a_data_disk_takes_no_block(new_cluster
 
 
 @slow
-@known_issue(333, "Without lyon, uploads get")
 @with_control
 def test_status_calls_no_site_spare_while_two_others_exchange_no_full_packets(new_cluster, control):
     """The path between gent and porto drops packets of over 1,300 bytes. In the control it is that between lyon and
@@ -136,7 +134,6 @@ def has_announced_sites(node):
 
 
 @slow
-@known_issue(333, "without porto CreateBucket gets")
 @with_control
 def test_an_interrupted_apply_leaves_no_site_needed(new_cluster, control):
     """Bern joins. Lyon crashes during `apply`, except in the control. The operator then removes bern again."""
@@ -157,6 +154,7 @@ def test_an_interrupted_apply_leaves_no_site_needed(new_cluster, control):
     need(lyon.status()["layout_version"] == 1 + control, "the command to be interrupted in time")
     need(lyon.cli("layout", "remove", id_of(bern)), "the removal")
     apply_and_wait(lyon)
+    assert lyon.status()["layout_version"] == 2 + control
     kill(bern)
     time.sleep(6)
     assert lyon.status()["safety"] == "safe", lyon.headline()
@@ -170,7 +168,6 @@ def test_an_interrupted_apply_leaves_no_site_needed(new_cluster, control):
 
 
 @slow
-@known_issue(347, "reads get")
 @with_control
 @pytest.mark.parametrize("relays", [1, 2])
 def test_nodes_that_are_safe_to_stop_can_be_stopped(new_cluster, relays, control):
@@ -190,6 +187,7 @@ def test_nodes_that_are_safe_to_stop_can_be_stopped(new_cluster, relays, control
     are_spare = eventually(lambda: (lyon.cli("status") or "").count("safe to stop") == relays, 45)
     assert are_spare or not control
     said = lyon.cli("status"), [it["problem"] for it in findings(lyon)]
+    assert control or sum("must keep running" in problem for problem in said[1]) == relays, said
     if are_spare:
         each(Node.stop, removed)
         time.sleep(10)

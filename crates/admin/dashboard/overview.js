@@ -170,7 +170,7 @@ function links({ status: { zones }, links }) {
 }
 
 function condition(node, vitals) {
-  if (!node.up) return ["bad", "out of reach"];
+  if (!node.up) return ["bad", node.removed ? "removed and out of reach: keep its disks" : "out of reach"];
   if (node.safe_to_stop) return ["idle", "removed, and safe to stop"];
   if (!node.in_layout) return ["idle", "not in the layout"];
   if (!vitals) return ["warn", "did not answer in time"];

@@ -13,6 +13,7 @@ mod heartbeat;
 pub mod import;
 mod layout;
 mod membership;
+mod paths;
 mod problems;
 mod service;
 mod settings;

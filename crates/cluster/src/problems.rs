@@ -9,14 +9,8 @@ use crate::Cluster;
 impl Cluster {
     /// The entries and the blocks that wait for their third copy on this node, and for how long the oldest has.
     pub fn late_copies(&self) -> (u64, u64, Duration) {
-        let ((entries, age), blocks) = (self.table.late_entries(), self.block_backlog().overdue());
-        // What a move has yet to bring still has its three old copies.
-        let is_moving = self.layout().is_some_and(|layout| layout.moving_partitions() > 0);
-        if blocks == 0 || is_moving {
-            (entries, 0, age)
-        } else {
-            (entries, blocks, age.max(self.blocks.longest_lack()))
-        }
+        let ((entries, age), (blocks, age_of_blocks)) = (self.table.late_entries(), self.blocks.late_blocks());
+        (entries, blocks, age.max(age_of_blocks))
     }
 
     /// The room, on all three replicas, that this node would have freed if no node were away.
@@ -27,8 +21,11 @@ impl Cluster {
     pub fn problems(&self) -> Problems {
         let (room, state) = (self.room(), self.table.replica.state());
         let mut lacking = self.blocks.lacking_blocks();
+        let disks = self.host.blocks.health();
+        let has_no_disk = disks.working == 0 && disks.failed > 0;
+        let refuses_blocks = !room.takes_blocks() || has_no_disk;
         lacking.retain(|&partition, holders| {
-            let has_them = |node: &NodeId| *node == self.id() || holders.contains(node);
+            let has_them = |node: &NodeId| if *node == self.id() { !refuses_blocks } else { holders.contains(node) };
             state.placement(partition).is_some_and(|placement| !placement.replicas.iter().all(has_them))
         });
         // Without a single entry, it has no reference that an audit has yet to look at.
@@ -37,8 +34,7 @@ impl Cluster {
         let is_unaware =
             |&it: &PartitionId| !state.has_joined(it) || self.table.may_lack_references_since(it).is_some();
         lacking.extend(state.own_partitions().map(|(it, _)| it).filter(is_unaware).map(|it| (it, Vec::new())));
-        let has_hung = self.host.blocks.health().is_stalled();
-        lacking.extend(state.own_partitions().filter(|_| has_hung).map(|(partition, _)| (partition, Vec::new())));
+        lacking.extend(state.own_partitions().filter(|_| has_no_disk).map(|(partition, _)| (partition, Vec::new())));
         Problems {
             not_counting: self.not_counting().into_iter().collect(),
             damaged: self.damaged_partitions().into_iter().collect(),
@@ -47,7 +43,7 @@ impl Cluster {
             blocks_endangered: self.block_backlog().endangered,
             store_fails: self.host.store.is_failing(),
             refuses_objects: !room.takes_objects(),
-            refuses_blocks: !room.takes_blocks() || has_hung,
+            refuses_blocks,
         }
     }
 }

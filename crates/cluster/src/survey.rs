@@ -22,14 +22,14 @@ use cobble_model::{
     layout::{SitePair, site_pair},
 };
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout},
 };
 
-use crate::Cluster;
+use crate::{Cluster, paths::outside_relays};
 
 /// How long a site's answers are shared.
 const FRESH_FOR: Duration = Duration::from_millis(500);
@@ -81,6 +81,10 @@ pub struct WeakPaths {
     pub narrow: BTreeSet<Site>,
     /// Each site without which two others could not talk, with such a pair.
     pub only_relays: BTreeMap<Site, SitePair>,
+    /// Each node outside the layout that relays, or could, for a pair of sites that have no relay within it.
+    pub outside_relays: BTreeMap<NodeId, SitePair>,
+    /// For each site, those with which it exchanges no full packets, although both answer here.
+    pub unreached: BTreeMap<Site, BTreeSet<Site>>,
 }
 
 /// How one node gets to the other sites.
@@ -140,6 +144,7 @@ impl Call for Echo {
 }
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
+    crate::paths::routes(router);
     router.on(|cluster, _, Echo(padding)| async move { Ok((cluster.ways(), padding)) });
     router.on(|cluster, _, SurveyNode(depth)| async move { cluster.own_report(depth).ok_or(Refusal::Busy) });
     router.on(|cluster, _, SurveySite(depth)| async move { Ok(cluster.survey_own_site(depth).await) });
@@ -157,26 +162,39 @@ impl Cluster {
         let late = Instant::now() + LAN_TIMEOUT;
         let ask = async |site: &Site, nodes: &[NodeId]| {
             // Everybody picks the same node of a site, so that they share its answers.
-            let relay = if site == self.site() { self.id() } else { *nodes.iter().find(|&&node| self.is_up(node))? };
-            let (answer, echo, choked) = futures::join!(
+            let up = nodes.iter().copied().filter(|&node| self.is_up(node));
+            let speaker = up.min_by_key(|&node| (!self.is_in_layout(node), node != self.id()))?;
+            let relay = if site == self.site() { self.id() } else { speaker };
+            let (answer, tried, choked) = futures::join!(
                 timeout(WAN_TIMEOUT, self.peers.call(relay, &SurveySite(depth))),
-                self.echo(relay),
+                try_join(async { self.echo(relay).await.ok_or(()) }, async { self.paths_of(speaker).await.ok_or(()) }),
                 self.choked(nodes.iter().copied().filter(|&node| node != relay)),
             );
-            let is_wide = echo.is_some();
+            let is_wide = tried.is_ok();
             let answer = answer.ok().and_then(Result::ok).map(|answer| answer.with_silent(&choked));
             // A full report is itself too long for such a line.
             let is_narrow = !is_wide && (answer.is_some() || self.peers.health.has_answered_since(site, late));
-            Some((answer.filter(|_| is_wide), is_narrow, echo.flatten()))
+            Some((answer.filter(|_| is_wide), is_narrow, tried.ok()))
         };
         let (mut answers, mut narrow, mut ways) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
+        let mut paths = BTreeMap::new();
         for (site, found) in sites.keys().zip(join_all(sites.iter().map(|(site, nodes)| ask(site, nodes))).await) {
-            let (answer, is_narrow, echo) = found.unwrap_or_default();
+            let (answer, is_narrow, tried) = found.unwrap_or_default();
             answers.push(answer);
             narrow.extend(is_narrow.then(|| site.clone()));
-            ways.extend(echo.map(|its_ways| (site, its_ways)));
+            if let Some((its_ways, its_paths)) = tried {
+                ways.extend(its_ways.map(|its_ways| (site, its_ways)));
+                paths.insert(site, its_paths);
+            }
         }
-        *self.surveys.weak_paths.lock() = WeakPaths { narrow, only_relays: only_relays(&ways) };
+        let mut unreached = BTreeMap::<Site, BTreeSet<Site>>::new();
+        for (&from, its_paths) in &paths {
+            for to in its_paths.unreached.iter().filter(|to| paths.contains_key(to)) {
+                unreached.entry(from.clone()).or_default().insert(to.clone());
+            }
+        }
+        *self.surveys.weak_paths.lock() =
+            WeakPaths { narrow, only_relays: only_relays(&ways), outside_relays: outside_relays(&paths), unreached };
         let mut survey = Survey::default();
         for (answer, nodes) in answers.into_iter().zip(sites.into_values()) {
             let part = answer.unwrap_or(Survey { reports: Vec::new(), silent: nodes });
@@ -195,7 +213,7 @@ impl Cluster {
     }
 
     /// Those of the nodes that seem up, and pass no full packets.
-    async fn choked(self: &Arc<Self>, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
+    pub(crate) async fn choked(self: &Arc<Self>, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
         let passed = &self.surveys.passed;
         passed.lock().retain(|_, when| when.elapsed() < WIDE_FOR);
         let due = nodes.filter(|&node| self.is_up(node) && !passed.lock().contains_key(&node));

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, NodeId, PartitionId, Placement, Site, layout::Sites, mutation::rule};
+use crate::{Layout, NodeId, PartitionId, Placement, Site, layout::Sites, mutation::rule, quorum::is_quorum};
 
 /// What a node knows to be wrong with itself. The default is that nothing is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub struct Problems {
     /// Partitions in which it cannot vote on some keys.
     pub damaged: BTreeSet<PartitionId>,
     /// Partitions of which it may lack blocks, each with the nodes that were found to have those. To keep surveys
-    /// small, a partition is left out if those include both other replicas: any quorum has one of them.
+    /// small, a node that takes blocks leaves a partition out if those include both other replicas: any quorum has one of them.
     pub lacking: BTreeMap<PartitionId, Vec<NodeId>>,
     /// Partitions of which it lacks so many blocks that it has looked for only some.
     pub lacking_many: BTreeSet<PartitionId>,
@@ -39,6 +39,8 @@ pub struct Seen {
     pub up: bool,
     /// Two other sites can talk only through its site.
     pub is_only_relay: bool,
+    /// The sites that are up, and with which its own exchanges no full packets.
+    pub unreached: BTreeSet<Site>,
     pub problems: Problems,
 }
 
@@ -56,6 +58,12 @@ impl Seen {
     fn takes_blocks(&self, partition: PartitionId) -> bool {
         self.votes(partition) && !(self.problems.refuses_blocks && rule("safety_counts_full_nodes"))
     }
+
+    /// A version that is archived or restored claims its blocks again, on two replicas of the partition that they are in.
+    fn takes_claims(&self, partition: PartitionId) -> bool {
+        let lacks_some = self.problems.lacking.contains_key(&partition);
+        self.takes_any_entry(partition) && (self.takes_blocks(partition) || !lacks_some)
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -65,6 +73,8 @@ pub struct Assessment {
     pub exposed: usize,
     pub unavailable: usize,
     pub blocks_endangered: u64,
+    /// Partitions whose stand-in has left the old blocks to the other holders, of which at most one is up.
+    pub with_one_holder: usize,
     /// Even with no further loss, some requests may be refused by replicas that are full or damaged.
     pub is_degraded: bool,
     /// The sites that must not be lost. If anything fails or is at risk already, that is all of them.
@@ -74,7 +84,22 @@ pub struct Assessment {
     pub quorums_needing: BTreeMap<NodeId, usize>,
 }
 
-pub fn assess(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
+/// Changes of keys and of buckets' settings need most of each of the `counted` sets of sites.
+pub fn assess(layout: &Layout, counted: &[Sites], nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
+    let mut found = assess_one_view(layout, counted, nodes);
+    // Requests come in at every site, and to each the sites that it cannot reach are away.
+    let hampered = nodes.values().filter(|node| node.up && !node.unreached.is_empty());
+    for (site, unreached) in BTreeMap::from_iter(hampered.map(|node| (&node.site, &node.unreached))) {
+        let mut view = nodes.clone();
+        view.values_mut().for_each(|node| node.up &= !unreached.contains(&node.site));
+        let there = assess_one_view(layout, counted, &view);
+        found.is_degraded |= there.is_degraded;
+        found.needed.extend(there.needed.into_iter().filter(|needed| needed != site || there.is_degraded));
+    }
+    found
+}
+
+fn assess_one_view(layout: &Layout, counted: &[Sites], nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
     let blocks_endangered = nodes.values().map(|node| node.problems.blocks_endangered).sum();
     let mut found = Assessment { blocks_endangered, ..Assessment::default() };
     // The partitions that take no new blocks now, and those that would take none without each site.
@@ -85,8 +110,13 @@ pub fn assess(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
             found.whole += 1;
             continue;
         }
+        if let Some(stand_in) = placement.replicas.into_iter().find(|&node| placement.defers_blocks(node)) {
+            let others =
+                placement.holders().filter(|node| *node != stand_in && partition.survivor(node, None).is_some());
+            found.with_one_holder += usize::from(others.count() < 2);
+        }
         let sites: BTreeSet<&Site> = placement.holders().filter_map(|node| Some(&nodes.get(&node)?.site)).collect();
-        let can_spare = |site| partition.has_quorum(Some(site), Seen::takes_any_entry) && partition.keeps_blocks(site);
+        let can_spare = |site| partition.has_quorum(Some(site), Seen::takes_claims) && partition.keeps_blocks(site);
         let needed: Vec<&Site> = sites.iter().copied().filter(|&site| !can_spare(site)).collect();
         match (partition.has_quorum(None, Seen::votes), needed.is_empty()) {
             (false, _) => found.unavailable += 1,
@@ -110,13 +140,13 @@ pub fn assess(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
     found.needed.extend(vital.map(|(site, _)| site.clone()));
     found.needed.extend(nodes.values().filter(|node| node.is_only_relay).map(|node| node.site.clone()));
     // Changes of keys and of buckets' settings need an answer from most sites, and a quorum of any voters.
-    let (sites, voters) = (Sites::of(layout), Sites::of_voters(layout));
+    let voters = Sites::of_voters(layout);
     let are_most_without = |lost: Option<&Site>| {
         let answers = |id| nodes.get(&id).is_some_and(|it| it.up && Some(&it.site) != lost);
-        sites.are_most(|_, ids| ids.iter().copied().any(answers))
+        counted.iter().all(|sites| sites.are_most(|_, ids| ids.iter().copied().any(answers)))
             && (voters.nodes.is_empty() || voters.is_quorum(answers))
     };
-    if !sites.nodes.is_empty() {
+    if !layout.nodes.is_empty() {
         found.is_degraded |= !are_most_without(None);
         let up: BTreeSet<&Site> = nodes.values().filter(|node| node.up).map(|node| &node.site).collect();
         found.needed.extend(up.into_iter().filter(|&site| !are_most_without(Some(site))).cloned());
@@ -152,15 +182,14 @@ impl Partition<'_> {
     }
 
     fn has_quorum(&self, lost: Option<&Site>, serves: fn(&Seen, PartitionId) -> bool) -> bool {
-        let serves = |node: &&NodeId| self.survivor(node, lost).is_some_and(|node| serves(node, self.id));
-        self.trios().all(|trio| trio.iter().filter(serves).count() >= 2)
+        is_quorum(self.placement, |node| self.survivor(&node, lost).is_some_and(|node| serves(node, self.id)))
     }
 
     /// The nodes without which it would lose the quorum that it has.
     fn vital_nodes(&self) -> BTreeSet<NodeId> {
-        let votes = |node: &NodeId| self.nodes.get(node).is_some_and(|node| node.votes(self.id));
-        let voting = self.trios().map(|trio| trio.iter().copied().filter(votes).collect::<Vec<_>>());
-        voting.filter(|nodes| nodes.len() == 2 && self.has_quorum(None, Seen::votes)).flatten().collect()
+        let votes = |node| self.nodes.get(&node).is_some_and(|node| node.votes(self.id));
+        let is_vital = |&voter: &NodeId| !is_quorum(self.placement, |node| node != voter && votes(node));
+        self.placement.voters().filter(|voter| is_vital(voter) && is_quorum(self.placement, votes)).collect()
     }
 
     /// Whether every block survives the loss of this site. Each was saved on two replicas, so one of those is left, and

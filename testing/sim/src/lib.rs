@@ -23,6 +23,7 @@ mod setup;
 mod shard_moves;
 mod swaps;
 mod trail;
+mod verdicts;
 mod versions;
 mod world;
 

@@ -142,7 +142,10 @@ pub struct NodeStatus {
     /// By the node that answers.
     pub last_seen: Option<String>,
     pub in_layout: bool,
-    /// The node was removed, and holds nothing that the cluster still needs.
+    /// It has left the layout. While it is out of reach, it is listed only if it may hold copies that are needed.
+    #[serde(default)]
+    pub removed: bool,
+    /// The node was removed, holds nothing that the cluster still needs, and is not needed as a relay.
     pub safe_to_stop: bool,
     /// What it ran when it last said so.
     pub release: Option<String>,
@@ -162,6 +165,13 @@ pub struct NodeStatus {
     /// Its disks that are dead, hung, read-only, not mounted or another node's.
     #[serde(default)]
     pub failed_disks: Vec<Disk>,
+}
+
+impl NodeStatus {
+    /// Whether it was removed, and is out of reach before it has handed everything over.
+    pub fn is_absent_leaver(&self) -> bool {
+        self.removed && !self.up
+    }
 }
 
 /// What a node has yet to fetch from other replicas.

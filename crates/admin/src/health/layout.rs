@@ -1,14 +1,17 @@
 //! Findings about a cluster that is less safe than its layout says, although every node that it lists is well.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_cluster::{NodeRecord, WeakPaths};
-use cobble_model::{Layout, NodeId};
+use cobble_model::{Layout, NodeId, layout::site_pair};
 
 use crate::{
-    api::{Finding, Severity},
+    api::{Finding, Link, Safety, Severity, Status},
     words::{listed, short},
 };
+
+const FORWARD_A_PORT: &str =
+    "Forward the node port on the router of one more site, and name it in `advertise` in cobble.toml.";
 
 pub(super) fn lost_votes(voters: &[NodeId]) -> Option<Finding> {
     let ids = listed(voters.iter().map(|id| short(&id.to_string()).to_owned()));
@@ -22,7 +25,21 @@ pub(super) fn lost_votes(voters: &[NodeId]) -> Option<Finding> {
     })
 }
 
-pub(super) fn findings(layout: &Layout, members: &[NodeRecord], paths: &WeakPaths) -> Vec<Finding> {
+/// A dead node that was removed is no trouble, unless the others are short of copies.
+pub(super) fn absent_leavers(status: &Status) -> impl Iterator<Item = Finding> {
+    let is_short = matches!(status.safety, Safety::Endangered | Safety::Unavailable);
+    status.nodes.iter().filter(move |node| is_short && node.is_absent_leaver()).map(|node| {
+        let (id, site) = (short(&node.id), &node.site);
+        Finding {
+            name: format!("removed_node_needed:{id}"),
+            severity: Severity::Critical,
+            problem: format!("Node {id} in {site} was removed and does not answer, but it may have the last copies of some data."),
+            advice: "Do not wipe its disks. Start it again, and keep it running until `cobble status` calls it safe to stop.".into(),
+        }
+    })
+}
+
+pub(super) fn findings(layout: &Layout, members: &[NodeRecord], paths: &WeakPaths, links: &[Link]) -> Vec<Finding> {
     let warning =
         |name, problem, advice: &str| Finding { name, severity: Severity::Warning, problem, advice: advice.into() };
     let (sites, mut found) = (BTreeMap::from_iter(members.iter().map(|node| (node.id, &node.site))), Vec::new());
@@ -47,7 +64,31 @@ pub(super) fn findings(layout: &Layout, members: &[NodeRecord], paths: &WeakPath
         found.push(warning(
             format!("only_relay:{relay}"),
             format!("{a} and {b} reach each other only through {relay}, so requests would fail without it."),
-            "Forward the node port on the router of one more site, and name it in `advertise` in cobble.toml.",
+            FORWARD_A_PORT,
+        ));
+    }
+    for (relay, [a, b]) in
+        paths.outside_relays.iter().filter(|&(&id, _)| layout.retired.iter().any(|it| it.node.id == id))
+    {
+        let id = relay.to_string();
+        found.push(warning(
+            format!("removed_relay:{}", short(&id)),
+            format!(
+                "Node {} was removed, but must keep running: no node of the layout can relay between {a} and {b}.",
+                short(&id)
+            ),
+            FORWARD_A_PORT,
+        ));
+    }
+    // A link that is cut altogether has a finding of its own.
+    let is_cut =
+        |from: &str, to: &str| links.iter().any(|it| it.from == from && it.to == to && it.round_trip_ms.is_none());
+    let pairs = paths.unreached.iter().flat_map(|(from, sites)| sites.iter().map(move |to| site_pair(from, to)));
+    for [a, b] in BTreeSet::from_iter(pairs.filter(|[a, b]| !is_cut(&a.0, &b.0) && !is_cut(&b.0, &a.0))) {
+        found.push(warning(
+            format!("narrow_path:{a}:{b}"),
+            format!("Only small packets pass between {a} and {b}, so neither can store an upload at the other."),
+            "Look for a tunnel, or a lossy or overloaded line.",
         ));
     }
     found

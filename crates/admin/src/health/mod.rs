@@ -89,7 +89,8 @@ impl Admin {
         let mut findings =
             [findings::diagnose(&status, &vitals, &links), self.front_findings(&status, &vitals), ailing].concat();
         let layout = self.cluster.layout().unwrap_or_default();
-        findings.extend(layout::findings(&layout, &self.cluster.nodes(), &self.cluster.weak_paths()));
+        findings.extend(layout::findings(&layout, &self.cluster.nodes(), &self.cluster.weak_paths(), &links));
+        findings.extend(layout::absent_leavers(&status));
         findings.extend(layout::lost_votes(&self.cluster.lost_votes()));
         findings.sort_by_key(|finding| finding.severity);
         findings.iter_mut().for_each(|finding| self.name_contact(finding, &status));
@@ -167,9 +168,12 @@ impl Admin {
             let up = self.cluster.is_up(node.id) && reports.get(&node.id).is_none_or(Option::is_some);
             let report = reports.get(&node.id).and_then(Option::as_ref);
             let problems = report.map(|it| it.problems.clone()).unwrap_or_default();
-            (node.id, Seen { is_only_relay: paths.only_relays.contains_key(&node.site), site: node.site, up, problems })
+            let is_only_relay = paths.only_relays.contains_key(&node.site);
+            let unreached = paths.unreached.get(&node.site).cloned().unwrap_or_default();
+            (node.id, Seen { site: node.site, up, is_only_relay, unreached, problems })
         });
-        safety::verdict(layout, &seen.collect(), is_cut_off.then_some(here))
+        let counted_sites = layout.map(|layout| self.cluster.counted_sites(layout)).unwrap_or_default();
+        safety::verdict(layout, &counted_sites, &seen.collect(), is_cut_off.then_some(here))
     }
 
     async fn status_given(&self, reports: &Reports) -> Status {
@@ -181,7 +185,8 @@ impl Admin {
             summary +=
                 &format!(" Only small packets get through to {}: look for a tunnel or a lossy line.", listed(narrow));
         }
-        let nodes = self.nodes(layout.as_deref().unwrap_or(&Layout::default()), reports, &quorums_needing).await;
+        let mut nodes = self.nodes(layout.as_deref().unwrap_or(&Layout::default()), reports, &quorums_needing).await;
+        nodes.retain(|node| !node.is_absent_leaver() || safety != Safety::Safe);
         let site = |link: cobble_cluster::Link| {
             let here: Vec<_> = nodes.iter().filter(|node| node.site == *link.site.0).collect();
             (!here.is_empty()).then(|| SiteStatus {
@@ -231,7 +236,9 @@ impl Admin {
         let (mut nodes, absent) = (self.cluster.nodes(), layout.absent_nodes());
         let was_never_needed = |id| layout.node(id).is_none() && !self.cluster.is_wanted(layout, id);
         let is_gone = |id| retired.contains(&id) || !held.contains_key(&id) && was_never_needed(id);
-        nodes.retain(|node| !is_gone(node.id) || self.cluster.is_up(node.id));
+        let holders = BTreeSet::from_iter(layout.placements.iter().flat_map(|placement| placement.holders()));
+        nodes.retain(|node| !is_gone(node.id) || self.cluster.is_up(node.id) || holders.contains(&node.id));
+        let relays = self.cluster.weak_paths().outside_relays;
         nodes.sort_by(|a, b| a.site.cmp(&b.site));
         let failed_disks =
             |node| reports.get(&node).and_then(|it| Some(it.as_ref()?.failed_disks())).unwrap_or_default();
@@ -245,7 +252,10 @@ impl Admin {
             up: self.cluster.is_up(node.id),
             last_seen: self.last_seen(node.id).map(date),
             in_layout: held.contains_key(&node.id),
-            safe_to_stop: may_leave(node.id) && self.cluster.safe_to_stop(node.id).await,
+            removed: retired.contains(&node.id),
+            safe_to_stop: may_leave(node.id)
+                && !relays.contains_key(&node.id)
+                && self.cluster.safe_to_stop(node.id).await,
             newest_format: node.release.as_ref().map(|release| release.newest_format.0),
             release: node.release.map(|release| release.version),
             capacity: node.capacity,

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_model::{
     Layout, NodeId, Site,
+    layout::{Sites, site_pair},
     safety::{Problems, Seen, assess},
 };
 
@@ -27,7 +28,12 @@ pub struct Verdict {
 }
 
 /// `cut_off` is this node's own site, if it has heard from no other for a while.
-pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off: Option<&Site>) -> Verdict {
+pub fn verdict(
+    layout: Option<&Layout>,
+    counted_sites: &[Sites],
+    nodes: &BTreeMap<NodeId, Seen>,
+    cut_off: Option<&Site>,
+) -> Verdict {
     let sites = || nodes.values().map(|node| node.site.clone());
     let Some(layout) = layout else {
         let (safety, summary) = if nodes.values().any(|node| !node.problems.not_counting.is_empty()) {
@@ -48,35 +54,43 @@ pub fn verdict(layout: Option<&Layout>, nodes: &BTreeMap<NodeId, Seen>, cut_off:
             quorums_needing: BTreeMap::new(),
         };
     };
-    let found = assess(layout, nodes);
-    let why = || cause(layout, nodes);
+    let found = assess(layout, counted_sites, nodes);
+    let why = || cause(layout, counted_sites, nodes);
+    let risk = (found.blocks_endangered > 0).then(|| {
+        let have = agreeing(found.blocks_endangered, "has", "have");
+        format!("{} {have} at most one reachable copy", counted(found.blocks_endangered, "block"))
+    });
     let (safety, summary) = if let Some(here) = cut_off {
         let summary =
             format!("Cannot tell whether data is safe: {here} is cut off from every other site, and refuses requests.");
         (Safety::CutOff, summary)
     } else if found.unavailable > 0 {
         let (stopped, all) = (found.unavailable, layout.placements.len());
+        let risk = risk.map(|risk| format!(" Some data is at risk, too: {risk}.")).unwrap_or_default();
         (
             Safety::Unavailable,
             format!(
                 "Some data is out of reach, and no other site can be lost: \
-                 {stopped} of {all} partitions have no quorum, because {}.",
+                 {stopped} of {all} partitions have no quorum, because {}.{risk}",
                 why()
             ),
         )
-    } else if found.blocks_endangered > 0 {
-        let (blocks, have) =
-            (counted(found.blocks_endangered, "block"), agreeing(found.blocks_endangered, "has", "have"));
-        (
-            Safety::Endangered,
-            format!("Some data is at risk, and no other site can be lost: {blocks} {have} at most one reachable copy."),
-        )
+    } else if let Some(risk) = risk {
+        (Safety::Endangered, format!("Some data is at risk, and no other site can be lost: {risk}."))
     } else if found.is_degraded {
         (Safety::Degraded, format!("Some requests may be refused, and no other site can be lost: {}.", why()))
     } else if !found.needed.is_empty() {
-        (Safety::Exposed, format!("Data is safe, but losing another site would stop some requests: {}.", why()))
+        let state = if found.with_one_holder > 0 { "Some data may be at risk, and" } else { "Data is safe, but" };
+        (Safety::Exposed, format!("{state} losing another site would stop some requests: {}.", why()))
     } else {
         (Safety::Safe, "Data is safe, and any one site can be lost right now without harm.".into())
+    };
+    let summary = match (found.with_one_holder, safety) {
+        (0, _) | (_, Safety::CutOff) => summary,
+        (number, _) => format!(
+            "{summary} In {}, older blocks are at risk until a stand-in has fetched a second copy.",
+            counted(number, "partition")
+        ),
     };
     let partitions = Partitions { whole: found.whole, exposed: found.exposed, unavailable: found.unavailable };
     let sites = sites().map(|site| (site.clone(), !found.needed.contains(&site))).collect();
@@ -102,7 +116,7 @@ fn gravest_problem(problems: &Problems) -> Option<&'static str> {
 }
 
 /// What is wrong with the replicas, such as "porto is away and 2 nodes in lyon are out of reach".
-fn cause(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> String {
+fn cause(layout: &Layout, counted_sites: &[Sites], nodes: &BTreeMap<NodeId, Seen>) -> String {
     let voters: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.voters()).collect();
     let sites_up: BTreeSet<&Site> = nodes.values().filter(|node| node.up).map(|node| &node.site).collect();
     let known = || voters.iter().filter_map(|id| Some((id, nodes.get(id)?)));
@@ -129,7 +143,14 @@ fn cause(layout: &Layout, nodes: &BTreeMap<NodeId, Seen>) -> String {
     let gone = (gone > 0).then(|| format!("{} of the layout {} not in the cluster", counted(gone, "node"), verb(gone)));
     let relays: BTreeSet<&Site> = nodes.values().filter(|node| node.is_only_relay).map(|node| &node.site).collect();
     let relays = relays.into_iter().map(|site| format!("two sites reach each other only through {site}"));
-    let causes: Vec<_> = away.into_iter().chain(ailing.into_iter().map(describe)).chain(gone).chain(relays).collect();
+    let mut causes: Vec<_> =
+        away.into_iter().chain(ailing.into_iter().map(describe)).chain(gone).chain(relays).collect();
+    let broken = nodes.values().flat_map(|node| node.unreached.iter().map(|other| site_pair(&node.site, other)));
+    causes.extend(BTreeSet::from_iter(broken).iter().map(|[a, b]| format!("no full packets pass between {a} and {b}")));
+    let own = Sites::of(layout);
+    if counted_sites.iter().any(|sites| !sites.counts_like(&own)) {
+        causes.push("a change of sites is unfinished until `cobble layout apply` runs again".into());
+    }
     if causes.is_empty() { "some replicas share a site until their move ends".into() } else { listed(causes) }
 }
 
@@ -150,13 +171,14 @@ mod tests {
         let layout = Layout { placements: trios.iter().map(placement).collect(), ..Layout::default() };
         let record = |node: u8| {
             let site = ["lyon", "gent", "porto", "graz"][usize::from(node / 10)].into();
-            let mut seen = Seen { site, up: true, is_only_relay: false, problems: Problems::default() };
+            let mut seen =
+                Seen { site, up: true, is_only_relay: false, unreached: [].into(), problems: Problems::default() };
             change(node, &mut seen);
             (NodeId([node; 32]), seen)
         };
         let (nodes, here) = (BTreeMap::from([0, 10, 11, 20, 21, 30].map(record)), Site::from("lyon"));
         let is_cut_off = nodes.values().all(|node| !node.up || node.site == here);
-        verdict(Some(&layout), &nodes, is_cut_off.then_some(&here))
+        verdict(Some(&layout), &[], &nodes, is_cut_off.then_some(&here))
     }
 
     fn needed(found: &Verdict) -> Vec<&str> {
@@ -183,9 +205,9 @@ mod tests {
         let found = |away: &str, relay: &str| {
             let seen = |LayoutNode { id, site, .. }: LayoutNode| {
                 let (up, is_only_relay) = (*site.0 != *away, *site.0 == *relay);
-                (id, Seen { site, up, is_only_relay, problems: Problems::default() })
+                (id, Seen { site, up, is_only_relay, unreached: [].into(), problems: Problems::default() })
             };
-            verdict(Some(&layout), &nodes.clone().map(seen).into(), None)
+            verdict(Some(&layout), &[Sites::of(&layout)], &nodes.clone().map(seen).into(), None)
         };
         assert_eq!(found("", "").safety, Safety::Safe);
         assert_eq!(needed(&found("", "a")), ["a"]);
@@ -251,6 +273,24 @@ mod tests {
         assert_eq!(needed(&found), ["gent", "graz", "lyon", "porto"]);
     }
 
+    #[test]
+    fn a_lost_quorum_does_not_hide_blocks_at_risk() {
+        let found = assess_with(&[([0, 10, 20], None)], |node, seen| {
+            (seen.up, seen.problems.blocks_endangered) = (node != 10 && node != 20, u64::from(node == 0));
+        });
+        assert_eq!(found.safety, Safety::Unavailable);
+        assert!(found.summary.ends_with("at risk, too: 1 block has at most one reachable copy."));
+    }
+
+    #[test]
+    fn two_sites_that_exchange_no_full_packets_need_the_third() {
+        let found = assess_with(&[([0, 10, 20], None)], |node, seen| {
+            seen.unreached.extend((node / 10 == 1).then(|| Site::from("porto")));
+        });
+        assert_eq!(needed(&found), ["lyon"]);
+        assert!(found.summary.ends_with("no full packets pass between gent and porto."));
+    }
+
     fn with_porto(change: impl Fn(&mut Problems)) -> Verdict {
         assess_with(&[([0, 10, 20], None)], |node, seen| {
             if node == 20 {
@@ -270,6 +310,21 @@ mod tests {
         for found in changes.map(with_porto) {
             assert_eq!((found.safety, needed(&found)), (Safety::Exposed, vec!["gent", "lyon"]));
         }
+    }
+
+    #[test]
+    fn one_replica_among_many_that_lacks_blocks_and_takes_none_needs_its_partners() {
+        let mut trios = vec![([0, 10, 21], None); 8];
+        trios[0].0[2] = 20;
+        let found = |lacks: bool| {
+            assess_with(&trios, |node, seen| {
+                seen.problems.refuses_blocks = node == 20;
+                let holders = vec![NodeId([0; 32]), NodeId([10; 32])];
+                seen.problems.lacking.extend((lacks && node == 20).then_some((PartitionId(0), holders)));
+            })
+        };
+        assert_eq!(found(false).safety, Safety::Safe);
+        assert_eq!(needed(&found(true)), ["gent", "lyon"]);
     }
 
     #[test]

@@ -128,6 +128,11 @@ struct Notes {
 }
 
 impl Notes {
+    /// The claimed blocks that no audit has counted as missing.
+    fn unaudited(&self) -> impl Iterator<Item = (&BlockRef, &Instant)> {
+        self.claimed.iter().filter(|(block, _)| self.ledgers.get(&block.partition).is_none_or(|it| it.missing == 0))
+    }
+
     /// Since when the block has been missing, or `None` if it is claimed already.
     fn claim(&mut self, block: BlockRef) -> Option<Instant> {
         let since = self.ledgers.get(&block.partition).and_then(|it| it.short_since).unwrap_or_else(Instant::now);
@@ -307,8 +312,7 @@ impl Blocks {
             backlog.missing_bytes += ledger.missing_bytes.saturating_sub(ledger.unwanted.1);
             backlog.endangered += ledger.endangered.min(ledger.missed());
         }
-        for block in notes.claimed.keys().filter(|it| notes.ledgers.get(&it.partition).is_none_or(|it| it.missing == 0))
-        {
+        for (block, _) in notes.unaudited() {
             backlog.missing += 1;
             backlog.arriving += u64::from(notes.hinted.len() <= BEHIND);
             backlog.missing_bytes += u64::from(block.len);
@@ -323,11 +327,24 @@ impl Blocks {
         backlog
     }
 
-    /// No block has been missing here for longer, as far as this node has known since its start.
-    pub fn longest_lack(&self) -> Duration {
+    /// The blocks that wait for their third copy here, and for how long the oldest has, as far as this node has known since
+    /// its start. What a move has yet to bring is left out, since it still has its three old copies.
+    pub fn late_blocks(&self) -> (u64, Duration) {
+        let state = self.table.replica.state();
         let notes = self.backlog.notes.lock();
-        let since = notes.ledgers.values().filter_map(|it| it.short_since).chain(notes.claimed.values().copied());
-        since.min().map_or(Duration::ZERO, |since| since.elapsed())
+        let is_moving_in = |partition: PartitionId| {
+            let has_fewer = |it: &AuditState| !it.is_unchecked && it.holders.len() < 3;
+            state.placement(partition).is_some_and(|placement| match placement.old {
+                Some(old) => !old.contains(&state.id),
+                None => placement.has_leavers() && !notes.ledgers.get(&partition).is_some_and(has_fewer),
+            })
+        };
+        let audited =
+            notes.ledgers.iter().filter_map(|(&partition, it)| Some((partition, it.missed(), it.short_since?)));
+        let is_behind = notes.hinted.len() > BEHIND;
+        let hinted = notes.unaudited().map(|(block, &since)| (block.partition, u64::from(is_behind), since));
+        let late = audited.chain(hinted).filter(|&(partition, blocks, _)| blocks > 0 && !is_moving_in(partition));
+        late.fold((0, Duration::ZERO), |(sum, age), (_, blocks, since)| (sum + blocks, age.max(since.elapsed())))
     }
 
     /// See [`cobble_model::safety::Problems::lacking`].

@@ -47,7 +47,7 @@ impl Cluster {
     }
 
     /// The layout's sites, and any that may have taken their place.
-    pub(super) fn counted_sites(&self, layout: &Layout) -> Vec<Sites> {
+    pub fn counted_sites(&self, layout: &Layout) -> Vec<Sites> {
         proposed_in(self.announcements(PROPOSED_SITES, BaseVersion::of(layout))).chain([Sites::of(layout)]).collect()
     }
 

@@ -132,7 +132,7 @@ impl Cluster {
             }
             self.election(base.clone(), struck).decide(Some(step)).await?;
             let decided = self.layout().unwrap_or_default();
-            if decided.nodes == wanted.0 && decided.fail_together == wanted.1 {
+            if decided.version > base.version && decided.nodes == wanted.0 && decided.fail_together == wanted.1 {
                 return Ok(decided.version);
             }
             if decided.version > base.version {
@@ -197,7 +197,9 @@ impl Cluster {
             self.poll(wanted.iter().map(|node| node.id).filter(may_have_found).collect::<Vec<_>>(), &AskFoundBlocks)
         );
         geography.found_blocks = found.into_iter().filter(|(_, found)| !found.is_empty()).collect();
-        Ok(layout::plan_with(&geography, Some(base), wanted, self.partitions(), stored)?)
+        let plan = layout::plan_with(&geography, Some(base), wanted, self.partitions(), stored)?;
+        let was_interrupted = self.counted_sites(base).len() > 1 && rule("apply_ends_an_open_announcement");
+        Ok(if plan.is_empty() && was_interrupted { Plan::renewal(base) } else { plan })
     }
 
     pub(super) fn joined_nodes(&self) -> Vec<LayoutNode> {

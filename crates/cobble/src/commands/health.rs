@@ -162,6 +162,7 @@ fn node_row(node: &NodeStatus, status: &api::Status) -> [String; 7] {
     let relief = if node.partitions_with_stand_ins > 0 { "; others stand in" } else { "" };
     let absent = format!("out of reach{seen}{relief}");
     let state = match node {
+        _ if node.is_absent_leaver() => style("removed and out of reach: keep its disks").red(),
         NodeStatus { up: false, .. } if status.must_be_upgraded(node) => style("shut out until it is upgraded").red(),
         NodeStatus { up: false, .. } => style(&*absent).red(),
         NodeStatus { safe_to_stop: true, .. } => style("removed, and safe to stop").green(),

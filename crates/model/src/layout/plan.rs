@@ -56,6 +56,8 @@ pub struct Plan {
     pub resized: Vec<LayoutNode>,
     /// Whether other sites are now said to fail together.
     pub regroups_sites: bool,
+    /// Whether it makes a version although nothing changes.
+    pub renews: bool,
     pub transfers: Vec<Transfer>,
 }
 
@@ -112,7 +114,7 @@ pub fn plan_with(
     if usable < stored && usable < current.usable_capacity() {
         return Err(Refusal::TooLittleRoom { usable, stored });
     }
-    Ok(Plan { transfers: transfers(current, &layout), layout, added, removed, resized, regroups_sites })
+    Ok(Plan { transfers: transfers(current, &layout), layout, added, removed, resized, regroups_sites, renews: false })
 }
 
 /// Where each partition should be. A node that has changed its site counts as one that leaves and one that comes.
@@ -176,9 +178,18 @@ fn transfers(before: &Layout, after: &Layout) -> Vec<Transfer> {
 }
 
 impl Plan {
+    /// The same layout under the next version. Sites that were announced for that version then count no longer.
+    pub fn renewal(current: &Layout) -> Self {
+        Self { layout: current.next_version(), renews: true, ..Self::default() }
+    }
+
     /// Whether the layout in force is already the one that is wanted.
     pub fn is_empty(&self) -> bool {
-        self.added.is_empty() && self.removed.is_empty() && self.resized.is_empty() && !self.regroups_sites
+        self.added.is_empty()
+            && self.removed.is_empty()
+            && self.resized.is_empty()
+            && !self.regroups_sites
+            && !self.renews
     }
 
     /// A digest of what an operator agrees to. It leaves out the placements, which change while partitions move.

@@ -118,12 +118,15 @@ impl Table {
         let own = || state.own_partitions().map(|(partition, _)| partition);
         let held = own().filter_map(|partition| self.replica.tree(partition)).map(|tree| tree.root().count).sum();
         let figures = self.repair.backlog.0.lock();
-        let missing: u64 = own().filter_map(|partition| figures.missing.get(&partition)).sum();
+        let counts = || own().filter_map(|partition| figures.missing.get(&partition).copied());
+        let missing: u64 = counts().sum();
         let time_left =
             figures.began.filter(|&(_, before)| missing > 0 && figures.pulled > before).and_then(|(at, before)| {
                 let seconds = at.elapsed().as_secs_f64() * missing as f64 / (figures.pulled - before) as f64;
                 Duration::try_from_secs_f64(seconds).ok()
             });
+        // A comparison of counts overlooks overwrites, so it can be used up long before the partition has caught up.
+        let missing = counts().map(|count| count.max(1)).sum();
         let Figures { pulled, purged, scrubbed, .. } = *figures;
         EntryBacklog { held, missing, time_left, pulled, purged, scrubbed }
     }

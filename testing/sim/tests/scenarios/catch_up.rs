@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::{Error, Tuning};
-use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
@@ -138,7 +138,16 @@ fn nobody_pulls_old_entries_from_a_replica_that_takes_a_moment_to_resume() {
 
 #[test]
 fn the_backlog_shows_between_two_partitions_too() {
-    known_issue(Shows::Rarely, "it shows no backlog", || interrupt_a_catch_up(0));
+    cost_of_missing(10_000, 10_000, async |w| {
+        let c = w.cluster(w.replicas("k")[2]);
+        let before = c.entry_backlog().pulled;
+        w.net().choke(c.site(), Some(100_000));
+        while let done @ ..10_000 = c.entry_backlog().pulled - before {
+            let backlog = c.entry_backlog();
+            assert!(done < 2000 || (backlog.missing > 0 && c.recovering_partitions() > 0), "after {done}: {backlog:?}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    });
 }
 
 fn interrupt_a_catch_up(seconds_to_resume: u64) {

@@ -194,24 +194,22 @@ fn a_move_ends_although_more_blocks_are_lost_than_one_audit_names() {
 
 #[test]
 fn late_blocks_are_counted_while_another_site_moves_partitions() {
-    cobble_sim::known_issue(cobble_sim::Shows::Always, "the move hides them", || {
-        Setup { partitions: 16, ..Setup::default() }.run(async |w| {
-            let [gateway, behind] = [0, 2].map(|site| w.site(site)[0]);
-            let _no_copies = ["HoldBlock", "FetchBlock"].map(|name| {
-                let calls = cobble_sim::Calls::named(name);
-                w.net().lose(if name == "HoldBlock" { calls.to(behind) } else { calls })
-            });
-            w.crash(behind);
-            store(w, gateway, "k", noise(w, 40, SMALL)).await;
-            w.restart(behind).await;
-            w.until("its blocks are late", async || w.cluster(behind).late_copies().1 == 40).await;
-            let newcomer = w.add_node(0).await;
-            w.until("it is ready", async || w.is_ready(newcomer)).await;
-            w.wait(10).await;
-            w.apply_layout(gateway).await.unwrap();
-            w.wait(10).await;
-            assert!((1..16).contains(&w.layout().moving_partitions()));
-            assert!(w.cluster(behind).late_copies().1 > 0, "the move hides them");
-        })
-    });
+    Setup { partitions: 16, ..Setup::default() }.run(async |w| {
+        let [gateway, behind] = [0, 2].map(|site| w.site(site)[0]);
+        let _no_copies = ["HoldBlock", "FetchBlock"].map(|name| {
+            let calls = cobble_sim::Calls::named(name);
+            w.net().lose(if name == "HoldBlock" { calls.to(behind) } else { calls })
+        });
+        w.crash(behind);
+        store(w, gateway, "k", noise(w, 40, SMALL)).await;
+        w.restart(behind).await;
+        w.until("its blocks are late", async || w.cluster(behind).late_copies().1 == 40).await;
+        let newcomer = w.add_node(0).await;
+        w.until("it is ready", async || w.is_ready(newcomer)).await;
+        w.wait(10).await;
+        w.apply_layout(gateway).await.unwrap();
+        w.wait(10).await;
+        assert!((1..16).contains(&w.layout().moving_partitions()));
+        assert_eq!(w.cluster(behind).late_copies().1, 40, "the move hides them");
+    })
 }

@@ -5,7 +5,7 @@ use std::{
     collections::BTreeMap,
 };
 
-use cobble_model::safety::{Seen, assess};
+use cobble_cluster::Depth;
 use cobble_sim::{Calls, Failure, needs_rule};
 use futures::future::{join, join_all};
 
@@ -42,15 +42,6 @@ async fn upload(w: &World, node: NodeId, key: &str) -> Result<(), Failure> {
     draft.commit().await
 }
 
-fn survey(w: &World) -> BTreeMap<NodeId, Seen> {
-    let seen = |node| {
-        let up = w.is_running(node);
-        let problems = if up { w.cluster(node).problems() } else { Default::default() };
-        (node, Seen { site: w.site_of(node), up, is_only_relay: false, problems })
-    };
-    w.nodes().into_iter().map(seen).collect()
-}
-
 /// Returns whether a site was lost although something was wrong already.
 async fn lose_a_site_if_told_so(w: &World) -> bool {
     let mut objects = Vec::new();
@@ -74,8 +65,8 @@ async fn lose_a_site_if_told_so(w: &World) -> bool {
     if !w.nodes().into_iter().any(|node| w.is_running(node) && w.cluster(node).layout().is_some()) {
         return false;
     }
-    let nodes = survey(w);
-    let needed = assess(&w.layout(), &nodes).needed;
+    let nodes = w.survey();
+    let needed = w.needed_sites();
     let spare: Vec<_> = (0..w.setup().sites).filter(|&site| !needed.contains(&w.site_name(site))).collect();
     if spare.is_empty() {
         return false;
@@ -147,7 +138,7 @@ async fn harm_one_site_after_another(w: &World) -> usize {
             }
             // A failed upload may leave a reference to a block that nobody has, which looks like a loss until it is released.
             let gives_up = w.elapsed() + Duration::from_secs(60);
-            let is_needed = || assess(&w.layout(), &survey(w)).needed.contains(&w.site_name(site));
+            let is_needed = || w.needed_sites().contains(&w.site_name(site));
             w.until("the site can be lost", async || !is_needed() || w.elapsed() > gives_up).await;
             if is_needed() {
                 break;
@@ -208,7 +199,7 @@ fn a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery() {
             w.restart(c).await;
             w.until("the object is named", async || w.cluster(c).lost_objects() == [w.key("k")].into()).await;
             w.until("the recovery ends", async || w.cluster(c).recovering_partitions() == 0).await;
-            assert!(!assess(&w.layout(), &survey(w)).needed.is_empty());
+            assert!(!w.needed_sites().is_empty());
 
             delete(w, a, "k").await.unwrap();
             w.until("it is no longer named", async || w.cluster(c).lost_objects().is_empty()).await;
@@ -221,7 +212,7 @@ fn beside_a_stand_in_and_a_replica_that_is_behind_the_third_site_is_needed() {
     needs_rule("replica_beside_a_stand_in_doubts_its_blocks", || {
         Setup { partitions: 1, ..stand_ins::prompt(3) }.run(async |w| {
             let [dead, behind, last] = w.replicas("k");
-            let is_needed = || assess(&w.layout(), &survey(w)).needed.contains(&w.site_of(last));
+            let is_needed = || w.needed_sites().contains(&w.site_of(last));
             w.crash(behind);
             let stored = store(w, last, "k", noise(w, 5, SMALL)).await;
             w.wait(20).await;
@@ -238,4 +229,81 @@ fn beside_a_stand_in_and_a_replica_that_is_behind_the_third_site_is_needed() {
             stored.assert_readable(w, behind).await;
         })
     });
+}
+
+#[test]
+fn the_partners_of_one_dead_data_disk_among_many_are_needed_to_claim_its_blocks_again() {
+    Setup { nodes_per_site: 5, partitions: 16, ..Setup::default() }.run(async |w| {
+        let object = store(w, w.nodes()[0], "k", noise(w, 1, SMALL)).await;
+        w.recover().await;
+        let [dead, a, b] = w.layout().placement(object.blocks[0].partition).unwrap().replicas;
+        w.disk(dead).fail_block_reads();
+        w.wait(60).await;
+        assert_eq!(w.needed_sites(), [w.site_of(a), w.site_of(b)].into());
+        w.disk(dead).mend();
+        w.until("any site can be lost", async || w.needed_sites().is_empty()).await;
+    })
+}
+
+#[test]
+fn a_survey_finds_a_path_between_two_other_sites_that_passes_no_full_packets() {
+    Setup::default().run(async |w| {
+        let [asker, a, b] = w.replicas("k");
+        let unreached = async || {
+            let survey = w.on(asker, |cluster| async move {
+                cluster.survey(Depth::Brief).await;
+                Ok::<_, Failure>(cluster.weak_paths().unreached)
+            });
+            survey.await.unwrap()
+        };
+        w.wait(10).await;
+        let narrow = w.net().hold(Calls::named("Echo").from(a).to(b));
+        assert_eq!(unreached().await, [(w.site_of(a), [w.site_of(b)].into())].into());
+        drop(narrow);
+        assert!(unreached().await.is_empty());
+    })
+}
+
+#[test]
+fn a_site_that_an_interrupted_apply_announced_counts_until_the_next_apply() {
+    needs_rule("apply_ends_an_open_announcement", || {
+        Setup::default().run(async |w| {
+            let (operator, newcomer) = (w.nodes()[0], w.add_node(3).await);
+            w.wait(20).await;
+            let announcing = w.on(operator, |cluster| async move { cluster.apply_layout(None).await });
+            while w.cluster(w.site(1)[0]).counted_sites(&w.layout()).len() == 1 {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            w.crash(operator);
+            drop(announcing);
+            w.crash(newcomer);
+            w.restart(operator).await;
+            w.wait(60).await;
+            assert_eq!(w.layout().version, 1);
+            assert!(!w.needed_sites().is_empty());
+
+            let remove = cobble_cluster::Staged::Remove;
+            w.on(operator, move |cluster| async move { cluster.stage(newcomer, remove).await }).await.unwrap();
+            w.apply_layout(operator).await.unwrap();
+            w.wait(20).await;
+            assert_eq!(w.needed_sites(), [].into());
+            w.crash(operator);
+            w.wait(30).await;
+            w.as_member(w.site(1)[0], |objects| async move { objects.create_account("bob").await }).await.unwrap();
+        })
+    });
+}
+
+#[test]
+fn old_blocks_are_at_risk_beside_a_stand_in_once_a_second_replica_is_away() {
+    Setup { partitions: 1, ..stand_ins::prompt(3) }.run(async |w| {
+        let [dead, away, last] = w.replicas("k");
+        let at_risk = || cobble_model::safety::assess(&w.layout(), &[], &w.survey()).with_one_holder;
+        store(w, last, "k", noise(w, 5, SMALL)).await.settles(w).await;
+        w.crash(dead);
+        stand_ins::is_relieved(w, dead).await;
+        assert_eq!(at_risk(), 0);
+        w.crash(away);
+        assert_eq!(at_risk(), 1);
+    })
 }
