@@ -349,3 +349,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-654-655-656-657-browsers-and-slow-clocks.md](bug-654-655-656-657-browsers-and-slow-clocks.md): four side effects of earlier fixes, in browsers and behind proxies
 - [advisories.md](advisories.md): the locked libraries against published advisories
 - [bug-660-old-tombstones.md](bug-660-old-tombstones.md): a returning node brought failed deletions back
+- [bug-409-416-many-rules-and-a-capital-m.md](bug-409-416-many-rules-and-a-capital-m.md): rules on many buckets waited for a day, and `1M` was a month

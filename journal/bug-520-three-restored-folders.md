@@ -30,4 +30,14 @@ The suspicion is kept in `meta/may-be-backup` until no partition waits. Otherwis
 **Cost.** Three folders that go to new machines at once need a command, and two that move within theirs no longer do. Each start and stop syncs a few small files, one of them outside the node's folder.
 Release 0.4 keeps no note, so none vouches before the switch.
 
+**What a second model found in the fix,** on real nodes:
+
+| Bug | How it showed | Fix | Test |
+|---|---|---|---|
+| 600 | Two backups that 0.4 had started on vouched for themselves after the upgrade, and lost writes | A record that 0.4 wrote is suspect, until no partition waits | `test_upgraded_backups.py` |
+| 601 | After `chown -R` on running nodes, the next power cut needed an operator | A running node notes each second what its anchor has become. A cut within that second, or before two more commits, still needs one | `test_new_owners.py` |
+| 25 | Before the switch, a stop exposed no earlier snapshot | The stop's turn is always noted, and only its end is left out | `test_snapshots_amid_an_upgrade.py` |
+
+Bug 575's first case, in which three folders are moved after a crash, cannot be told from three restores. It stays marked.
+
 **What it cannot see.** A run that could not reach the note, as on another machine, followed by a restore of the backup from just before that run. On ZFS, a backup from the last 5 s before a power cut. Either loses a write only if a second replica is restored too, and no node remembers more.

@@ -9,8 +9,10 @@ A model found it on real nodes of 3420cf1.
 **The fix** (`disk/src/mounts.rs`). A folder that is seen mounted gets an empty file, `was-mounted`. A copy that is taken off the disk has it, and what lay beneath from before has not. That one rule replaces two guesses, the label for blocks and the lineage for `meta/`.
 Asking whether the folder is a fresh copy would not do, since the old one may be a copy too.
 
+A second model then laid the old folder on a mounted partition, where it had a token too. So the token now holds the note, and counts only if the two are equal (`test_folders_beneath_two_mounts.py`).
+
 A bind mount of an absent disk's bare folder is still a mount point. So the note also says whether the mount had a device of its own.
 
 **Tests.** `tests/faults/test_folders_beneath_mounts.py`, and the last two of `tests/faults/test_mounts.py`.
 
-**Cost.** One empty file on each disk.
+**Cost.** One small file on each disk.

@@ -25,6 +25,7 @@ class Sighting:
     versions: list
     whole: bool = False  # It names all of them, and otherwise only one.
     current: bool = False  # It names the newest, or names none since the key has no object.
+    null_may_have_moved: bool = False  # It may have been replaced between two pages.
 
 
 @dataclass
@@ -81,6 +82,8 @@ def _sightings(request):
 
 class Key:
     """An object's version is named by its ETag, since a write that failed was told no id. A marker is named by its id."""
+
+    meets_release_0_4 = False  # It misses a null version that is replaced between two pages.
 
     def __init__(self, own, sightings):
         self.own, self.sightings = own, sightings
@@ -158,10 +161,11 @@ class Key:
                     view(request, "GET", self.ids[name], etag=name, digest=digest, size=maker.size if size is None else size)
                     shown.add(self.ids[name])
             if sighting.whole:
-                # In an upgrade, a node of 0.4 misses a null version that is replaced between two pages.
-                is_split = self.own[0].key in request.split
-                is_split &= any(write.start < request.end and write.latest > request.start for write in nameless)
-                for version in {*self.ids.values()} - shown - ({NULL} if is_split else set()):
+                sighting.null_may_have_moved = self.own[0].key in request.split and any(
+                    write.start < request.end and write.latest > request.start for write in nameless
+                )
+                is_excused = sighting.null_may_have_moved and self.meets_release_0_4
+                for version in {*self.ids.values()} - shown - ({NULL} if is_excused else set()):
                     view(request, "GET", version, etag=ABSENT)
 
         for name, life in self.lives.items():
@@ -183,7 +187,7 @@ class Key:
             request = sighting.request
             names = [version if etag == MARKER else etag for version, etag, _ in sighting.versions]
             # A null version that is replaced between two pages is shown late. A marker without an id has no name.
-            is_split = self.own[0].key in request.split
+            is_split = sighting.null_may_have_moved
             placed = (name for name in names if name != NULL and not (is_split and self.ids.get(name) == NULL))
             for new, old in itertools.pairwise(placed):
                 older[new].setdefault(old, request)

@@ -4,7 +4,7 @@ import time
 
 from absences import id_of, kill_and_await_stand_ins, row_of
 from data_disks import BadDisk
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from steps import FOUR_SITES, kill
 
 
@@ -33,7 +33,6 @@ def test_a_stand_in_copies_blocks_that_have_one_copy_left(new_cluster, control):
 
 
 @slow
-@known_issue(416, "no stand-ins")
 @with_control
 def test_a_delay_with_a_capital_m_is_not_taken_for_months(new_cluster, control):
     """`stand_in_after` is "1M", or in the control "1m". A node that refuses to start with it is right too."""

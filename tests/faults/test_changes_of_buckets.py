@@ -71,8 +71,6 @@ def test_a_bucket_that_never_held_an_object_is_not_called_not_empty(new_cluster,
     assert set(answers) == {204}, dict(answers)
 
 
-@slow
-@known_issue(409, "nothing has expired")
 @with_control
 def test_rules_that_are_put_on_many_buckets_at_once_are_applied(new_cluster, control):
     """A tool that manages ten buckets sends its requests side by side. The control sends them one by one."""

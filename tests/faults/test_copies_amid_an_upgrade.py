@@ -3,17 +3,30 @@
 import os
 
 import pytest
-from harness import eventually, slow, with_control
+from harness import eventually, known_issue, slow, with_control
 from losses import move_folder
 from steps import EVENLY_APART, add_setting, kill
 
 
+pytestmark = pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no release")
+
+
+@slow
+@known_issue(575, "it waits for an operator")
+@with_control
+def test_three_folders_that_are_moved_after_a_crash_need_no_command(new_cluster, monkeypatch, control):
+    check_three_copies(new_cluster, monkeypatch, control, are_moved=True)
+
+
 @slow
 @with_control
-@pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 def test_three_copies_need_no_command_amid_an_upgrade(new_cluster, monkeypatch, control):
     """A power cut on ZFS is to the last release what a move is, and to this one what `doubt_every_start` is.
     In the control no node is upgraded yet. It is a race, so the power fails often."""
+    check_three_copies(new_cluster, monkeypatch, control, are_moved=control)
+
+
+def check_three_copies(new_cluster, monkeypatch, control, are_moved):
     new, old = os.environ["COBBLE"], os.environ["COBBLE_PREVIOUS"]
     monkeypatch.setenv("COBBLE", old)
     cluster = new_cluster(delays_ms=EVENLY_APART)
@@ -26,13 +39,13 @@ def test_three_copies_need_no_command_amid_an_upgrade(new_cluster, monkeypatch, 
 
     for node in cluster.nodes[1:]:
         node.stop()
-        if not control:
+        if not are_moved:
             add_setting(node, "doubt_every_start = true")
         start(node)
         assert eventually(cluster.is_whole, 60)
     for _ in range(6):
         kill(*cluster.nodes)
-        for node in cluster.nodes if control else [lyon]:
+        for node in cluster.nodes if are_moved else [lyon]:
             move_folder(node)
         for node in cluster.nodes:
             start(node)

@@ -68,7 +68,7 @@ impl Origin {
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 /// Delays that trade promptness against work. No answer's correctness depends on any of them.
-#[serde_with::apply(Duration => #[serde(with = "humantime_serde")])]
+#[serde_with::apply(Duration => #[serde(deserialize_with = "crate::delays::deserialize")])]
 #[derive(Clone, Debug, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {

@@ -7,9 +7,12 @@
 //! Invariant: a note says that a run has ended only until the next one begins.
 
 use std::{
+    convert::Infallible,
     env, fs,
     io::ErrorKind,
     path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -23,10 +26,14 @@ use crate::{
     lineage::{self, FileIdentity, LineageRecord, fingerprint},
 };
 
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
 #[derive(Serialize, Deserialize)]
 struct Note {
     lineage: u64,
     turn: u64,
+    /// The lineage's anchor, if it was touched under the running node. No stopped node's files were put back then.
+    touched: Option<FileIdentity>,
     end: Option<End>,
 }
 
@@ -76,11 +83,14 @@ impl LastRun {
             lineage::end(&last.meta).with_context(|| format!("cannot write to {}", last.meta.display()))?;
             return Ok(last);
         }
+        let touched = record.touched_anchor(&last.meta);
+        let was_running = touched.is_some() && found.iter().any(|(_, note)| note.touched == touched);
         let ended_with = found.into_iter().find_map(|(file, note)| {
             let end = note.end.filter(|_| (note.lineage, note.turn) == (record.lineage, record.turn))?;
             fingerprint(&anchor_of(file)).is_ok_and(|anchor| anchor == end.anchor).then_some(end.rows)
         });
-        (last.is_in_place, last.ended_with) = (record.is_in_place(&last.meta).unwrap_or(false), ended_with);
+        (last.is_in_place, last.ended_with) =
+            (was_running || record.is_in_place(&last.meta).unwrap_or(false), ended_with);
         Ok(last)
     }
 
@@ -92,15 +102,51 @@ impl LastRun {
     }
 
     /// Call it before the node answers anybody.
-    pub fn note_start(&self, lineage: u64) {
+    pub fn note_start(self, lineage: u64) -> Arc<Run> {
         let record = lineage::recorded(&self.meta).ok().flatten().filter(|record| record.lineage == lineage);
-        self.write(lineage, record.map_or(0, |record| record.turn), None);
+        let run = Run { meta: self.meta, notes: self.notes, record };
+        run.write(lineage, run.record.as_ref().map_or(0, |record| record.turn), None);
+        Arc::new(run)
+    }
+}
+
+/// Keeps the notes of this run.
+pub struct Run {
+    meta: PathBuf,
+    notes: Vec<PathBuf>,
+    /// As the start has written it.
+    record: Option<LineageRecord>,
+}
+
+impl Run {
+    fn touched(&self) -> Option<FileIdentity> {
+        self.record.as_ref()?.touched_anchor(&self.meta)
     }
 
-    /// Call it once the node answers nobody, and the lineage has its new anchor.
-    pub fn note_stop(&self, rows: &RocksStore) {
-        if let Ok(Some(record)) = lineage::recorded(&self.meta) {
-            self.write(record.lineage, record.turn, Some(rows.progress()));
+    pub async fn follow_anchor(self: Arc<Self>) -> Infallible {
+        let mut noted = None;
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let run = self.clone();
+            let look = move || {
+                let now = run.touched();
+                if now != noted {
+                    run.note(None);
+                }
+                now
+            };
+            noted = tokio::task::spawn_blocking(look).await.unwrap_or(noted);
+        }
+    }
+
+    /// Call it with the rows' [progress](RocksStore::progress) only once the node answers nobody.
+    pub fn note(&self, ended_with: Option<(u64, u64)>) {
+        let is_ours = |record: &LineageRecord| {
+            record.is_in_place(&self.meta).unwrap_or(false)
+                || self.touched().is_some_and(|it| record.touched_anchor(&self.meta) == Some(it))
+        };
+        if let Some(record) = lineage::read(&self.meta).ok().flatten().filter(is_ours) {
+            self.write(record.lineage, record.turn, ended_with);
         }
     }
 
@@ -111,7 +157,7 @@ impl LastRun {
                 fs::remove_file(&anchor)
                     .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
                 let end = ended_with.map(|rows| lineage::make_anchor(&anchor).map(|anchor| End { rows, anchor }));
-                write_checked(file, &Note { lineage, turn, end: end.transpose()? })
+                write_checked(file, &Note { lineage, turn, touched: self.touched(), end: end.transpose()? })
             };
             if let Err(error) = write() {
                 // A node on a full disk must start, and the earlier note could make it a copy at each start.

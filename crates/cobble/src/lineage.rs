@@ -51,6 +51,11 @@ impl LineageRecord {
         Ok(anchor.try_exists()? && fingerprint(&anchor)? == self.fingerprint)
     }
 
+    /// What the anchor has become, if it is the same file and has been touched, as by `chown`.
+    pub fn touched_anchor(&self, meta: &Path) -> Option<FileIdentity> {
+        fingerprint(&meta.join(&self.anchor)).ok().filter(|now| now.0 == self.fingerprint.0 && *now != self.fingerprint)
+    }
+
     pub fn is_rolled_back(&self, generation: Option<&str>) -> bool {
         generation.zip(self.generation.as_deref()).is_some_and(|(now, then)| now != then)
     }
@@ -125,11 +130,13 @@ pub async fn at_start(
     let (lineage, turn) = kept.as_ref().map_or_else(|| (rand::random(), 0), |record| (record.lineage, record.turn));
     if kept.is_none() {
         if_copied.await?;
-        let flag = || File::create(meta.join(MAY_BE_BACKUP)).and_then(|_| File::open(meta)?.sync_all());
-        // Without a new record, the next start comes here again.
-        if !is_vouched_for && flag().is_err() {
-            return Ok(Start { lineage, may_be_backup: true });
-        }
+    }
+    // Release 0.4 gives a backup a lineage of its own, and notes no suspicion.
+    let is_suspect = if kept.is_some() { turn == 0 } else { !is_vouched_for };
+    let flag = || File::create(meta.join(MAY_BE_BACKUP)).and_then(|_| File::open(meta)?.sync_all());
+    // Without a new record, the next start comes here again.
+    if is_suspect && flag().is_err() {
+        return Ok(Start { lineage, may_be_backup: true });
     }
     renew(meta, lineage, turn + 1, generation);
     Ok(Start { lineage, may_be_backup: may_be_backup(meta) })

@@ -109,7 +109,7 @@ impl Serve {
             () = stop.clone() => return Ok(()),
         };
         meta_disk::note(folder);
-        last_run.note_start(lineage);
+        let run = last_run.note_start(lineage);
         if let Err(error) = generation.clone().watch() {
             tracing::debug!("cannot hear of snapshots: {error}");
         }
@@ -175,6 +175,7 @@ impl Serve {
             wrong = cluster.until_wrong_partitions() => outcome = Err(wrong.into()),
             // Closing the store would write its index into the other folder.
             () = meta_disk::until_displaced(machine.rows()) => return Restart::Displaced.carry_out(),
+            never = run.clone().follow_anchor() => match never {},
             error = rot::watch(&machine) => outcome = Err(error),
             () = s3.serve(s3_port, arrivals, stop.clone()) => {}
             () = stop.then(|()| tokio::time::sleep(DRAIN_TIME)) => {
@@ -187,10 +188,8 @@ impl Serve {
             lineage::clear_suspicion(&meta);
         }
         lineage::at_stop(&meta);
-        // Until the switch, release 0.4 may run next, and would leave the note standing.
-        if cluster.format() >= Format::RELEASE_0_5 {
-            last_run.note_stop(machine.rows());
-        }
+        // Until the switch, release 0.4 may run next, and would leave the note of an end standing.
+        run.note((cluster.format() >= Format::RELEASE_0_5).then(|| machine.rows().progress()));
         tracing::info!("stopped");
         outcome
     }

@@ -50,7 +50,7 @@ pub struct Settings {
     /// off since only they can name an address, and each of its looks costs 51 kB between sites. Set it in any cluster
     /// that nobody watches. See `journal/operating.md`.
     pub webhook: Option<String>,
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, deserialize_with = "cobble_cluster::delays::deserialize")]
     pub webhook_delay: Option<Duration>,
     pub threads: Option<NonZeroUsize>,
     #[serde(default)]

@@ -3,8 +3,8 @@
 //! Both show an empty folder. So for each folder of data that lies on a file system of its own, a **note** in the node's
 //! folder names the mount point. A new disk is mounted there too, and an absent one is not.
 //!
-//! The folder on the disk gets a **token**, an empty file. Data that is copied off the disk takes that along, and may be
-//! used without the mount. What lay beneath the mount point from before has none.
+//! The folder on the disk gets a **token**, a copy of the note. Data that is copied off the disk takes that along, and may be
+//! used without the mount. What lay beneath the mount point from before has none, or another.
 
 use std::{
     ffi::OsString,
@@ -44,6 +44,10 @@ impl MountNote {
         self.folder.join("was-mounted")
     }
 
+    fn has_token(&self) -> bool {
+        fs::read(self.token()).is_ok_and(|token| fs::read(&self.file).is_ok_and(|note| note == token))
+    }
+
     /// The mount point, and whether it had a device of its own.
     fn noted(&self) -> io::Result<Option<(PathBuf, bool)>> {
         let note = match fs::read(&self.file) {
@@ -74,7 +78,7 @@ impl MountNote {
         let is_absent = |(noted, had_device): &(PathBuf, bool)| {
             self.folder.starts_with(noted) && (!now.starts_with(noted) || *had_device && !self.has_own_device(now))
         };
-        match self.noted()?.filter(|noted| is_absent(noted) && !self.token().exists()) {
+        match self.noted()?.filter(|noted| is_absent(noted) && !self.has_token()) {
             None => Ok(()),
             Some((noted, _)) => Err(io::Error::new(
                 NOT_MOUNTED,
@@ -106,7 +110,7 @@ impl MountNote {
             file.sync_all()?;
             File::open(&self.node_folder)?.sync_all()?;
         }
-        if self.token().exists() { Ok(()) } else { File::create(self.token()).map(drop) }
+        if self.has_token() { Ok(()) } else { fs::write(self.token(), fs::read(&self.file)?) }
     }
 
     pub fn forget(&self) {

@@ -235,7 +235,7 @@ fn exposed_secrets(folder: &Folder) -> impl Iterator<Item = Finding> {
 #[derive(clap::Args)]
 pub struct Wait {
     /// Give up after this long, such as 10m
-    #[arg(long, value_parser = humantime::parse_duration)]
+    #[arg(long, value_parser = cobble_cluster::delays::parse)]
     timeout: Option<Duration>,
     /// Succeed although nodes are out of reach, once all the others have caught up
     #[arg(long)]

@@ -41,7 +41,7 @@ pub(super) struct Links {
     #[arg(long, conflicts_with = "name")]
     dry_run: bool,
     /// How long a link works, up to 90d
-    #[arg(long, value_name = "TIME", default_value = "14d", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "14d", value_parser = cobble_cluster::delays::parse)]
     expires_in: Duration,
     #[command(flatten)]
     output: Output,

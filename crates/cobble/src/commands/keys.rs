@@ -39,7 +39,7 @@ enum KeyAction {
         #[arg(long)]
         account: Option<String>,
         /// End it after this long, such as 12h or 90d
-        #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long, value_name = "TIME", value_parser = cobble_cluster::delays::parse)]
         expires_in: Option<Duration>,
         #[command(flatten)]
         scope: Scope,
@@ -67,7 +67,7 @@ enum KeyAction {
     Expire {
         access_key_id: String,
         /// How long from now, such as 12h or 90d
-        #[arg(long = "in", value_name = "TIME", value_parser = humantime::parse_duration)]
+        #[arg(long = "in", value_name = "TIME", value_parser = cobble_cluster::delays::parse)]
         #[arg(required_unless_present = "never")]
         after: Option<Duration>,
         /// Let it work for good
@@ -106,7 +106,7 @@ struct Rotate {
     #[arg(long, group = "which")]
     all: bool,
     /// How long the old secrets go on working. They cannot change keys or buckets' settings meanwhile
-    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "0s", value_parser = cobble_cluster::delays::parse)]
     overlap: Duration,
     #[command(flatten)]
     output: Output,

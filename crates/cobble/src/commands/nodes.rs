@@ -17,7 +17,7 @@ pub struct Invite {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     uses: u32,
     /// How long it works, such as 30m or 7d
-    #[arg(long, default_value = "24h", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "24h", value_parser = cobble_cluster::delays::parse)]
     valid_for: Duration,
 }
 

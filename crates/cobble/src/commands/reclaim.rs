@@ -25,7 +25,7 @@ enum ReclaimAction {
         #[arg(required = true)]
         stolen: Vec<String>,
         /// Undo the invitations and expulsions that they made within this time, such as 3d
-        #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "30d", value_parser = cobble_cluster::delays::parse)]
         since: Duration,
     },
     /// Make this node trust the nodes of a trust list, and no others

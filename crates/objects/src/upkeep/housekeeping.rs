@@ -43,13 +43,14 @@ const MAX_LONG_PASSES: usize = 32;
 
 pub(crate) struct Passes {
     prompt: Arc<Semaphore>,
+    waiting: Mutex<BTreeSet<BucketId>>,
     /// A bucket is here twice if its rules have changed during its pass.
     long: Mutex<Vec<BucketId>>,
 }
 
 impl Default for Passes {
     fn default() -> Self {
-        Self { prompt: Arc::new(Semaphore::new(PROMPT_PASSES)), long: Mutex::default() }
+        Self { prompt: Arc::new(Semaphore::new(PROMPT_PASSES)), waiting: Mutex::default(), long: Mutex::default() }
     }
 }
 
@@ -112,8 +113,14 @@ impl Objects {
 
     /// Applies new lifecycle rules in the background, without waiting for the bucket's hour.
     pub fn tidy_soon(self: &Arc<Self>, bucket: Arc<Bucket>) {
-        if let Ok(turn) = self.passes.prompt.clone().try_acquire_owned() {
-            self.begin_pass(bucket, turn);
+        // A pass reads the rules as it begins, so one that waits will do for all changes.
+        if self.passes.waiting.lock().insert(bucket.id) {
+            let objects = self.clone();
+            self.cluster.spawn(async move {
+                let turn = objects.passes.prompt.clone().acquire_owned().await;
+                objects.passes.waiting.lock().remove(&bucket.id);
+                objects.begin_pass(bucket, turn);
+            });
         }
     }
 

@@ -1,0 +1,35 @@
+"""Backups that the last release has begun to run on are still backups after the upgrade."""
+
+import os
+import shutil
+
+import pytest
+from harness import Node, each, eventually, need, with_control
+
+
+@with_control
+@pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
+def test_an_upgrade_does_not_vouch_for_backups_that_were_waiting(new_cluster, monkeypatch, control):
+    """porto misses the uploads. In the control the restored folders are first started by this release."""
+    new = os.environ["COBBLE"]
+    monkeypatch.setenv("COBBLE", os.environ["COBBLE_PREVIOUS"])
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    each(Node.stop, cluster.nodes)
+    backups = {node: shutil.copytree(node.dir / "meta", cluster.root / node.zone) for node in (lyon, gent)}
+    each(Node.start, backups)
+    need(eventually(lambda: lyon.s3("PUT", "/photos/probe").status == 200, 60), "two sites to serve")
+    newer = lyon.store("newer", 20, 1000)
+    each(Node.stop, backups)
+    for node, backup in backups.items():
+        node.wipe("meta")
+        backup.rename(node.dir / "meta")
+    if not control:
+        each(Node.start, backups)
+        are_waiting = lambda: all("was copied" in node.log.read_text() and node.status() for node in backups)
+        need(eventually(are_waiting, 60), "both to start as copies")
+        each(Node.stop, backups)
+    monkeypatch.setenv("COBBLE", new)
+    each(Node.start, cluster.nodes)
+    are_lost = eventually(lambda: 404 in porto.wrong_reads(newer), 20)
+    assert not are_lost, f"acknowledged objects read as absent: {porto.wrong_reads(newer)}. {porto.headline()}"
