@@ -323,6 +323,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-316-563-leavers-blocks.md](bug-316-563-leavers-blocks.md): a removed node erased the last copies of blocks
 - [bug-333-347-659-what-status-calls-safe.md](bug-333-347-659-what-status-calls-safe.md): `status` spared sites and nodes that were needed
 - [bug-170-210-figures-that-showed-nothing.md](bug-170-210-figures-that-showed-nothing.md): late blocks and a backlog of entries vanished from `status`
+- [bug-680-two-copies-beside-a-stand-in.md](bug-680-two-copies-beside-a-stand-in.md): open: blocks that a stand-in does without are not counted as late
 - [bug-332-507-safety-beside-stand-ins.md](bug-332-507-safety-beside-stand-ins.md): `status` could spare a site that had the last copy of blocks
 - [bug-348-403-404-versions-of-the-layout.md](bug-348-403-404-versions-of-the-layout.md): changes of the layout took quorums away, filled stand-ins, or differed from what was shown
 - [bug-417-506-509-returns.md](bug-417-506-509-returns.md): a node's return was worse than its absence

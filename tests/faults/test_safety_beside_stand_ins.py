@@ -4,7 +4,7 @@ import os
 import time
 
 from absences import await_stand_ins, row_of
-from harness import each, eventually, need, slow, with_control
+from harness import each, eventually, known_issue, need, slow, with_control
 from layouts import await_absence
 from steps import add_setting, answered, done, kill
 
@@ -72,3 +72,15 @@ def test_a_site_that_status_can_spare_beside_a_stand_in_has_no_last_copy(new_clu
     time.sleep(5)
     eventually(lambda: not gent.wrong_reads(photos), 30)
     assert not (wrong := gent.wrong_reads(photos)), f"reads of 40 photos get {wrong}, after: {headline}"
+
+
+@slow
+@known_issue(680, "nothing is counted")
+def test_blocks_that_a_stand_in_does_without_count_as_having_two_copies(new_cluster):
+    cluster = new_cluster(zones=("lyon", "gent", "porto", "porto"), tuning=QUICK_STAND_INS)
+    lyon, *_, dead = cluster.nodes
+    lyon.store("photo", 40, 50_000)
+    kill(dead)
+    await_stand_ins(dead, lyon)
+    time.sleep(5)
+    assert eventually(lambda: (lyon.status().get("late_copies") or {}).get("blocks"), 30), "nothing is counted"
