@@ -52,7 +52,7 @@ enum Order {
 fn kind_of<'a>(route: &'a str, body: &Value) -> Option<(&'a str, Log, Order)> {
     use Order::{LogFirst, Urgent};
     Some(match route.trim_start_matches("/v1/") {
-        "catch-up" | "rejoin" | "trust-list/draft" => return None,
+        "catch-up" | "trust-list/draft" => return None,
         "layout/accept-loss" if body["confirm"] == false => return None,
         "accounts" => ("create account", Log::Accounts, LogFirst),
         "member-invitations" => ("invite member", Log::Accounts, LogFirst),
@@ -82,6 +82,7 @@ fn kind_of<'a>(route: &'a str, body: &Value) -> Option<(&'a str, Log, Order)> {
         "disks/drain" => ("drain disk", Log::Main, Urgent),
         "certificates/renew" => ("renew certificate", Log::Main, Urgent),
         "invitations" => ("invite", Log::Main, Urgent),
+        "rejoin" => ("rejoin cluster", Log::Main, Urgent),
         "nodes/{id}/remove" => ("remove node", Log::Main, Urgent),
         "nodes/{id}/restore" => ("restore node", Log::Main, Urgent),
         "nodes/{id}/expel" => ("expel node", Log::Main, Urgent),
