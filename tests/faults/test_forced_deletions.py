@@ -87,11 +87,20 @@ def test_a_deletion_that_its_operator_interrupts_leaves_no_bucket_suspended(new_
 
 
 @slow
-@known_issue(408, "AllAccessDisabled", by_chance=True)
 @with_control
 @pytest.mark.parametrize("how", ["killed", "stopped"])
 def test_a_deletion_whose_node_restarts_leaves_no_bucket_suspended_unseen(new_cluster, how, control):
-    cluster = new_cluster(delays_ms=(75, 75, 75))
+    restart_amid_a_deletion(new_cluster(delays_ms=(75, 75, 75)), how, control)
+
+
+@slow
+@known_issue(408, "AllAccessDisabled", by_chance=True)
+@with_control
+def test_nor_does_it_before_the_switch_to_format_9(new_cluster, control):
+    restart_amid_a_deletion(new_cluster(delays_ms=(75, 75, 75), tuning="newest_format = 8"), "killed", control)
+
+
+def restart_amid_a_deletion(cluster, how, control):
     lyon, gent, _ = cluster.nodes
     lyon.store("photo", 3, 100)
     command = [os.environ["COBBLE"], "bucket", "delete", "photos", "--yes", "--dir", lyon.dir]

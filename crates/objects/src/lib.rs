@@ -86,6 +86,7 @@ pub struct Objects {
     rate_limits: buckets::holdings::RateLimits,
     bucket_names: inspect::BucketNames,
     batches: upkeep::pace::Batches,
+    last_counts: upkeep::last_count::Running,
     passes: upkeep::housekeeping::Passes,
     account_lookups: Semaphore,
     uses: accounts::Uses,
@@ -111,6 +112,7 @@ impl Objects {
             rate_limits: Default::default(),
             bucket_names: Default::default(),
             batches: upkeep::pace::Batches::new(objects.clone()),
+            last_counts: Default::default(),
             passes: Default::default(),
             account_lookups: Semaphore::new(accounts::MAX_LOOKUPS),
             uses: Default::default(),
@@ -118,12 +120,15 @@ impl Objects {
             skipped_time: Default::default(),
             enforced: Default::default(),
         });
-        objects.cluster.gossip().watch(upkeep::moving::is_moving);
+        objects.cluster.gossip().watch(|name, value| {
+            upkeep::moving::is_moving(name, value) || upkeep::last_count::is_being_counted(name, value)
+        });
         objects.cluster.spawn(upkeep::housekeeping::run(objects.clone()));
         objects.cluster.spawn(upkeep::housekeeping::resolve_uploads(objects.clone()));
         objects.cluster.spawn(upkeep::reclaiming::run(objects.clone()));
         objects.cluster.spawn(upkeep::revival::run(objects.clone()));
         objects.cluster.spawn(upkeep::fitting::run(objects.clone()));
+        objects.cluster.spawn(upkeep::last_count::run(objects.clone()));
         objects.cluster.spawn(upkeep::forced_deletion::run(objects.clone()));
         objects.cluster.spawn(skipped_time::note_blackout(objects.clone()));
         objects.cluster.spawn(writes::inherited_uploads::end_all_before_the_switch(objects.clone()));

@@ -42,6 +42,11 @@ impl Objects {
         records.into_iter().filter_map(|bytes| T::from_value(&bytes).ok())
     }
 
+    /// The few that are amid a move or a deletion, found without a search.
+    pub(crate) fn watched<T: Registered>(&self) -> impl Iterator<Item = T> + use<T> {
+        self.cluster.gossip().watched(T::PREFIX.as_bytes()).into_iter().flat_map(|bytes| T::from_value(&bytes))
+    }
+
     /// At most this many of them, picked at random.
     pub(crate) fn sample_cached<T: Registered>(&self, most: usize) -> impl Iterator<Item = T> + use<T> {
         self.cluster

@@ -146,8 +146,8 @@ impl Map {
         (self.watched, self.is_watched) = (passing.map(|(name, _)| name.clone()).collect(), test);
     }
 
-    pub(super) fn watched(&self) -> impl Iterator<Item = &Bytes> {
-        self.watched.iter().map(|name| &self.records[name].value)
+    pub(super) fn watched(&self, prefix: &[u8]) -> impl Iterator<Item = &Bytes> {
+        self.watched.iter().filter(move |name| name.starts_with(prefix)).map(|name| &self.records[name].value)
     }
 
     /// Takes a record from a peer.
@@ -377,10 +377,10 @@ mod tests {
         map.watch(|_, value| value.len() == 2);
         for (size, watched) in [(2, 2), (2, 2), (1, 1), (2, 2)] {
             map.insert(&name, &record(2, RecordKind::Register, size));
-            assert_eq!(map.watched().count(), watched);
+            assert_eq!(map.watched(b"").count(), watched);
         }
         map.remove(&name);
-        assert_eq!((map.watched().count(), map.shuffled(b"bucket/").count()), (1, 999));
+        assert_eq!((map.watched(b"key/").count(), map.shuffled(b"bucket/").count()), (1, 999));
     }
 
     #[test]

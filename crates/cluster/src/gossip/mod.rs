@@ -121,9 +121,9 @@ impl Gossip {
         self.map.write().watch(test);
     }
 
-    /// The values that pass the test of [`Self::watch`].
-    pub fn watched(&self) -> Vec<Bytes> {
-        self.map.read().watched().cloned().collect()
+    /// The values under this prefix that pass the test of [`Self::watch`].
+    pub fn watched(&self, prefix: &[u8]) -> Vec<Bytes> {
+        self.map.read().watched(prefix).cloned().collect()
     }
 
     /// Changes whenever any record does, and is equal on nodes that hold the same.

@@ -24,7 +24,7 @@ use cobble_model::Format;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::last_use::Uses;
-use self::stored::StoredAccount;
+pub(crate) use self::stored::StoredAccount;
 pub use self::{
     invitations::Invited,
     keys::{AccessKey, KeyState, MAX_KEYS, Manager, NewKey, Signer},

@@ -14,14 +14,14 @@ use super::{AccessKey, Account, Handle, ID_LENGTH, KeyState, keys::earlier, web:
 type KeySuffix = String;
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Origins {
+pub(crate) struct Origins {
     /// The key that was typed for each.
     sign_ins: BTreeMap<KeySuffix, KeySuffix>,
     pub links: BTreeMap<Handle, LinkOrigin>,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct LinkOrigin {
+pub(crate) struct LinkOrigin {
     /// Absent if the member had signed in by a passkey or the provider.
     pub maker: Option<KeySuffix>,
     pub bucket: BucketId,

@@ -10,7 +10,7 @@ use super::{AccessKey, Account, AccountState, KeyState, Scope, WebAccess, ends::
 use crate::{Quota, Result, record::Registered};
 
 #[derive(Serialize, Deserialize)]
-pub(super) enum StoredAccount {
+pub(crate) enum StoredAccount {
     V1(OneKey),
     V2(Account),
     /// Since [`cobble_model::Format::RELEASE_0_4`], for one that has been changed and has a key with an end.
@@ -23,7 +23,7 @@ pub(super) enum StoredAccount {
 
 /// An account with one key, which has the account's id and name, and may do everything.
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct OneKey {
+pub(crate) struct OneKey {
     id: String,
     secret: String,
     name: String,

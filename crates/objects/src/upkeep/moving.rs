@@ -110,7 +110,7 @@ impl Objects {
 
     /// As far as this node has heard.
     pub fn moving_buckets(&self) -> Vec<Bucket> {
-        self.cluster.gossip().watched().iter().flat_map(Bucket::from_value).collect()
+        self.watched::<Bucket>().filter(|bucket| bucket.moving.is_some()).collect()
     }
 
     /// Takes up the moves that are this node's, and those of dead nodes for which it is the housekeeper.

@@ -1,7 +1,7 @@
 //! The suspension under which a deletion by force counts, beside other operators' acts.
 
 use cobble_objects::{AccountState, Doomed, Standing};
-use cobble_sim::Setup;
+use cobble_sim::{Setup, needs_rule};
 
 #[test]
 fn a_deletion_that_is_called_off_lifts_only_its_own_suspension() {
@@ -27,6 +27,40 @@ fn a_deletion_that_is_called_off_lifts_only_its_own_suspension() {
                 Doomed::Account { .. } => drop(theirs.set_account_state(&id, AccountState::Suspended).await.unwrap()),
             }
             assert!(!count.call_off().await.unwrap() && !is_served().await);
+        }
+    });
+}
+
+#[test]
+fn a_deletion_whose_node_stops_is_undone_before_its_confirmation_and_finished_after_it() {
+    needs_rule("abandoned_count_is_ended", || {
+        for [is_account, is_confirmed, returns] in (0..8).map(|case| [1, 2, 4].map(|bit| case & bit != 0)) {
+            Setup::default().run(async |w| {
+                let (counter, other) = (w.site(0)[0], w.objects(w.site(1)[0]));
+                let id = other.create_account("ada").await.unwrap().id.clone();
+                let bucket = other.create_bucket("photos", &id, Default::default()).await.unwrap();
+                let doomed = match is_account {
+                    true => Doomed::Account { name: "ada".into(), id: id.clone() },
+                    false => Doomed::Bucket { name: "photos".into(), id: bucket.id },
+                };
+                let is_served = async || {
+                    other.current_bucket("photos").await.unwrap().standing == Standing::InService
+                        && other.current_account(&id).await.unwrap().state == AccountState::Active
+                };
+                let objects = w.objects(counter);
+                let count = objects.close_for_last_count(&doomed).await.unwrap();
+                w.wait(60).await;
+                assert!(!is_served().await, "a long count is left alone");
+                if is_confirmed {
+                    assert!(count.confirm().await.unwrap());
+                }
+                w.crash(counter);
+                if returns {
+                    w.restart(counter).await;
+                }
+                w.wait(60).await;
+                assert!(if is_confirmed { other.known_bucket("photos").is_none() } else { is_served().await });
+            })
         }
     });
 }
