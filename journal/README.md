@@ -303,6 +303,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-156-431-rows-that-free-nothing.md](bug-156-431-rows-that-free-nothing.md): promises, references and tombstones used up a full node's reserve
 - [bug-199-settings-on-a-full-disk.md](bug-199-settings-on-a-full-disk.md): `disk add` failed on a disk with no free byte
 - [bug-347-439-inodes.md](bug-347-439-inodes.md): a disk without inodes counted as having room, and its node could not start
+- [bug-408-deletions-whose-node-stopped.md](bug-408-deletions-whose-node-stopped.md): a deletion whose node stopped left its suspension
 - [bug-413-slow-sources.md](bug-413-slow-sources.md): a slow source was worse than a dead one
 - [bug-410-412-414-setting-up-and-coming-back.md](bug-410-412-414-setting-up-and-coming-back.md): steps of the guide that failed, and a node with no way back
 - [bug-416-parts-of-a-deleted-bucket.md](bug-416-parts-of-a-deleted-bucket.md): a deleted bucket's parts kept their room if its name was used again
