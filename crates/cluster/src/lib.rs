@@ -127,7 +127,8 @@ impl Cluster {
         membership::start(&cluster);
         peers.spawn(gossip::screening::run(cluster.clone()));
         peers.spawn(heartbeat::run(cluster.clone()));
-        peers.spawn(gossip::catch_up::run(cluster.clone()));
+        let learn_layout = |cluster: Arc<Self>| async move { cluster.catch_up_with_layout(false).await };
+        peers.spawn(gossip::catch_up::run(cluster.clone(), learn_layout));
         peers.spawn(gossip::leases::run(cluster.clone()));
         peers.spawn(lines::run(peers.clone(), Peers::tell));
         peers.spawn(traffic::run(cluster.clone()));

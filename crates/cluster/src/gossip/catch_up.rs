@@ -253,8 +253,8 @@ impl Cluster {
     }
 }
 
-/// Catches up after each return.
-pub(crate) async fn run(cluster: Arc<Cluster>) {
+/// Catches up after each return. `learn_layout` gets the latest layout from its voters.
+pub(crate) async fn run<F: Future<Output = Result<()>>>(cluster: Arc<Cluster>, learn_layout: fn(Arc<Cluster>) -> F) {
     let mut progress = None;
     loop {
         sleep(TICK).await;
@@ -271,9 +271,11 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
             };
             pulled.iter().any(is_a_witness) || cluster.covers_a_majority(&layout, pulled)
         };
-        if cluster.pull_until(&mut pulled, is_enough).await
-            || cluster.catch_up_without_the_absent(&layout, &pulled.keys().copied().collect(), &mut compared).await
-        {
+        let is_caught_up = cluster.pull_until(&mut pulled, is_enough).await || {
+            let (pulled, learn_layout) = (pulled.keys().copied().collect(), learn_layout(cluster.clone()));
+            cluster.catch_up_without_the_absent(&layout, &pulled, &mut compared, learn_layout).await
+        };
+        if is_caught_up {
             cluster.gossip.catch_up.presence.lock().caught_up = Some(since);
             tracing::debug!("this node has caught up with the cluster's keys and buckets");
         } else {

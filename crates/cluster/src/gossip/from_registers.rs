@@ -26,6 +26,7 @@ impl Cluster {
         layout: &Layout,
         pulled: &BTreeSet<NodeId>,
         compared: &mut BTreeSet<PartitionId>,
+        learn_layout: impl Future<Output = Result<()>>,
     ) -> bool {
         let is_covered = |&node: &NodeId| pulled.contains(&node) || self.is_expelled(node) || layout.has_given_up(node);
         let has_answered = |node: &NodeId| pulled.contains(node) && !self.is_expelled(*node);
@@ -35,7 +36,7 @@ impl Cluster {
             })
             && layout.voters(&[]).meet_every_quorum(|node| pulled.contains(&node))
             && rule("catching_up_does_without_absent_nodes")
-            && self.catch_up_with_layout(false).await.is_ok()
+            && learn_layout.await.is_ok()
             && self.table.epoch() == layout.epoch
             && (!rule("registers_make_up_for_absent_nodes") || self.compare_with_registers(compared).await.is_ok())
     }
