@@ -292,14 +292,12 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-301-340-363-publishing.md](bug-301-340-363-publishing.md): publishing took buckets over, and misreported websites
 - [bug-302-502-503-page-destroyed-what-it-had-not-shown.md](bug-302-502-503-page-destroyed-what-it-had-not-shown.md): the page replaced and erased newer files, also after Cancel
 - [bug-334-page-said-what-was-not-so.md](bug-334-page-said-what-was-not-so.md): the page misreported protection, uploads and deletions
-- [bug-505-slow-visitors-over-http2.md](bug-505-slow-visitors-over-http2.md): over HTTP/2, a slow visitor who keeps reading is cut off (open)
 - [bug-508-stand-ins-and-last-copies.md](bug-508-stand-ins-and-last-copies.md): a stand-in with room did not fetch blocks that had one copy left
 - [bug-402-catching-up-beside-dead-nodes.md](bug-402-catching-up-beside-dead-nodes.md): beside a dead node, a reboot stopped all changes of buckets and keys
 - [bug-405-406-510-who-counts.md](bug-405-406-510-who-counts.md): a node counted because it answered, and timers lived only in memory
 - [bug-610-four-sites-and-a-lost-vote.md](bug-610-four-sites-and-a-lost-vote.md): with four sites, a dead one and a new disk froze the layout
 - [bug-650-stand-in-dismissed-by-a-stale-audit.md](bug-650-stand-in-dismissed-by-a-stale-audit.md): a leaving stand-in went before a late replica had its blocks
 - [bug-505-slow-visitors-over-http2.md](bug-505-slow-visitors-over-http2.md): over HTTP/2, a slow visitor who kept reading was cut off
-- [bug-508-stand-ins-and-last-copies.md](bug-508-stand-ins-and-last-copies.md): a stand-in with room does not fetch blocks that have one copy left (open)
 - [bug-156-431-rows-that-free-nothing.md](bug-156-431-rows-that-free-nothing.md): promises, references and tombstones used up a full node's reserve
 - [bug-199-settings-on-a-full-disk.md](bug-199-settings-on-a-full-disk.md): `disk add` failed on a disk with no free byte
 - [bug-347-439-inodes.md](bug-347-439-inodes.md): a disk without inodes counted as having room, and its node could not start
@@ -314,12 +312,9 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-560-full-node-never-returns.md](bug-560-full-node-never-returns.md): a full node that has had stand-ins never returns, and frees nothing
 - [bug-561-full-learner.md](bug-561-full-learner.md): while a joining node is full, no node frees a block of its partitions
 - [bug-562-full-node-that-refills.md](bug-562-full-node-that-refills.md): a full node that must refill its entries never votes, and no node frees anything
-- [bug-564-drain-of-a-hung-disk.md](bug-564-drain-of-a-hung-disk.md): a plain `disk drain` of a hung disk makes `drain --force` and `disk add` hang too (open)
 - [bug-347-433-436-564-hung-disks.md](bug-347-433-436-564-hung-disks.md): a hung disk was not a failed one
 - [bug-438-layouts-behind-a-hung-disk.md](bug-438-layouts-behind-a-hung-disk.md): a change of layout made a node with a hung disk grow until it was killed
 - [bug-620-only-data-disk-not-mounted.md](bug-620-only-data-disk-not-mounted.md): a node whose only data disk was not mounted did not start
-- [bug-565-upgrade-beside-a-newcomer.md](bug-565-upgrade-beside-a-newcomer.md): `upgrade finish` shuts out an older node that is not yet in the layout (open)
-- [bug-564-drain-of-a-hung-disk.md](bug-564-drain-of-a-hung-disk.md): a plain `disk drain` of a hung disk makes `drain --force` and `disk add` hang too (open)
 - [bug-565-upgrade-beside-a-newcomer.md](bug-565-upgrade-beside-a-newcomer.md): `upgrade finish` shuts out an older node that is not yet in the layout
 - [bug-316-563-leavers-blocks.md](bug-316-563-leavers-blocks.md): a removed node erased the last copies of blocks
 - [bug-333-347-659-what-status-calls-safe.md](bug-333-347-659-what-status-calls-safe.md): `status` spared sites and nodes that were needed
