@@ -1,6 +1,7 @@
 //! The one rule by which a disk has **hung**: a single step of some job has waited for it for ten seconds.
 //!
-//! A step is a few system calls, with at most one sync. A job's time in a queue or behind a lock is no step, so a disk
+//! A step is a few system calls, with at most one sync. Within a library's call, each write begins a new one.
+//! A job's time in a queue or behind a lock is no step, so a disk
 //! that is slow or busy has not hung. The seconds are counted as looks by a thread of our own, and not by a clock. So a
 //! pause of the whole process counts as one, and none counts in which the job's thread wanted only a core.
 //!
@@ -12,7 +13,7 @@ use std::{
     fs,
     sync::{
         Arc, Weak,
-        atomic::{AtomicI32, AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicI32, AtomicU32, AtomicU64, Ordering::Relaxed},
         mpsc::{self, RecvTimeoutError},
     },
     thread,
@@ -48,6 +49,8 @@ struct Step {
     /// The kernel's number for its thread, or 0 while it is not timed.
     thread: AtomicI32,
     looks: AtomicU32,
+    /// Of its thread, at the last look.
+    writes: AtomicU64,
 }
 
 /// Work for the disk, from its admission until this is dropped.
@@ -156,8 +159,19 @@ impl Step {
     /// Returns how many looks have found it waiting for the disk.
     fn count_look(&self) -> u32 {
         let thread = self.thread.load(Relaxed);
-        if thread == 0 || wants_a_core(thread) { 0 } else { self.looks.fetch_add(1, Relaxed) + 1 }
+        if thread == 0 || wants_a_core(thread) {
+            return 0;
+        }
+        if writes_of(thread).is_some_and(|now| self.writes.swap(now, Relaxed) != now) {
+            self.looks.store(0, Relaxed);
+        }
+        self.looks.fetch_add(1, Relaxed) + 1
     }
+}
+
+fn writes_of(thread: i32) -> Option<u64> {
+    let counts = fs::read_to_string(format!("/proc/self/task/{thread}/io")).ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("syscw: "))?.parse().ok()
 }
 
 /// Whether the thread runs, or would if it were given a core.
@@ -236,6 +250,18 @@ mod tests {
                 next_step();
             }
             untimed(|| wait(&watchdog, 20 * LOOKS_UNTIL_HUNG));
+        });
+        assert_eq!(watchdog.turns(), 0);
+    }
+
+    #[test]
+    fn a_long_call_that_keeps_writing_is_no_hang() {
+        let (watchdog, file) = (watchdog(), tempfile::NamedTempFile::new().unwrap());
+        watchdog.watch(|| {
+            for _ in 0..3 {
+                wait(&watchdog, LOOKS_UNTIL_HUNG - 1);
+                fs::write(file.path(), "more").unwrap();
+            }
         });
         assert_eq!(watchdog.turns(), 0);
     }

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use super::Payer;
+use super::{Payer, fairness::weight_of_transfer};
 
 /// A visitor's download is handed on in pieces of this size, by which it shows that it is being read.
 pub(super) const PIECE: usize = 64 << 10;
@@ -95,7 +95,8 @@ impl Visits {
         for visit in self.by_number.values() {
             *held.entry(visit.reader.address.clone()).or_default() += visit.weight;
         }
-        let own = held[&wanted.reader.address];
+        // A request first asks for little, and then for its transfer.
+        let own = held[&wanted.reader.address].max(weight_of_transfer(None));
         for (Reverse(wait), number) in slow {
             let Visit { reader, weight } = &self.by_number[&number];
             let his = held.entry(reader.address.clone()).or_default();

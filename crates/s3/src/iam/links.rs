@@ -29,7 +29,7 @@ impl Call<'_> {
     pub(super) fn links(&self) -> String {
         let now = self.context.objects.known_times().later();
         let describe = |link: &SharedLink| {
-            let key = self.account.link_key(link).filter(|key| key.works_at(now))?;
+            let key = self.account.link_key(link).filter(|key| !key.has_ended(now))?;
             let terms = elements([
                 ("Id", &HEXLOWER.encode(&link.handle)),
                 ("Bucket", &link.bucket),
