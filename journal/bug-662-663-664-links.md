@@ -7,5 +7,8 @@ A model found these on real nodes, as it tried to break the fixes of bugs 365 an
 | 664 | Newcomers to a busy link broke off a third of the downloads that were being read | A request first asks for a tiny permit, beside which every download looked greedy | A newcomer counts as holding a whole transfer |
 | 662 | Links whose key had expired kept their places, unseen. Those of a key that was switched off could not be ended | The list went by the key, and the count by the link's own date | Both go by whether the link has ended for good |
 | 663 | A sign-in that switches its typed key off outlasts that key's revocation | Its maker is forgotten, so that the member is not signed out | **Open.** It should be spared only the end that it made itself |
+| 665 | Stalled uploads by presigned URLs shut out all links | Only unread downloads give way | **Open.** The wait for a body should count likewise |
+| 666 | In a rotation's overlap, the page signed a member out every ten minutes | It took the old key for one that may make keys | A refused trade shows that it may not |
+| 667 | `bucket show` hid the suspension of an account that is being deleted | It knew only the older state | It knows both |
 
-Neither fix costs anything. The tests are `test_busy_links.py`, `test_places_of_links.py`, and the marked `test_sign_ins_without_a_key.py`.
+No fix costs anything. The tests are the last of `tests/test_page_sessions.py`, `test_left_suspensions.py`, `test_busy_links.py`, `test_places_of_links.py`, and the marked `test_sign_ins_without_a_key.py` and `test_stalled_uploads.py`.

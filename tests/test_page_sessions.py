@@ -1,5 +1,6 @@
 """What a sign-in to the members' page needs, may do, and leaves behind."""
 
+import time
 import json
 import re
 from html import unescape
@@ -90,3 +91,17 @@ def test_the_settings_of_a_second_key_leave_rclone_the_first(cluster, person, tm
         ids.append(key_id)
         person.press("Close")
     assert ids[0] in run("rclone", "config", "dump", env=home).stdout, "the first key is gone"
+
+
+@pytest.mark.parametrize("is_rotated", [True, False], ids=["fault", "control"])
+def test_a_key_in_the_overlap_of_its_rotation_stays_signed_in_for_over_ten_minutes(cluster, person, is_rotated):
+    """Nodes let such a key make nothing, so its tab is no more use to a passer-by than a limited key's."""
+    if is_rotated:
+        cluster.nodes[0].cli("key", "rotate", person.key["access_key_id"], "--overlap", "7d")
+    person.visit(person.origin)
+    person.type("[name=id]", person.key["access_key_id"])
+    person.type("[name=secret]", person.key["secret_access_key"] + Keys.ENTER)
+    person.wait_for("main", person.bucket)
+    person.script("const now = Date.now; Date.now = () => now() + 600_000")
+    time.sleep(3)
+    assert "Your sign-in has ended" not in person.script("return document.body.innerText"), "she is signed out"

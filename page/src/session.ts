@@ -70,8 +70,9 @@ async function trade(client: Client, keys: KeyInfo[]) {
     for (const old of others.slice(0, 1 - MOST_SESSIONS)) await deleteKey(client, old.id);
     return await createKey(client, { name: KEY_NAME, access: "full", only: [], except: [], until });
   } catch (error) {
-    // The account has no room for a key, this one is being replaced, or too many sites are away for keys to change.
-    if (isRefusal(error, 400, 403, 404, 409, 503)) return undefined;
+    if (isRefusal(error, 403)) return "is being replaced";
+    // The account has no room for a key, or too many sites are away for keys to change.
+    if (isRefusal(error, 400, 404, 409, 503)) return undefined;
     throw error;
   }
 }
@@ -81,8 +82,8 @@ export async function signIn(typed: Key): Promise<Session> {
   const client = new Client(typed);
   const [account, keys] = await Promise.all([accountName(client), listKeys(client)]).catch(explainBadKey);
   const own = keys.find((it) => it.id === typed.id);
-  const mayManageKeys = own !== undefined && isUnlimited(own);
-  const traded = mayManageKeys ? await trade(client, keys) : undefined;
+  const outcome = own && isUnlimited(own) ? await trade(client, keys) : "is limited";
+  const [mayManageKeys, traded] = typeof outcome === "string" ? [false, undefined] : [true, outcome];
   const session = { key: traded ?? typed, account, signedInWith: typed.id, mayManageKeys, only: own?.only ?? [] };
   if (traded) sessionStorage.setItem(STORED_AS, JSON.stringify(session));
   return session;

@@ -194,7 +194,9 @@ fn describe(admin: &Admin, bucket: &cobble_objects::Bucket) -> Bucket {
     let account = admin.objects.known_account(&owner);
     Bucket {
         name,
-        account_suspended: account.as_ref().is_some_and(|it| it.state == AccountState::Suspended),
+        account_suspended: account
+            .as_ref()
+            .is_some_and(|it| matches!(it.state, AccountState::Suspended | AccountState::BeingCounted(_))),
         account: account.map_or_else(|| owner.clone(), |it| it.name),
         owner,
         created: date(bucket.created),
