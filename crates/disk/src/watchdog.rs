@@ -1,6 +1,6 @@
 //! The one rule by which a disk has **hung**: a single step of some job has waited for it for ten seconds.
 //!
-//! A step is a few system calls, with at most one sync. Within a library's call, each write begins a new one.
+//! A step is a few system calls, with at most one sync. Within a library's call, each read or write begins a new one.
 //! A job's time in a queue or behind a lock is no step, so a disk
 //! that is slow or busy has not hung. The seconds are counted as looks by a thread of our own, and not by a clock. So a
 //! pause of the whole process counts as one, and none counts in which the job's thread wanted only a core.
@@ -49,8 +49,8 @@ struct Step {
     /// The kernel's number for its thread, or 0 while it is not timed.
     thread: AtomicI32,
     looks: AtomicU32,
-    /// Of its thread, at the last look.
-    writes: AtomicU64,
+    /// The reads and writes of its thread, at the last look.
+    transfers: AtomicU64,
 }
 
 /// Work for the disk, from its admission until this is dropped.
@@ -162,16 +162,17 @@ impl Step {
         if thread == 0 || wants_a_core(thread) {
             return 0;
         }
-        if writes_of(thread).is_some_and(|now| self.writes.swap(now, Relaxed) != now) {
+        if transfers_of(thread).is_some_and(|now| self.transfers.swap(now, Relaxed) != now) {
             self.looks.store(0, Relaxed);
         }
         self.looks.fetch_add(1, Relaxed) + 1
     }
 }
 
-fn writes_of(thread: i32) -> Option<u64> {
+fn transfers_of(thread: i32) -> Option<u64> {
     let counts = fs::read_to_string(format!("/proc/self/task/{thread}/io")).ok()?;
-    counts.lines().find_map(|line| line.strip_prefix("syscw: "))?.parse().ok()
+    let count = |name| counts.lines().find_map(|line| line.strip_prefix(name))?.parse::<u64>().ok();
+    Some(count("syscr: ")? + count("syscw: ")?)
 }
 
 /// Whether the thread runs, or would if it were given a core.
