@@ -36,6 +36,8 @@ Release 0.4 keeps no note, so none vouches before the switch.
 |---|---|---|---|
 | 600 | Two backups that 0.4 had started on vouched for themselves after the upgrade, and lost writes | A record that 0.4 wrote is suspect, until no partition waits | `test_upgraded_backups.py` |
 | 601 | After `chown -R` on running nodes, the next power cut needed an operator | A running node notes each second what its anchor has become. A cut within that second, or before two more commits, still needs one | `test_new_owners.py` |
+| 600 | A third model got round that fix with `doubt_every_start` | Nor does such a record vouch for being in place | `test_upgraded_backups.py` |
+| 602 | After the fix of 601, snapshots from after a `chown` vouched for themselves, and lost writes | A stop counts its turn under a touched anchor too | `test_snapshots_after_a_new_owner.py` |
 | 25 | Before the switch, a stop exposed no earlier snapshot | The stop's turn is always noted, and only its end is left out | `test_snapshots_amid_an_upgrade.py` |
 
 Bug 575's first case, in which three folders are moved after a crash, cannot be told from three restores. It stays marked.

@@ -21,6 +21,7 @@ Repair gives nothing to a full replica, which would wait for ever for the room o
 
 **The cost.** Three small calls more for each entry. A move now also waits for a replica of the *new* shards, until that has caught up or has a stand-in. Members are served meanwhile, but the new shards' partitions collect no garbage,
 and the bucket cannot be given versioning for the first time. A mover of release 0.4 does not wait. A bucket at rest pays nothing.
+A second model found that the move now stalls if the copies fill even one replica's disk. That is known issue 675 (`test_moves_that_fill_a_replica.py`). Refusing such a move at its start was not built.
 
 **The tests.** `losses_in_moves.rs`, the last scenario of `versions/full_disks.rs`, and the first two of `test_losses_of_old_objects.py`.
 

@@ -89,8 +89,9 @@ impl LastRun {
             let end = note.end.filter(|_| (note.lineage, note.turn) == (record.lineage, record.turn))?;
             fingerprint(&anchor_of(file)).is_ok_and(|anchor| anchor == end.anchor).then_some(end.rows)
         });
-        (last.is_in_place, last.ended_with) =
-            (was_running || record.is_in_place(&last.meta).unwrap_or(false), ended_with);
+        // Release 0.4, which counts no turns, may have been running on a backup.
+        last.is_in_place = record.turn > 0 && (was_running || record.is_in_place(&last.meta).unwrap_or(false));
+        last.ended_with = ended_with;
         Ok(last)
     }
 

@@ -161,10 +161,18 @@ pub fn end(meta: &Path) -> io::Result<()> {
 
 /// Any doubt is left to the next start, since a node may be stopping because its disk fails.
 pub fn at_stop(meta: &Path) {
-    recorded(meta)
-        .into_iter()
-        .flatten()
-        .for_each(|record| renew(meta, record.lineage, record.turn + 1, record.generation));
+    let Ok(Some(mut record)) = read(meta) else { return };
+    record.turn += 1;
+    if record.is_in_place(meta).unwrap_or(false) {
+        renew(meta, record.lineage, record.turn, record.generation);
+    } else if record.touched_anchor(meta).is_some() {
+        // It stays a copy, and the stop still outdates its snapshots.
+        let _ = write(meta, &record);
+    }
+}
+
+fn write(meta: &Path, record: &LineageRecord) -> Result<()> {
+    [RECORD, SPARE].into_iter().try_for_each(|name| write_checked(&meta.join(name), record))
 }
 
 fn renew(meta: &Path, lineage: u64, turn: u64, generation: Option<String>) {
@@ -178,7 +186,7 @@ fn record_anew(meta: &Path, lineage: u64, turn: u64, generation: Option<String>)
     let earlier: Vec<String> = names.filter(|name| name.starts_with(ANCHOR)).collect();
     let anchor = format!("{ANCHOR}{:08x}", rand::random::<u32>());
     let record = LineageRecord { lineage, turn, fingerprint: make_anchor(&meta.join(&anchor))?, anchor, generation };
-    [RECORD, SPARE].into_iter().try_for_each(|name| write_checked(&meta.join(name), &record))?;
+    write(meta, &record)?;
     Ok(earlier.into_iter().try_for_each(|name| fs::remove_file(meta.join(name)))?)
 }
 

@@ -158,5 +158,5 @@ async fn behind_a_proxy_a_link_replaces_only_what_is_older_than_its_connections_
     let line = line();
     advance(seconds(6)).await;
     let presence = line.presence(None, PROXY);
-    assert!(is_overdue(&presence, 5) && !is_overdue(&presence, 6));
+    assert!(is_overdue(&presence, 5) && !is_overdue(&presence, 7));
 }

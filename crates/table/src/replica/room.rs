@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_host::{Room, Rows};
 use cobble_model::{
-    Content, Entry, Format, Key, Kind, NodeId, format::leading_fields, mutation::rule, record, shard_move::Access,
+    Content, Entry, Format, Key, Kind, format::leading_fields, mutation::rule, record, shard_move::Access,
 };
 use cobble_peers::rpc::{Call, Refusal, Router};
 use serde::{Deserialize, Serialize};
@@ -156,11 +156,6 @@ fn is_worth_a_tombstone(key: &Key, held: Option<&Head>) -> bool {
 }
 
 impl Table {
-    /// One of release 0.4 cannot, so in an upgrade its offer of a promise or a tombstone counts as insisted on.
-    pub(super) fn can_insist(&self, gateway: NodeId) -> bool {
-        self.peers.seems_to_know(gateway, Format::RELEASE_0_5)
-    }
-
     pub fn room(&self) -> Room {
         (self.room)()
     }

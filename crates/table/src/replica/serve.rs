@@ -222,8 +222,6 @@ async fn store(
     At(partition_epoch, store): At<Store>,
 ) -> Result<Voted<Stored>, Refusal> {
     let Store { name, entry, source } = store;
-    let insists = source == Source::Writer && entry.content.is_none() && !table.can_insist(gateway);
-    let source = if insists { Source::Ranked(Rank::Deletion) } else { source };
     let (key, (source, rank)) = (partition_epoch.key(name), source.split());
     match source {
         Source::Eraser => table.admit_erasure(&key, &entry).await?,

@@ -124,10 +124,7 @@ impl Call for PullSwap {
 }
 
 pub(super) fn routes(router: &mut Router<Table>) {
-    router.on(|table, from, call| {
-        let rank = if table.can_insist(from) { Rank::New } else { Rank::Deletion };
-        prepare(table, from, call, rank)
-    });
+    router.on(|table, from, call| prepare(table, from, call, Rank::New));
     router.on(|table, from, At(partition_epoch, InsistOnPromise(call, rank))| {
         prepare(table, from, At(partition_epoch, call), rank)
     });

@@ -1,0 +1,50 @@
+"""Two nodes' files get their owner again. Later in that run their disks are snapshotted, and then rolled back."""
+
+import os
+import subprocess
+import time
+
+from harness import Node, each, eventually, need, slow, with_control
+from steps import kill, run
+
+
+@slow
+@with_control
+def test_a_stop_exposes_a_snapshot_that_was_taken_after_a_new_owner(new_cluster, control):
+    """porto misses the uploads. The control has no `chown`. This needs real root."""
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    both = [lyon, gent]
+    try:
+        for node in both:
+            node.stop()
+            folder = node.dir.rename(node.dir.with_suffix(".folder"))
+            node.dir.mkdir()
+            run("mkfs.ext4", "-q", "-d", folder, node.dir.with_suffix(".image"), "1G")
+            run("mount", "-o", "loop", node.dir.with_suffix(".image"), node.dir)
+            node.dir.chmod(0o700)
+            node.start()
+            need(eventually(cluster.is_whole, 60), "it to count on its new disk")
+        for node in [] if control else both:
+            run("chown", "-R", os.getuid(), node.dir)
+        time.sleep(3)
+        lyon.store("older", 20, 1000)
+        porto.stop()
+        time.sleep(2)
+        for node in both:
+            run("fsfreeze", "--freeze", node.dir)
+            try:
+                run("cp", "--sparse=always", node.dir.with_suffix(".image"), node.dir.with_suffix(".snapshot"))
+            finally:
+                run("fsfreeze", "--unfreeze", node.dir)
+        newer = lyon.store("newer", 20, 1000)
+        each(Node.stop, both)
+        for node in both:
+            run("umount", node.dir)
+            run("mount", "-o", "loop", node.dir.with_suffix(".snapshot"), node.dir)
+        each(Node.start, cluster.nodes)
+        are_lost = eventually(lambda: 404 in porto.wrong_reads(newer), 20)
+        assert not are_lost, f"acknowledged objects read as absent: {porto.wrong_reads(newer)}. {porto.headline()}"
+    finally:
+        kill(*both)
+        subprocess.run(["umount", *(node.dir for node in both)])

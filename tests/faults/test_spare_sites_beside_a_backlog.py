@@ -1,0 +1,51 @@
+"""A site that `status` calls spare is not needed to change versions beside a replica that is still fetching blocks."""
+
+import time
+
+from harness import each, eventually, finish, known_issue, need, slow, with_control
+from layouts import await_absence
+from steps import MB, enable_versioning, failures, kill, run
+
+
+def thin_downlink(node):
+    for command in (
+        "qdisc add dev lo root handle 1: htb",
+        "class add dev lo parent 1: classid 1:2 htb rate 10gbit",
+        "qdisc add dev lo parent 1:2 tbf rate 8mbit burst 70k latency 100ms",
+        f"filter add dev lo parent 1: protocol ip u32 match ip dport {node.port + 2} 0xffff flowid 1:2",
+    ):
+        run("tc", *command.split())
+
+
+def within_a_minute(node, method, path):
+    """That is how long the AWS CLI and boto3 wait."""
+    connection = node.begin(method, path, 0)
+    connection.sock.settimeout(60)
+    return finish(connection, b"")
+
+
+@slow
+@known_issue(333, "an empty PUT and a DELETE got")
+@with_control
+def test_a_spare_site_is_not_needed_to_change_a_version_while_another_fetches_blocks(new_cluster, control):
+    """Porto has missed two uploads, except in the control, and is back behind 8 Mbit/s."""
+    lyon, gent, porto = new_cluster().nodes
+    enable_versioning(lyon)
+    if not control:
+        porto.stop()
+    paths = list(lyon.store("film", 2, 100 * MB))
+    if control:
+        time.sleep(15)
+        porto.stop()
+    thin_downlink(porto)
+    porto.start()
+    is_safe = eventually(lambda: time.sleep(5) or lyon.cluster.is_whole(), 30)
+    assert is_safe or not control
+    if not is_safe:
+        return
+    said = lyon.headline()
+    kill(gent)
+    await_absence(gent, lyon)
+    need(eventually(lambda: lyon.s3("PUT", "/photos/new", b"x" * 50_000).status == 200, 20), "new keys to work")
+    replies = each(lambda request: within_a_minute(lyon, *request), zip(["PUT", "DELETE"], paths))
+    assert not failures(replies), f"after {said!r}, an empty PUT and a DELETE got {replies}"
