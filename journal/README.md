@@ -349,3 +349,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-409-416-many-rules-and-a-capital-m.md](bug-409-416-many-rules-and-a-capital-m.md): rules on many buckets waited for a day, and `1M` was a month
 - [bug-621-622-631-disks-that-are-not-quite-dead.md](bug-621-622-631-disks-that-are-not-quite-dead.md): slow, read-only and full disks, after their first fixes
 - [bug-662-663-664-links.md](bug-662-663-664-links.md): links and their visitors, after their first fixes
+- [cost-of-the-fixes-of-0.5.md](cost-of-the-fixes-of-0.5.md): what the fixes cost small requests

@@ -1,0 +1,17 @@
+# What the fixes of 0.5 cost small requests
+
+Several fixes touch their path: the probes of bug 305, the checks of the store's files of 304, 318 and 579, the watchdog of 433, the reserve of 431, and the visitors' room of 368. They were timed together, and not one by one.
+
+Release 0.4 (774372d) and c2b3e905 ran alternately, three times each, on an idle machine of 32 cores, with plain release builds:
+
+    cobble-lab run homes --nodes 24 --scale 0.04 --seconds 30 --until healthy --load-only --scratch /dev/shm
+
+| About 1,535 requests a second | 0.4 | c2b3e905 |
+|---|---|---|
+| Small GET, median and p99, ms | 69; 243, 242, 242 | 69; 242, 242, 242 |
+| Small PUT, the same | 72; 246, 244, 244 | 72; 246, 247, 244 |
+| Large PUT, median, ms | 95, 95, 96 | 101, 106, 101 |
+| The nodes' CPU for a request, µs | 1,331, 1,431, 1,378 | 1,358, 1,411, 1,576 |
+| A node's memory, MiB | 98 | 106 |
+
+No request failed. Three runs do not settle whether the CPU has risen. The large PUTs' 6 ms and the memory were not traced to a fix. Faults and real disks were not measured.
