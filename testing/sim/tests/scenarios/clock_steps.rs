@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_sim::{Setup, needs_rule};
+use cobble_sim::{Setup, Shows, known_issue, needs_rule};
 use tokio::time::{Instant, sleep};
 
 use crate::returning::{all_hold_leases, new_key, works};
@@ -51,4 +51,21 @@ fn a_machine_that_finds_all_other_clocks_ahead_takes_itself_to_have_been_away() 
         w.until("it has noticed", async || w.cluster(node).was_away_since(began)).await;
         all_hold_leases(w).await;
     });
+}
+
+/// Known issue 641. One machine of a site is a minute ahead, and its mates are right.
+#[test]
+fn wrong_clocks_in_two_of_three_sites_cost_no_trip_for_good() {
+    let scenario = |sites: &[usize]| {
+        Setup { nodes_per_site: 3, ..Setup::default() }.run(async |w| {
+            sites.iter().for_each(|&site| w.clock(w.site(site)[0]).set_error(60));
+            w.wait(30).await;
+            for _ in 0..120 {
+                assert!(w.nodes().into_iter().all(|node| w.cluster(node).judges_by_gossip()), "leases keep ending");
+                w.wait(1).await;
+            }
+        })
+    };
+    scenario(&[0]);
+    known_issue(Shows::OnSomeDraws, "leases keep ending", || scenario(&[0, 1]));
 }

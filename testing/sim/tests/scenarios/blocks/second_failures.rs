@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_model::{NodeId, mutation};
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 
 use super::{
     blocks_on, copies,
     stand_ins::{DELAY, is_relieved, large, prompt},
 };
 use crate::{
+    grantors::grantor_and_mate,
+    most_sites::{keys, revoke_and_try},
     replacement::{NODE_DELAY, impatient, retired},
     returning::{all_catch_up, new_key, revoke, works},
 };
@@ -178,8 +180,24 @@ fn keys_can_be_changed_after_a_power_cut_with_a_node_dead_and_a_site_away() {
     });
 }
 
+/// These nodes are told of no change of rights, and ask for none.
+fn keep_in_the_dark(w: &World, nodes: &[NodeId]) -> impl Sized + use<> {
+    let untold = ["PushRecords", "OutlastLeases"].map(|name| nodes.iter().copied().fold(Calls::named(name), Calls::to));
+    let unasked = nodes.iter().copied().fold(Calls::named("BranchSums"), Calls::from);
+    (untold.map(|calls| w.net().lose(calls)), w.net().lose(unasked))
+}
+
+async fn start_and_await_leases(w: &World, nodes: &[NodeId]) {
+    for &node in nodes {
+        w.restart(node).await;
+    }
+    w.until("they hold leases", async || nodes.iter().all(|&it| w.cluster(it).judges_by_gossip())).await;
+}
+
+/// Such changes are acknowledged only until the switch to format 9, while a relay speaks for its whole site.
 #[test]
 fn changes_that_only_an_absent_node_and_a_site_that_is_away_were_told_of_hold_all_the_same() {
+    let _as_in_format_8 = mutation::without("each_grantor_speaks_for_itself");
     needs_rule("registers_make_up_for_absent_nodes", || {
         Setup { partitions: 1, small_limits: true, ..prompt(3) }.run(async |w| {
             let (absent, away) = (w.replicas("k").into_iter().find(|it| w.site(0).contains(it)).unwrap(), w.site(1));
@@ -191,10 +209,7 @@ fn changes_that_only_an_absent_node_and_a_site_that_is_away_were_told_of_hold_al
             w.restart(absent).await;
             all_catch_up(w, &told).await;
 
-            let untold =
-                ["PushRecords", "OutlastLeases"].map(|name| left.iter().copied().fold(Calls::named(name), Calls::to));
-            let unasked = left.iter().copied().fold(Calls::named("BranchSums"), Calls::from);
-            let traps = (untold.map(|calls| w.net().lose(calls)), w.net().lose(unasked));
+            let traps = keep_in_the_dark(w, &left);
             revoke(w, away[0], &key).await.unwrap();
             let mut new_keys = Vec::new();
             for name in ["bob", "cem", "dan", "eva"] {
@@ -203,10 +218,7 @@ fn changes_that_only_an_absent_node_and_a_site_that_is_away_were_told_of_hold_al
             }
             w.nodes().into_iter().for_each(|node| w.crash(node));
             drop(traps);
-            for &node in &left {
-                w.restart(node).await;
-            }
-            w.until("they hold leases", async || left.iter().all(|&it| w.cluster(it).judges_by_gossip())).await;
+            start_and_await_leases(w, &left).await;
             for &node in &left {
                 assert!(!works(w, node, &key).await.unwrap());
                 assert!(new_keys.iter().all(|key| w.objects(node).known_key(key).is_some()));
@@ -214,6 +226,75 @@ fn changes_that_only_an_absent_node_and_a_site_that_is_away_were_told_of_hold_al
             }
         })
     });
+}
+
+/// Of the nodes that are left, only a voter was told, and its disk has saved nothing.
+#[test]
+fn so_does_a_revocation_that_a_voter_has_acknowledged_and_lost_in_a_power_cut() {
+    needs_rule("registers_make_up_for_absent_nodes", || {
+        Setup { partitions: 1, ..prompt(3) }.run(async |w| {
+            let (absent, away) = (w.replicas("k").into_iter().find(|it| w.site(0).contains(it)).unwrap(), w.site(1));
+            let (left, key) = (w.nodes_except(&[&away[..], &[absent]].concat()), new_key(w, away[0]).await);
+            w.crash(absent);
+            is_relieved(w, absent).await;
+            let _stays_absent = w.net().lose(Calls::named("Open").from(absent));
+            start_and_await_leases(w, &[absent]).await;
+
+            let traps = keep_in_the_dark(w, &w.site(2));
+            w.disk(voter_of(w, 0)).hang();
+            revoke(w, away[0], &key).await.unwrap();
+            w.nodes().into_iter().for_each(|node| w.crash(node));
+            left.iter().for_each(|&node| w.disk(node).mend());
+            drop(traps);
+            start_and_await_leases(w, &left).await;
+            for &node in &left {
+                assert!(!works(w, node, &key).await.unwrap(), "a revoked key works");
+            }
+        })
+    });
+}
+
+#[test]
+fn a_dead_voters_mate_takes_over_its_revocations_and_confirms_new_ones_with_a_site_away() {
+    prompt(3).run(async |w| {
+        let (dead, away) = (voter_of(w, 0), w.site(1));
+        let (left, keys) = (w.nodes_except(&[&away[..], &[dead]].concat()), keys(w, dead).await);
+        let traps = keep_in_the_dark(w, &left);
+        revoke(w, away[0], &keys[0]).await.unwrap();
+        w.crash(dead);
+        w.wait(DELAY).await;
+        drop(traps);
+        is_relieved(w, dead).await;
+        w.nodes().into_iter().for_each(|node| w.crash(node));
+        start_and_await_leases(w, &left).await;
+        for &node in &left {
+            assert!(!works(w, node, &keys[0]).await.unwrap(), "a revoked key works");
+        }
+        assert_eq!(revoke_and_try(w, &keys[1..], left[0], left[2]).await, keys.len() - 1);
+    })
+}
+
+/// Known issue 640. About half of the keys have a quorum.
+#[test]
+fn some_keys_can_be_revoked_if_a_voter_dies_while_another_of_three_sites_is_away() {
+    let scenario = |is_voter: bool| {
+        Setup { partitions: 32, ..prompt(3) }.run(async |w| {
+            let (dead, away, through) = (grantor_and_mate(w, 0)[usize::from(!is_voter)], w.site(1), w.site(2)[0]);
+            let keys = keys(w, through).await;
+            w.isolate(&away);
+            w.crash(dead);
+            w.wait(2 * DELAY).await;
+            let revoked = revoke_and_try(w, &keys[1..], through, through).await;
+            w.net().heal();
+            is_relieved(w, dead).await;
+            w.isolate(&away);
+            w.wait(20).await;
+            revoke(w, through, &keys[0]).await.unwrap();
+            assert!(revoked > 0, "no key could be revoked until the node had stand-ins");
+        })
+    };
+    scenario(false);
+    known_issue(Shows::Always, "no key could be revoked until", || scenario(true));
 }
 
 #[test]
