@@ -83,6 +83,6 @@ These runs and those of `--deaths` must come to rest: three copies of everything
 |---|---|---|
 | `--absence`, 0 to 499, before the fix of [610](bug-610-four-sites-and-a-lost-vote.md) | 484 of 500 | Two were faults of the harness. The others that were replayed passed with the fix |
 | `--absence`, 1000 to 2699 | 1,700 of 1,700 | 51 times the run had to start the dead node: operators had left two other sites, or `doctor` named lost votes |
-| `--deaths`, 5000 to 5299 | 299 of 300 | In 5053, nodes kept catching up and losing that again, so all 15 were never caught up at once. It is not traced. A storm's packet loss and wrong clocks are never ended |
+| `--deaths`, 5000 to 5299 | 299 of 300 | In 5053, nodes kept catching up and losing that again, so all 15 were never caught up at once. That is [bug 641](bug-640-644-voters-and-absences.md) |
 
 They ran on the work that became e25c896e, before it was rebased.

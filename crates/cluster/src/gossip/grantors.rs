@@ -49,6 +49,11 @@ impl Cluster {
         proposed.chain([Sites::of_voters(layout)]).collect()
     }
 
+    /// Whether a proposal with other voters has been begun from this very version.
+    pub(crate) fn are_other_grantors_announced(&self, layout: &Layout) -> bool {
+        !self.gossip.with_prefix(&BaseVersion::of(layout).prefix(PROPOSED_VOTERS)).is_empty()
+    }
+
     /// Whether the nodes that pass the test are a quorum of each set. Like [`Self::are_enough`], it makes do with all that
     /// are not expelled.
     pub(super) fn are_enough_grantors(&self, grantors: &[Sites], test: impl Fn(NodeId) -> bool) -> bool {
@@ -64,6 +69,10 @@ impl Cluster {
         let are_announced = rule("new_grantors_are_announced") && rule("voters_hear_of_new_sites");
         if old == new || self.peers.formats.state().format < Format::RELEASE_0_5 || !are_announced {
             return Ok(());
+        }
+        // An announcement outlasts its proposal, so none is made for one that is bound to fail.
+        if !old.is_quorum(|node| self.is_up(node)) {
+            self.with_enough_of(old.clone(), |node| self.take_all_of(node)).await?;
         }
         let announcement = &self.announce(PROPOSED_VOTERS, base, &new).await?;
         if !rule("new_grantors_take_over_all_records") {

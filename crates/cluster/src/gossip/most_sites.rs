@@ -28,7 +28,7 @@ impl BaseVersion {
         Self { generation: layout.epoch.generation(), version: layout.version }
     }
 
-    fn prefix(self, kind: &[u8]) -> Vec<u8> {
+    pub(super) fn prefix(self, kind: &[u8]) -> Vec<u8> {
         [kind, &[self.generation], &self.version.to_be_bytes()].concat()
     }
 }

@@ -14,6 +14,7 @@ mod geography;
 mod heirs;
 mod leave;
 mod loss;
+mod reappoint;
 mod rebalancer;
 mod reclaim;
 mod relief;

@@ -29,6 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     POLL_LIMIT, POLL_PAUSE,
+    reappoint::Reappointment,
     silences::{Remedy, Silences, are_one_fault, sites_away},
     voter::AskLife,
 };
@@ -106,6 +107,7 @@ pub(super) fn tick(cluster: &Cluster) -> Duration {
 pub(super) async fn run(cluster: Arc<Cluster>) {
     let (tick, mut silences) = (tick(&cluster), Silences::load(&cluster).await);
     let (mut replacing, mut relieving) = (Complaint::default(), Complaint::default());
+    let (mut reappointment, mut reappointing) = (Reappointment::default(), Complaint::default());
     loop {
         let began = Instant::now();
         sleep(tick).await;
@@ -138,6 +140,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
             let outcome = cluster.relieve(layout, missed).await;
             relieving.note("a node does not answer, but none can stand in for it", outcome);
         }
+        reappointing.note("the voters cannot be appointed anew", reappointment.propose_if_due(&cluster).await);
     }
 }
 

@@ -161,7 +161,7 @@ impl Layout {
         (next.placements != self.placements).then_some(next)
     }
 
-    pub(super) fn next_version(&self) -> Self {
+    pub fn next_version(&self) -> Self {
         Self { version: self.version + 1, epoch: self.epoch.next(), ..self.clone() }
     }
 }

@@ -53,19 +53,22 @@ fn a_machine_that_finds_all_other_clocks_ahead_takes_itself_to_have_been_away() 
     });
 }
 
-/// Known issue 641. One machine of a site is a minute ahead, and its mates are right.
+/// Known issue 641.
 #[test]
-fn wrong_clocks_in_two_of_three_sites_cost_no_trip_for_good() {
-    let scenario = |sites: &[usize]| {
-        Setup { nodes_per_site: 3, ..Setup::default() }.run(async |w| {
-            sites.iter().for_each(|&site| w.clock(w.site(site)[0]).set_error(60));
+fn nodes_stay_caught_up_on_lossy_lines_although_the_clocks_of_each_site_disagree() {
+    let scenario = |seconds_apart: i64| {
+        Setup { sites: 5, nodes_per_site: 3, ..Setup::default() }.run(async |w| {
+            (0..).zip(w.nodes()).for_each(|(turn, node)| w.clock(node).set_error(turn * 7 % 15 * seconds_apart));
+            w.net().set_packet_loss(0.3);
             w.wait(30).await;
-            for _ in 0..120 {
-                assert!(w.nodes().into_iter().all(|node| w.cluster(node).judges_by_gossip()), "leases keep ending");
+            let mut behind = 0;
+            for _ in 0..100 {
+                behind += w.nodes().into_iter().filter(|&node| !w.cluster(node).is_caught_up()).count();
                 w.wait(1).await;
             }
+            assert!(behind < 75, "nodes keep taking themselves to have slept: in {behind} of 1,500 looks");
         })
     };
-    scenario(&[0]);
-    known_issue(Shows::OnSomeDraws, "leases keep ending", || scenario(&[0, 1]));
+    scenario(0);
+    known_issue(Shows::OnSomeDraws, "to have slept", || scenario(10));
 }

@@ -1,5 +1,6 @@
 //! Cuts that go through a site, and changes of the nodes that give leases.
 
+use cobble_cluster::Staged;
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::join_all;
@@ -132,4 +133,41 @@ fn a_grantor_that_has_lost_its_disk_gives_no_lease_without_what_it_had() {
             all_hold_leases(w).await;
         })
     });
+}
+
+#[test]
+fn the_grantors_of_a_proposal_that_has_failed_are_not_needed_for_good() {
+    needs_rule("voters_are_appointed_anew", || {
+        with_nodes_per_site(2).run(async |w| {
+            let (near, [leaving, heir]) = (w.site(0)[0], grantor_and_mate(w, 2));
+            let keys = keys(w, near).await;
+            let no_handover = w.net().lose(Calls::named("TakeAllRecords"));
+            w.remove(near, &[leaving]).await.unwrap_err();
+            drop(no_handover);
+            w.stage(near, leaving, Staged::Restore).await.unwrap();
+            w.wait(20 * 60).await;
+            w.crash(heir);
+            w.isolate(&w.site(1));
+            w.wait(20).await;
+            assert!(revoke_and_try(w, &keys, near, leaving).await > 0);
+            assert_eq!(w.layout().version, 2);
+        })
+    });
+}
+
+#[test]
+fn those_of_one_that_had_too_few_voters_are_never_needed() {
+    Setup { sites: 4, ..with_nodes_per_site(1) }.run(async |w| {
+        let [near, other, broken, away] = std::array::from_fn(|site| w.site(site)[0]);
+        let (keys, spare) = (keys(w, near).await, w.add_node_through(near, 2).await);
+        w.stage(near, broken, Staged::Remove).await.unwrap();
+        [broken, away].into_iter().for_each(|node| w.crash(node));
+        w.wait(20).await;
+        w.apply_layout(near).await.unwrap_err();
+        w.heal().await;
+        all_hold_leases(w).await;
+        [spare, other].into_iter().for_each(|node| w.crash(node));
+        w.wait(20).await;
+        revoke(w, near, &keys[0]).await.unwrap();
+    })
 }

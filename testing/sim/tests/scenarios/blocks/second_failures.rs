@@ -103,6 +103,27 @@ fn a_site_keeps_its_vote_after_two_of_its_three_nodes_have_died() {
 }
 
 #[test]
+fn so_it_does_soon_after_an_upgrade_that_found_them_dead() {
+    needs_rule("voters_are_appointed_anew", || {
+        Setup { nodes_per_site: 3, ..prompt(3) }.run(async |w| {
+            let (last, key) = (w.site(0)[0], new_key(w, w.site(0)[0]).await);
+            let as_in_release_0_4 = mutation::without("absent_node_is_no_voter");
+            for &dead in &w.site(0)[1..] {
+                w.crash(dead);
+                is_relieved(w, dead).await;
+            }
+            drop(as_in_release_0_4);
+            let before = w.layout().version;
+            w.wait(DELAY).await;
+            w.isolate(&w.site(1));
+            w.wait(20).await;
+            revoke(w, last, &key).await.unwrap();
+            assert_eq!(w.layout().version, before + 1);
+        })
+    });
+}
+
+#[test]
 fn a_second_site_gets_stand_ins_once_the_first_has_them_and_neither_is_replaced() {
     needs_rule("site_with_stand_ins_is_no_second_fault", || {
         let mut setup = Setup { partitions: 14, nodes_per_site: 1, ..prompt(7) };
