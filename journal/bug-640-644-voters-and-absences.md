@@ -34,10 +34,10 @@ Open. In seed 5053 of `--deaths` a storm gives each machine another wrong clock.
 By reading, a node takes a site's time from whichever of its nodes answered last, and a late heartbeat makes it ask another. The median then jumps, which is also all that a frozen virtual machine sees of its sleep.
 Smoothing the median would let such a machine obey a revoked key for longer, so it was not tried. The test is the last scenario of `clock_steps.rs`.
 
-## 644: timers that outlive a stay on 0.4
+## 644: saved timers that have missed a return
 
-Open, and caused by the fix of 406. Release 0.4 does not clear the saved timers of silences, so after a second upgrade most sites have missed the same return. It costs a needless move.
-Saving them only in format 9 would bring 406 back where a dead node holds up the switch. Tying the row to the disk's previous start should work, and was not built. The test is in `tests/faults/test_saved_silences.py`.
+Open, and caused by the fix of 406. Release 0.4 does not clear the saved timers of silences, so after a second upgrade most sites have missed the same return. Nor do voters whose disks are full. It costs a needless move.
+Saving them only in format 9 would bring 406 back where a dead node holds up the switch. It would not help full disks either. Tying a silence to something that its node publishes at each return should, and was not built. The tests are in `tests/faults/test_saved_silences.py`.
 
 ## Are the fixes of 373 and 402 safe together?
 
