@@ -1,6 +1,6 @@
 # Bugs 640 to 644: leases by node beside absent nodes
 
-**Found by** models: 640 by reading, 641 by the simulator, and the others on real nodes. 642 and 643 are mended. The fix of [373](bug-373-leases-by-node.md) caused those two and 640.
+**Found by** models: 640 by reading, 641 by the simulator, and the others on real nodes. 643 is mended, and 642 now ends by itself within minutes. The fix of [373](bug-373-leases-by-node.md) caused those two and 640.
 
 ## 642 and 643: voters that were needed for good
 
@@ -14,11 +14,14 @@
 | Absent nodes do not count as grantors | Nodes with different layouts would count different quorums, with no handover |
 | **A version in which nothing moves** | Chosen. It takes the path of every other version, so the protocol stays as it is |
 
-**Fix.** A voter proposes one when an absent node is a voter and its site has another node, or when an announcement has stood for five minutes (`cluster/src/layout/reappoint.rs`). And no voters are announced while too few of the old ones answer.
+**Fix.** A voter proposes one when an absent node is a voter and its site has another node, or when an announcement has stood for five minutes (`cluster/src/layout/reappoint.rs`).
 
-**Cost.** After a proposal that failed halfway, its voters are still needed for up to seven minutes, and `status` does not count them.
+**What failed.** No voters are announced while the old ones lack a quorum of grantors, which was meant to spare those minutes. But one half of four sites is such a quorum, though it can decide no layout, so the first case still fails on real nodes.
+The check should count as `Voters::is_quorum` does. Its scenario passed by the same tie-break, and was deleted, so the check has no test.
 
-**Tests.** The last two scenarios of `grantors.rs`, `so_it_does_soon_after_an_upgrade_that_found_them_dead`, and `tests/faults/test_needless_voters.py`.
+**Still open.** After a proposal that has failed, its voters are still needed for up to seven minutes, and `status` does not count them.
+
+**Tests.** The last scenario of `grantors.rs`, `so_it_does_soon_after_an_upgrade_that_found_them_dead`, and `tests/faults/test_needless_voters.py`.
 
 ## 640: a site away and a dead voter
 

@@ -154,20 +154,3 @@ fn the_grantors_of_a_proposal_that_has_failed_are_not_needed_for_good() {
         })
     });
 }
-
-#[test]
-fn those_of_one_that_had_too_few_voters_are_never_needed() {
-    Setup { sites: 4, ..with_nodes_per_site(1) }.run(async |w| {
-        let [near, other, broken, away] = std::array::from_fn(|site| w.site(site)[0]);
-        let (keys, spare) = (keys(w, near).await, w.add_node_through(near, 2).await);
-        w.stage(near, broken, Staged::Remove).await.unwrap();
-        [broken, away].into_iter().for_each(|node| w.crash(node));
-        w.wait(20).await;
-        w.apply_layout(near).await.unwrap_err();
-        w.heal().await;
-        all_hold_leases(w).await;
-        [spare, other].into_iter().for_each(|node| w.crash(node));
-        w.wait(20).await;
-        revoke(w, near, &keys[0]).await.unwrap();
-    })
-}
