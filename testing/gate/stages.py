@@ -61,7 +61,9 @@ def s3(shell: Shell) -> None:
 
 
 def faults(shell: Shell) -> None:
-    shell.run("tests/faults/run", "--numprocesses", len(shell.cores) * 5 // 4, f"--junitxml={LOGS}/faults.xml")
+    workers = ("--numprocesses", len(shell.cores) * 5 // 4)
+    previous = previous_binary() if previous_binary().exists() else ""
+    shell.run("tests/faults/run", *workers, f"--junitxml={LOGS}/faults.xml", COBBLE_PREVIOUS=previous)
 
 
 BUILDS = ["product", "lab", "last-release", "test-build"]

@@ -158,5 +158,6 @@ async fn behind_a_proxy_a_link_replaces_only_what_is_older_than_its_connections_
     let line = line();
     advance(seconds(6)).await;
     let presence = line.presence(None, PROXY);
-    assert!(is_overdue(&presence, 5) && !is_overdue(&presence, 7));
+    advance(seconds(20)).await;
+    assert!(is_overdue(&presence, 25) && !is_overdue(&presence, 27));
 }
