@@ -94,8 +94,6 @@ def test_rules_that_are_put_on_many_buckets_at_once_are_applied(new_cluster, con
     assert eventually(lambda: not untouched(), 30), f"after 30 s, nothing has expired in {untouched()}"
 
 
-@slow
-@known_issue(466, "are refused the policy")
 @with_control
 def test_a_policy_that_several_workers_put_at_once_counts_once(new_cluster, control):
     """Three workers each make sure of the same policy, on 24 buckets. That is under half of the account's 1 MiB.

@@ -2,7 +2,8 @@
 //!
 //! Invariant: a member's records never outgrow [`BUDGET`], through however many nodes at once. Whoever makes a bucket
 //! or enlarges its record first writes a **holding** for the bytes, then adds up all the owner's holdings, and backs
-//! out if they are too many. Of two such requests the later one sees the other's.
+//! out if they are too many. Of two such requests the later one sees the other's. A holding's name says which bytes of the
+//! record it is for, so those of equal or repeated requests count once, and yet nobody who backs out removes another's.
 //!
 //! A holding lasts as long as its bucket's record is gossiped, so a record that shrinks can grow again for nothing.
 
@@ -10,7 +11,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -136,7 +137,7 @@ impl Objects {
         if bucket_names(&holdings)?.len() > MAX_BUCKETS {
             return Err(Error::TooManyBuckets(MAX_BUCKETS));
         }
-        let held = holdings.iter().map(|(_, holding)| holding.bytes).fold(0, u64::saturating_add);
+        let held = bytes_held(&holdings);
         if held > BUDGET && rule("records_stay_within_a_budget") { Err(Error::RecordsTooLarge(BUDGET)) } else { Ok(()) }
     }
 
@@ -176,14 +177,15 @@ impl Objects {
         let mut seen = bucket.clone();
         loop {
             let (more, first) = (lacking(&seen), bucket.holding_key(self.cluster.partitions()));
-            let key = Key { name: [&first.name[..], &self.random::<8>()].concat().into(), ..first };
+            let key = names::further_holding(first, seen.held_bytes, self.random());
             let covered = if more > 0 { edited(&seen).record_bytes() } else { 0 };
             if more > 0 {
                 self.hold(&bucket.owner, &key, covered - seen.held_bytes).await?;
             }
-            let times = AtomicU32::new(0);
+            let (times, is_used) = (AtomicU32::new(0), AtomicBool::new(false));
             let changed = self.change_bucket_rights(bucket, |held| {
                 times.fetch_add(1, Relaxed);
+                is_used.fetch_or(covered > held.held_bytes, Relaxed);
                 held.held_bytes = held.held_bytes.max(covered);
                 if lacking(held) == 0 {
                     edit(&mut held.settings);
@@ -196,6 +198,10 @@ impl Objects {
                 }
                 other => return other.and(Err(Error::NoSuchBucket)),
             };
+            if more > 0 && !is_used.load(Relaxed) {
+                // The change stands even if this fails, which costs one step.
+                self.remove(vec![key]).await.ok();
+            }
             // Otherwise another change has used up the room.
             if edited(&seen).settings == seen.settings {
                 return Ok(Arc::new(seen));
@@ -209,7 +215,34 @@ impl Objects {
     }
 }
 
+/// `holdings` are in the order of their names. Each counts as a step at least, which bounds their number.
+fn bytes_held(holdings: &[(Key, Holding)]) -> u64 {
+    let mut ends = BTreeMap::<&[u8], u64>::new();
+    let new_bytes = holdings.iter().map(|(key, holding)| match names::parse_further_holding(&key.name) {
+        Some((bucket, offset)) => {
+            let end = ends.entry(bucket).or_default();
+            let start = offset.max(*end);
+            *end = offset.saturating_add(holding.bytes).max(start);
+            *end - start
+        }
+        None => holding.bytes,
+    });
+    new_bytes.map(|bytes| bytes.max(STEP)).fold(0, u64::saturating_add)
+}
+
 fn bucket_names(holdings: &[(Key, Holding)]) -> Result<BTreeSet<String>> {
     let live = holdings.iter().filter(|(_, holding)| holding.until.is_none());
     live.map(|(key, _)| names::parse_holding(&key.name)).collect()
+}
+
+#[test]
+fn the_same_bytes_of_one_record_count_once() {
+    let holding = |(bucket, offset, steps): (u8, u64, u64)| {
+        let key = names::further_holding(Bucket::example([bucket; 8]).holding_key(64), offset * STEP, [0; 8]);
+        (key, Holding { bytes: steps * STEP, until: None })
+    };
+    let steps = |holdings: &[_]| bytes_held(&holdings.iter().copied().map(holding).collect::<Vec<_>>()) / STEP;
+    assert_eq!(steps(&[(0, 1, 80), (0, 1, 80), (0, 1, 80)]), 82);
+    assert_eq!(steps(&[(0, 1, 80), (0, 1, 40), (0, 41, 60), (0, 101, 10)]), 111);
+    assert_eq!(steps(&[(0, 1, 80), (1, 1, 80)]), 160);
 }

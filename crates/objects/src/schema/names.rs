@@ -176,6 +176,18 @@ pub(crate) fn parse_holding(name: &[u8]) -> Result<String> {
     text(name.split(|&byte| byte == 0).nth(1))
 }
 
+/// The key of a further holding beside a bucket's `first`, for the bytes of its record from `offset` on.
+pub(crate) fn further_holding(first: Key, offset: u64, random: [u8; 8]) -> Key {
+    Key { name: [&first.name[..], &offset.to_be_bytes(), &random].concat().into(), ..first }
+}
+
+/// The name of the first holding, and the offset, if this name has one.
+pub(crate) fn parse_further_holding(name: &[u8]) -> Option<(&[u8], u64)> {
+    let (first, offset) = name.split_last_chunk::<8>()?.0.split_last_chunk()?;
+    let id = first.splitn(3, |&byte| byte == 0).nth(2)?;
+    (id.len() == size_of::<cobble_model::BucketId>()).then(|| (first, u64::from_be_bytes(*offset)))
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -189,7 +201,13 @@ mod tests {
             prop_assert_eq!(&parse_object(&bucket.object_key(&key).name).unwrap(), &key);
             prop_assert_eq!(parse_multipart(&bucket.multipart_key(&key, id).name).unwrap(), (key.clone(), id));
             prop_assert_eq!(parse_part(&bucket.part_key(id, number).name).unwrap(), (id, number));
-            prop_assert_eq!(parse_holding(&bucket.holding_key(64).name).unwrap(), bucket.name);
+            prop_assert_eq!(parse_holding(&bucket.holding_key(64).name).unwrap(), bucket.name.clone());
+            let first = bucket.holding_key(64);
+            let further = further_holding(first.clone(), number.into(), bucket_id).name;
+            prop_assert_eq!(parse_further_holding(&further), Some((&first.name[..], number.into())));
+            for without_offset in [&first.name[..], &further[..further.len() - 8]] {
+                prop_assert_eq!(parse_further_holding(without_offset), None);
+            }
         }
 
         #[test]
