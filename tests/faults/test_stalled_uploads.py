@@ -6,13 +6,11 @@ from contextlib import ExitStack, suppress
 
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
-from harness import STRANGER, known_issue, slow, with_control
+from harness import STRANGER, with_control
 from steps import MB, done
 from test_visitors import shared_film
 
 
-@slow
-@known_issue(665, "a visitor of another member's link gets")
 @with_control
 def test_stalled_uploads_leave_room_for_another_members_link(lyon, control):
     """From one address he stalls uploads by URLs of eight members, or in the control downloads."""

@@ -16,7 +16,7 @@ use tokio::{sync::Notify, time::Instant};
 
 use super::{
     Payer,
-    visitors::{READER, Reader},
+    visitors::{BodyWait, READER, Reader},
 };
 
 /// A client opens this many side by side. Among payers who have no more, only age counts, so a crowd with one idle
@@ -129,6 +129,11 @@ impl Slot {
     /// Serves a request of this connection, which is closed if it is a visitor's that [must give way](super::visitors).
     pub(crate) fn serve<F: Future>(&self, request: F) -> impl Future<Output = F::Output> + use<F> {
         READER.scope(self.reader.clone(), request)
+    }
+
+    /// For the body of one of its requests.
+    pub(crate) fn body_wait(&self) -> BodyWait {
+        BodyWait::new(self.reader.clone())
     }
 
     /// The first member who signed a request on it, or else its address.

@@ -9,7 +9,7 @@
 //! | Open connections | `connections` | 1/2 | 1/8 |
 //! | Requests in progress | `fairness` | 1/4 | 1/8 |
 //! | Requests in progress by links, which have a further 1/8 | `fairness` | | |
-//! | Downloads that strangers and holders of links do not read | `visitors` | | |
+//! | Transfers that strangers and holders of links stall | `visitors` | | |
 //! | Calls to other sites that a short request can cause | `rate` | | |
 //! | Streams of HTTP/2 | `streams` | | |
 //! | Large uploads on the site's line at once | `uploads` | | |
@@ -42,6 +42,7 @@ pub(crate) use self::{
     fairness::{BYTES_PER_WEIGHT, Permit},
     streams::{SpareStreams, StreamTurn},
     uploads::UploadTurn,
+    visitors::BodyWait,
 };
 use crate::error::{Refusal, Result};
 

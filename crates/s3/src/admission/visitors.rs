@@ -1,4 +1,4 @@
-//! Taking room back from **visitors**, who are strangers and the holders of links, when they do not read their downloads.
+//! Taking room back from **visitors**, who are strangers and the holders of links, when they stall their downloads or uploads.
 //!
 //! Invariant: a connection is closed only for a request that has found no room, and only while the node waits for its client.
 
@@ -14,7 +14,7 @@ use tokio::{sync::Notify, time::Instant};
 
 use super::{Payer, fairness::weight_of_transfer};
 
-/// A visitor's download is handed on in pieces of this size, by which it shows that it is being read.
+/// A visitor's download is handed on in pieces of this size, by which it shows that it is being read. Uploads count alike.
 pub(super) const PIECE: usize = 64 << 10;
 /// Whoever takes no piece for this long reads under 8 kB a second, and gives way to anybody.
 const STALLED_AFTER: Duration = Duration::from_secs(8);
@@ -26,17 +26,19 @@ tokio::task_local! {
     pub(super) static READER: Arc<Reader>;
 }
 
-/// The client of one connection, as one who reads responses.
+/// The client of one connection, as one who reads responses and sends bodies.
 pub(super) struct Reader {
     address: Payer,
     close: Arc<Notify>,
     /// How many pieces wait for it, and since when it has taken none of them.
     unread: Mutex<(usize, Instant)>,
+    /// For each body that the node waits for just now: since when its next piece is owed.
+    unsent: Mutex<Vec<Instant>>,
 }
 
 impl Reader {
     pub(super) fn new(address: Payer, close: Arc<Notify>) -> Arc<Self> {
-        Arc::new(Self { address, close, unread: Mutex::new((0, Instant::now())) })
+        Arc::new(Self { address, close, unread: Mutex::new((0, Instant::now())), unsent: Mutex::default() })
     }
 
     pub(super) fn note_offered(&self) {
@@ -54,7 +56,46 @@ impl Reader {
 
     fn awaited_for(&self) -> Duration {
         let (count, since) = *self.unread.lock();
-        if count == 0 { Duration::ZERO } else { since.elapsed() }
+        let oldest = self.unsent.lock().iter().copied().chain((count > 0).then_some(since)).min();
+        oldest.map(|since| since.elapsed()).unwrap_or_default()
+    }
+}
+
+/// Times the node's waits for one request's body. The time in which the node itself holds the body up does not count.
+pub(crate) struct BodyWait {
+    client: Arc<Reader>,
+    /// What has come of the present piece, and how long that was waited for.
+    piece: (usize, Duration),
+    /// Its entry among the client's `unsent`.
+    owed_since: Option<Instant>,
+}
+
+impl BodyWait {
+    pub(super) fn new(client: Arc<Reader>) -> Self {
+        Self { client, piece: Default::default(), owed_since: None }
+    }
+
+    pub(crate) fn begin(&mut self) {
+        if self.owed_since.is_none() {
+            self.client.unsent.lock().push(*self.owed_since.insert(Instant::now() - self.piece.1));
+        }
+    }
+
+    pub(crate) fn end(&mut self, bytes: usize) {
+        if let Some(since) = self.owed_since.take() {
+            self.client.unsent.lock().extract_if(.., |other| *other == since).next();
+            self.piece.1 = since.elapsed();
+        }
+        self.piece.0 += bytes;
+        if self.piece.0 >= PIECE {
+            self.piece = Default::default();
+        }
+    }
+}
+
+impl Drop for BodyWait {
+    fn drop(&mut self) {
+        self.end(0);
     }
 }
 
@@ -151,6 +192,23 @@ mod tests {
             assert_eq!(drop_the_closed(&mut held), closed);
         }
         assert!(download(&admission, 0, None).await.is_some());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_trickle_hides_no_stalled_upload_and_the_nodes_own_pauses_make_none() {
+        let client = Reader::new(Payer::at([192, 0, 2, 1].into()), Arc::default());
+        let mut body = BodyWait::new(client.clone());
+        for waited in 1..=3 {
+            body.begin();
+            sleep(SLOW_AFTER).await;
+            assert_eq!(client.awaited_for(), waited * SLOW_AFTER);
+            body.end(1000);
+            sleep(STALLED_AFTER).await;
+            assert_eq!(client.awaited_for(), Duration::ZERO);
+        }
+        body.end(PIECE);
+        body.begin();
+        assert_eq!(client.awaited_for(), Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

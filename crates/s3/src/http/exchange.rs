@@ -20,7 +20,7 @@ use s3s::StdError;
 use tokio::time::{Instant, Sleep, sleep_until};
 
 use crate::{
-    admission::Permit,
+    admission::{BodyWait, Permit, Slot},
     error::{Refusal, Result},
     presence::Presence,
 };
@@ -108,14 +108,16 @@ pub(super) struct RequestBody {
     timeout: Duration,
     /// Runs while the client is being waited for.
     timer: Option<Pin<Box<Sleep>>>,
+    wait: BodyWait,
 }
 
 impl RequestBody {
-    pub(super) fn wrap(incoming: Incoming, exchange: &Arc<Exchange>) -> s3s::Body {
+    pub(super) fn wrap(incoming: Incoming, exchange: &Arc<Exchange>, connection: &Slot) -> s3s::Body {
         if incoming.is_end_stream() {
             return s3s::Body::empty();
         }
-        s3s::Body::http_body(Self { incoming, exchange: exchange.clone(), timeout: TIMEOUT, timer: None })
+        let wait = connection.body_wait();
+        s3s::Body::http_body(Self { incoming, exchange: exchange.clone(), timeout: TIMEOUT, timer: None, wait })
     }
 
     fn fail(&self, fault: Fault) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
@@ -132,17 +134,21 @@ impl Body for RequestBody {
             Poll::Ready(Some(Ok(frame))) => frame,
             Poll::Ready(Some(Err(_))) => return self.fail(Fault::BrokenOff),
             Poll::Ready(None) => {
+                self.wait.end(0);
                 self.exchange.has_read_body.store(true, Relaxed);
                 return Poll::Ready(None);
             }
             Poll::Pending => {
+                self.wait.begin();
                 let deadline = Instant::now() + self.timeout;
                 ready!(self.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline))).as_mut().poll(cx));
                 return self.fail(Fault::TooSlow);
             }
         };
         self.exchange.has_read_body.store(self.incoming.is_end_stream(), Relaxed);
-        self.exchange.note_piece(frame.data_ref().map_or(0, Bytes::len));
+        let length = frame.data_ref().map_or(0, Bytes::len);
+        self.exchange.note_piece(length);
+        self.wait.end(length);
         if let Some(timer) = self.timer.take() {
             self.timeout = timer.deadline().saturating_duration_since(Instant::now());
         }

@@ -142,7 +142,7 @@ impl Shared {
             |sender| client.line.presence(signature::lag(request.headers(), self.context.objects.now()), sender);
         let (started, exchange) = (Instant::now(), Exchange::new(sender.map(presence)));
         let expects_continue = request.headers().contains_key(EXPECT);
-        let request = request.map(|body| RequestBody::wrap(body, &exchange));
+        let request = request.map(|body| RequestBody::wrap(body, &exchange, &client.slot));
         let came_by_name = names::is_name(text(request.headers(), HOST).unwrap_or_default());
 
         let id = self.request_ids.next();
