@@ -215,7 +215,7 @@ impl Objects {
                 }
                 account.keys.push(AccessKey { expires: earlier(key.expires, latest_end), ..key.clone() });
                 if let Manager::Member(signer) = manager {
-                    account.note_maker(&key.id, signer);
+                    account.note_maker(&key.id, signer)?;
                 }
                 proposed_to.get_or_init(|| account.name.clone());
             }

@@ -1,7 +1,8 @@
 //! Which access key has made each shared link and each sign-in by a typed key, and which bucket a link was made for.
 //!
 //! Invariant: neither works while that key does not, and a link opens no later bucket of the same name. What a sign-in makes
-//! counts as made by the key that was typed, so a link outlasts the sign-in.
+//! counts as made by the key that was typed, so a link outlasts the sign-in. Only a sign-in that ends its own typed key goes on,
+//! until anybody else changes a key, and it makes no more links or sign-ins.
 
 use std::collections::BTreeMap;
 
@@ -9,9 +10,12 @@ use cobble_model::BucketId;
 use serde::{Deserialize, Serialize};
 
 use super::{AccessKey, Account, Handle, ID_LENGTH, KeyState, keys::earlier, web::parts_of};
+use crate::{Error, Result};
 
 /// What follows the account's id in the id of a stored key.
 type KeySuffix = String;
+
+const TYPED_KEY_IS_OFF: &str = "the key with which you signed in no longer works; sign in with another one";
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Origins {
@@ -42,18 +46,27 @@ impl Account {
         self.keys.iter().find(|key| suffix_of(&key.id) == suffix)
     }
 
-    /// The access key that stands behind `signer`: itself, or the one that was typed for it.
-    pub(super) fn maker_behind(&self, signer: &str) -> Option<KeySuffix> {
-        match self.key(signer)?.is_traded() {
-            true => self.web.origins.sign_ins.get(suffix_of(signer)).cloned(),
-            false => Some(suffix_of(signer).into()),
+    /// The typed key with this suffix, unless it has been ended or switched off.
+    fn typed_key(&self, suffix: &str) -> Option<&AccessKey> {
+        self.key_with_suffix(suffix).filter(|key| key.state == KeyState::Active && key.may_manage())
+    }
+
+    /// The access key that stands behind `signer`: itself, or the one that was typed for it. Fails if that has been ended.
+    pub(super) fn maker_behind(&self, signer: &str) -> Result<Option<KeySuffix>> {
+        match self.web.origins.sign_ins.get(suffix_of(signer)) {
+            Some(maker) => self.typed_key(maker).map(|_| Some(maker.clone())).ok_or(Error::BadKey(TYPED_KEY_IS_OFF)),
+            None => Ok(self.key(signer).filter(|key| !key.is_traded()).map(|_| suffix_of(signer).into())),
         }
     }
 
     /// Notes that `signer` has made the key `id`, if that is a sign-in.
-    pub(super) fn note_maker(&mut self, id: &str, signer: &str) {
-        let maker = self.maker_behind(signer).filter(|_| self.key(id).is_some_and(AccessKey::is_traded));
-        self.web.origins.sign_ins.extend(maker.map(|maker| (suffix_of(id).into(), maker)));
+    pub(super) fn note_maker(&mut self, id: &str, signer: &str) -> Result<()> {
+        if self.key(id).is_some_and(AccessKey::is_traded)
+            && let Some(maker) = self.maker_behind(signer)?
+        {
+            self.web.origins.sign_ins.insert(suffix_of(id).into(), maker);
+        }
+        Ok(())
     }
 
     /// The key of the link with this handle, switched off and ending with its maker.
@@ -74,12 +87,11 @@ impl Account {
     pub(super) fn end_what_ended_keys_made(&mut self, signer: Option<&str>) {
         for (sign_in, maker) in self.web.origins.sign_ins.clone() {
             let id = format!("{}{sign_in}", self.id);
-            let maker = self.key_with_suffix(&maker).filter(|key| key.state == KeyState::Active && key.may_manage());
-            match maker.map(|maker| maker.expires) {
+            match self.typed_key(&maker).map(|maker| maker.expires) {
                 Some(end) => {
                     self.keys.iter_mut().filter(|it| it.id == id).for_each(|it| it.expires = earlier(it.expires, end));
                 }
-                None if signer == Some(&id) => drop(self.web.origins.sign_ins.remove(&sign_in)),
+                None if signer == Some(&id) => {}
                 None => self.keys.retain(|key| key.id != id),
             }
         }

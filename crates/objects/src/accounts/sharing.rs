@@ -48,7 +48,7 @@ impl Objects {
         let (handle, created, name) = (self.random(), self.times().await?.earlier(), bucket.name.clone());
         let link = SharedLink { handle, bucket: name, path: path.into(), created, expires: created + lasts };
         let account = self.account(&self.key(signer).await?.account).await?;
-        let origin = LinkOrigin { maker: account.maker_behind(signer), bucket: bucket.id };
+        let origin = LinkOrigin { maker: account.maker_behind(signer)?, bucket: bucket.id };
         let shared = self.edit_web(signer, |WebAccess { links, origins, .. }, _, _| {
             if !links.contains(&link) {
                 links.push(link.clone());
