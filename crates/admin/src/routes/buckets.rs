@@ -88,7 +88,7 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
         acl: acl.into(),
         policy: bucket.settings.documents.get(&Document::Policy).map(read),
         grants: bucket.settings.grants.iter().map(grant).collect(),
-        domains: admin.objects.domains_of(&bucket),
+        domains: admin.objects.domains_of(&bucket).await?,
         shards: describe_shards(&admin, &bucket, admin.move_of(&bucket).await),
         requests,
     }))

@@ -73,9 +73,12 @@ impl Objects {
         self.change_rights(host, edit).await.map(drop)
     }
 
-    /// The host names that point at this bucket, as far as this node has heard.
-    pub fn domains_of(&self, bucket: &Bucket) -> Vec<String> {
-        self.all_cached().filter(|domain: &Domain| domain.points_at(bucket)).map(|domain| domain.host).collect()
+    /// The host names that point at this bucket. A node that may have missed one first hears from most sites.
+    pub async fn domains_of(&self, bucket: &Bucket) -> Result<Vec<String>> {
+        if !self.cluster.judges_by_gossip() {
+            self.cluster.catch_up().await?;
+        }
+        Ok(self.all_cached().filter(|domain: &Domain| domain.points_at(bucket)).map(|domain| domain.host).collect())
     }
 
     /// Every host name that points at a bucket.

@@ -30,7 +30,7 @@ impl Call<'_> {
     }
 
     pub(super) async fn domains(&self) -> Result<String> {
-        let hosts = self.context.objects.domains_of(&*self.own_bucket().await?);
+        let hosts = self.context.objects.domains_of(&*self.own_bucket().await?).await?;
         Ok(elements([("Proof", &self.proof())]) + &members(hosts.iter().map(|host| elements([("Host", host)]))))
     }
 

@@ -264,12 +264,24 @@ fn a_bucket_moves_although_a_deletion_is_open_that_has_sealed_nothing() {
 }
 
 #[test]
+fn a_domain_is_listed_by_a_node_that_has_not_heard_of_it() {
+    with_a_bucket(async |w, bucket, [a, _, c]| {
+        let host = "www.example.org";
+        let unheard = [Calls::named("PushRecords").to(c), Calls::named("Missing").from(c)].map(|it| w.net().lose(it));
+        let _ = without(w, c, async || w.objects(a).add_domain(host, bucket).await).await;
+        assert!(w.objects(c).domains().is_empty());
+        drop(unheard);
+        assert_eq!(w.objects(c).domains_of(bucket).await.unwrap(), [host]);
+    });
+}
+
+#[test]
 fn a_domain_is_removed_through_a_node_that_has_not_heard_of_it() {
     with_a_bucket(async |w, bucket, [a, _, c]| {
         let host = "www.example.org";
         let _unheard = [Calls::named("PushRecords").to(c), Calls::named("Missing").from(c)].map(|it| w.net().lose(it));
         let _ = without(w, c, async || w.objects(a).add_domain(host, bucket).await).await;
-        assert_eq!([a, c].map(|node| w.objects(node).domains_of(bucket).len()), [1, 0]);
+        assert_eq!([a, c].map(|node| w.objects(node).domains().len()), [1, 0]);
 
         assert!(w.objects(c).may_serve(host, bucket).await.unwrap());
         assert!(!w.objects(c).may_serve("other.example.org", bucket).await.unwrap());
