@@ -46,7 +46,7 @@ def test_it_tells_the_truth_as_sites_go_and_says_what_it_cannot_see(new_cluster,
     browser.keep_picture("healthy")
 
     porto.kill()
-    browser.wait_for_answers("Yes", "Some requests would fail")
+    browser.wait_for_answers("Yes", "Requests would fail")
     browser.wait_for("#findings", "No node in porto answers")
     browser.keep_picture("site-away")
 

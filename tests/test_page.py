@@ -380,7 +380,7 @@ def test_a_new_key_lasts_its_settings_work_in_each_tool_and_it_can_be_ended(ada,
     bare = {"PATH": client_environment(url, ada.key)["PATH"], "HOME": str(tmp_path), "RESTIC_PASSWORD": "a phrase"}
     recipes = [
         f"{aws}\naws s3 cp note s3://{ada.bucket}/by-aws",
-        f"{rclone}\nrclone copyto note cobble:{ada.bucket}/by-rclone",
+        f"{rclone}\nrclone copyto note {rclone.split()[3]}:{ada.bucket}/by-rclone",
         f"{restic}\nrestic init",
     ]
     with ThreadPoolExecutor() as pool:

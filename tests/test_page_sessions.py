@@ -78,7 +78,6 @@ def test_a_typed_key_signs_in_while_no_key_can_be_made_and_makes_none_unattended
     person.wait_for("body", "Your sign-in has ended")
 
 
-@pytest.mark.known_issue(469, "the first key is gone")
 def test_the_settings_of_a_second_key_leave_rclone_the_first(cluster, person, tmp_path):
     home, ids = {"PATH": client_environment("", person.key)["PATH"], "HOME": str(tmp_path)}, []
     person.join(person.be_invited())

@@ -124,6 +124,7 @@ def test_the_dashboard_invites_and_restores_a_member_who_may_then_end_her_links(
     browser.press("Done")
     browser.press(person.name)
     browser.wait_for("#account-view", "of 2")
+    assert "passkey" in browser.texts("#account-view td")
 
     cluster.s3(key=person.session_key()).create_bucket(Bucket="shared-before")
     share = {"Action": "CreateLink", "Bucket": "shared-before", "Path": "diary/", "Seconds": "3600"}

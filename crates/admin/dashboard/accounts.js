@@ -48,8 +48,13 @@ export async function showAccount({ subject }) {
       ])),
     make("section.card.wide",
       make("div.toolbar", make("h2", "Keys"), make("span.buttons", button("Sign-in link", () => askForSignInLink(place, name)), button("New key", () => askForKey(id)))),
-      table(["Name", "Access key", "State", "May", "Last used", ""], keys.map(keyRow), "It has no keys.")));
+      table(["Name", "Access key", "State", "May", "Last used", ""], keys.map(keyRow), "It has no keys.")),
+    make("section.card.wide",
+      make("h2", "Other ways in"),
+      table(["Kind", "Opens", "Made", "Ends"], account.other_access.map(accessRow), "It has no passkeys, invitations or shared links.")));
 }
+
+const accessRow = ({ kind, opens, created, expires }) => [kind, make("bdi", opens ?? "the account"), created ? day(created) : "", expires ? day(expires) : ""];
 
 function keyRow(key) {
   const works = key.state === "active";

@@ -8,7 +8,7 @@ import { lastSeen, nameOf } from "./nodes.js";
 const ANSWERS = {
   no_layout: [["idle", "No data yet"], ["idle", "Nothing to lose"]],
   safe: [["good", "Yes"], ["good", "Nothing would stop"]],
-  exposed: [["good", "Yes"], ["warn", "Some requests would fail"]],
+  exposed: [["good", "Yes"], ["warn", "Requests would fail"]],
   degraded: [["warn", "Some requests fail"], ["bad", "More would fail"]],
   endangered: [["bad", "At risk"], ["bad", "Data could be lost"]],
   unavailable: [["bad", "Not all in reach"], ["bad", "More would be out of reach"]],

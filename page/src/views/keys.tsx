@@ -65,7 +65,7 @@ export function Keys({ member }: { member: Member }) {
         </tbody>
       </table>
       <Methods member={member} hasFullKey={full.some((key) => !key.until)} />
-      {isMaking && <NewKey member={member} onClose={close} />}
+      {isMaking && <NewKey member={member} isFirst={keys.value?.every(isSessionKey) ?? false} onClose={close} />}
       {doomed && (
         <Ask
           title={`End “${nameOf(doomed, member)}”?`}

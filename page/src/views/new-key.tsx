@@ -7,7 +7,7 @@ import { lastingly, type Member } from "../session";
 import { CloseButton, Copyable, Dialog, Form, useLoad } from "../ui";
 
 /** No text of the member's is in these, but a bucket's name, which needs no quoting. */
-function settings({ id, secret }: Key, bucket: string, account: string) {
+function settings({ id, secret }: Key, bucket: string, account: string, isFirst: boolean) {
   // The start of a key's id is its account's, which keeps the name apart from a namesake's.
   const suggested = [
     ...(account.toLowerCase().match(/[a-z0-9]{1,20}/g) ?? []).slice(0, 2),
@@ -17,9 +17,11 @@ function settings({ id, secret }: Key, bucket: string, account: string) {
   const exports = [`AWS_ACCESS_KEY_ID=${id}`, `AWS_SECRET_ACCESS_KEY=${secret}`, "AWS_DEFAULT_REGION=us-east-1"];
   const shell = (last: string) => [...exports, last].map((line) => `export ${line}`).join("\n");
   const remote = `provider=Other endpoint='${location.origin}' access_key_id=${id} secret_access_key=${secret}`;
+  // rclone replaces a remote of the same name without asking.
+  const name = isFirst ? "cobble" : `cobble-${id.slice(-6).toLowerCase()}`;
   return {
     "AWS CLI": shell(`AWS_ENDPOINT_URL='${location.origin}'`),
-    rclone: `rclone config create cobble s3 ${remote} no_check_bucket=${Boolean(bucket)}`,
+    [`rclone, as the remote ${name}`]: `rclone config create ${name} s3 ${remote} no_check_bucket=${Boolean(bucket)}`,
     restic: shell(`RESTIC_REPOSITORY='s3:${location.origin}/${bucket || suggested}'`),
   };
 }
@@ -36,7 +38,7 @@ export function SecretField({ member }: { member: Member }) {
   );
 }
 
-export function NewKey({ member, onClose }: { member: Member; onClose(): void }) {
+export function NewKey({ member, isFirst, onClose }: { member: Member; isFirst: boolean; onClose(): void }) {
   const buckets = useLoad(() => listBuckets(member.client), "buckets");
   const [made, setMade] = useState<{ key: Key; bucket: string }>();
   async function make(field: (name: string) => string, signal: AbortSignal) {
@@ -54,7 +56,7 @@ export function NewKey({ member, onClose }: { member: Member; onClose(): void })
         <p>The secret is shown only now. Keep it in a safe place, or paste one of the settings into a terminal.</p>
         <Copyable label="Key id" text={made.key.id} />
         <Copyable label="Secret" text={made.key.secret} />
-        {Object.entries(settings(made.key, made.bucket, member.account)).map(([tool, text]) => (
+        {Object.entries(settings(made.key, made.bucket, member.account, isFirst)).map(([tool, text]) => (
           <Copyable key={tool} label={tool} text={text} />
         ))}
         <CloseButton onClose={onClose} />
