@@ -342,6 +342,9 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-345-null-version-between-pages.md](bug-345-null-version-between-pages.md): two pages of versions showed no `null` version
 - [bug-349-empty-bucket-called-not-empty.md](bug-349-empty-bucket-called-not-empty.md): an empty bucket got `BucketNotEmpty`
 - [bug-504-unnamed-rules.md](bug-504-unnamed-rules.md): rules were refused for an id that Cobble had given
+- [bug-466-equal-changes.md](bug-466-equal-changes.md): equal changes used up an account's room for buckets
+- [bug-751-752-753-what-dates-cannot-tell.md](bug-751-752-753-what-dates-cannot-tell.md): three wrong answers about dates that no node can avoid
+- [remainders-clocks-and-rights.md](remainders-clocks-and-rights.md): what became of 0.4's known faults of clocks and rights
 - [bug-464-468-tunnels-and-names.md](bug-464-468-tunnels-and-names.md): IPv6 over tunnels, and slips in names
 - [bug-411-slow-mail-server.md](bug-411-slow-mail-server.md): a slow mail server got the same alert every minute
 - [bug-654-655-656-657-browsers-and-slow-clocks.md](bug-654-655-656-657-browsers-and-slow-clocks.md): four side effects of earlier fixes, in browsers and behind proxies

@@ -1,0 +1,59 @@
+"""Dates about which no node can be sure."""
+
+import time
+from email.utils import formatdate
+
+import botocore.auth
+from botocore.awsrequest import AWSRequest
+from harness import STRANGER, eventually, known_issue, need, slow, with_control
+from machine import Machine
+from steps import kill
+from test_tools import client
+
+
+@known_issue(751, "hours ahead")
+@with_control
+def test_one_clock_of_two_does_not_date_objects_ahead_after_a_blackout(new_cluster, control):
+    cluster = new_cluster()
+    lyon, gent, _ = cluster.nodes
+    kill(*cluster.nodes)
+    Machine(gent).shift_clock(0 if control else 3 * 86400)
+    lyon.start()
+    gent.start()
+    need(eventually(lambda: lyon.s3("PUT", "/photos/new", b"x").status == 200, 60), "an upload with two sites")
+    ahead = client(lyon).head_object(Bucket="photos", Key="new")["LastModified"].timestamp() - time.time()
+    assert ahead < 3600, f"it is dated {ahead / 3600:.0f} hours ahead"
+
+
+@slow
+@known_issue(752, "the URL gets 200")
+@with_control
+def test_a_url_that_ran_out_unused_stays_so_when_clocks_lose_some_seconds(new_cluster, control):
+    cluster = new_cluster()
+    lyon = cluster.nodes[0]
+    (path,) = lyon.store("wedding", 1, 100)
+    link = AWSRequest("GET", f"http://127.0.0.1:{lyon.port}{path}")
+    botocore.auth.S3SigV4QueryAuth(cluster.key, "s3", "us-east-1", expires=60).add_auth(link)
+    time.sleep(61)
+    kill(*cluster.nodes)
+    for node in cluster.nodes:
+        Machine(node).shift_clock(0 if control else -50)
+        node.start()
+    need(eventually(cluster.is_whole, 60), "the nodes to restart")
+    status = lyon.s3("GET", f"/{link.url.split('/', 3)[3]}", key=STRANGER).status
+    assert status == 403, f"the URL gets {status}"
+
+
+@known_issue(753, "its own date gets 412")
+@with_control
+def test_an_upload_in_parts_is_unmodified_since_its_own_date(lyon, control):
+    s3, name = client(lyon), {"Bucket": "photos", "Key": "film"}
+    upload = name | {"UploadId": s3.create_multipart_upload(**name)["UploadId"]}
+    if not control:
+        time.sleep(2)
+        s3.put_object(**name, Body=b"draft")
+    part = {"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=b"final")["ETag"]}
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    date = formatdate(s3.head_object(**name)["LastModified"].timestamp(), usegmt=True)
+    status = lyon.s3("GET", "/photos/film", headers={"If-Unmodified-Since": date}).status
+    assert status == 200, f"its own date gets {status}"
