@@ -84,9 +84,8 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | It shows nothing past the lowest cut of any reply | `list_stops_at_lowest_cut` | `a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page` |
 | It shows a common prefix only for a live key | `list_merges_tombstones` | `a_common_prefix_is_not_shown_for_a_deleted_key` |
 | And always, even if the key of the same name is deleted | `tombstone_is_no_common_prefix`, `prefix_outlasts_the_tombstone_of_its_name` | `every_listing_shows_a_folder_whose_own_key_is_deleted`, `every_listing_shows_every_folder_while_its_bucket_moves` |
-| A proposer that keeps losing goes before younger ones | `oldest_proposer_goes_first` | `so_they_do_before_an_upgrade_has_ended` |
+| A proposer that keeps losing goes before younger ones | `oldest_proposer_goes_first` | `a_far_proposer_gets_its_turn_where_acceptors_keep_none` |
 | Replicas let the oldest request go first, also where ballots are ahead of the clock | `oldest_ticket_goes_first` | `six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead` |
-| Turns by leads work there too | `turns_follow_ballots_that_are_ahead` | `so_they_do_before_an_upgrade_has_ended` |
 | A node's changes of one register share a ballot | `changes_share_a_ballot` | `twenty_changes_through_each_of_twelve_sites_all_take_effect_in_one_order` |
 | So do a site's | `site_shares_a_ballot` | `changes_through_120_nodes_at_once_all_succeed` |
 | A rider's result is that of a chosen ballot | `rider_heeds_only_its_last_ballot` | `a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_that_was_chosen` |
@@ -117,18 +116,13 @@ to take out, because the wrong way would be code that we do not have. The scenar
 
 | Must hold | Rule | Scenario |
 |---|---|---|
-| An edit that may have been chosen is finished first | `edit_finishes_a_pending_one` | `an_object_that_expires_just_as_it_is_edited_does_not_come_back` |
-| A purged proposal is made up for by a read | `edit_looks_again_after_its_bid` | `an_edit_that_comes_late_finds_the_one_whose_proposal_is_purged` |
-| Nothing is installed under a ballot below the closed watermark | `install_heeds_its_ballot` | `an_edit_that_stalled_until_its_proposal_was_purged_undoes_no_other` |
-| An expiry marker is buried only once its proposal is gone | `burial_waits_for_its_proposal` | `a_slow_reader_does_not_bring_back_an_expiry_that_was_buried_and_lost` |
+| An expiry marker is buried only once its proposal is gone | `burial_waits_for_its_proposal` | `a_marker_is_not_converted_while_its_proposal_is_held` |
 | An expiry marker stays until it is buried | `expiry_marker_is_not_purged` | `an_object_that_expires_while_a_site_is_away_stays_gone_and_is_forgotten` |
 | Its burial covers no write, and no resolved watermark has passed it | `conversion_above_a_resolved_watermark`, `conversion_above_the_closed_watermark` | `a_marker_is_converted_only_where_the_resolved_watermark_has_reached_the_closed_one` |
 | A replica that can take nothing does not end a write-back | `closed_watermark_lets_the_third_answer` | `an_edit_is_read_although_the_nearest_replica_missed_it_and_has_a_full_disk` |
 | A joiner keeps an edit that one source lacks | `join_keeps_edits_of_held_writes` | `a_replica_that_joins_from_two_which_differ_by_an_edit_keeps_it` |
 | A lost edit is not read under its successor's stamp | `edit_is_read_from_a_holder` | `a_slow_reader_does_not_take_a_lost_edit_for_the_one_that_got_its_stamp` |
 | Nor kept on an old disk | `tree_tells_edits_apart` | `an_old_disk_does_not_keep_a_lost_edit_for_the_one_that_got_its_stamp` |
-| An edit revives no purged object | `edit_revives_nothing` | `an_edit_that_stalled_until_a_deletion_was_purged_revives_nothing` |
-| A late gateway overwrites no later version's proposal | `edit_yields_to_later_proposals` | `an_edit_that_comes_late_does_not_displace_the_proposal_for_a_later_version` |
 | A part is missing only if its upload is not | `missing_parts_need_their_upload` | `a_request_that_an_uploads_end_overtakes_does_not_take_its_parts_for_missing` |
 
 ## Conditional writes
@@ -146,7 +140,6 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | A write is not ordered unseen before a swap | `swap_supersedes_nothing` | `a_write_that_a_swap_overtakes_is_made_after_it`, and the model |
 | A fast write that lost is no base | `swap_looks_again_at_a_fast_write` | the model |
 | A fast write that was a base is not restamped | `abort_heeds_swaps` | `a_fast_write_that_a_swap_has_seen_is_not_made_again` |
-| An edit and a swap of one version do not both win | `edit_heeds_swaps` | `an_expiry_by_0_3_and_a_swap_of_one_version_never_both_win` |
 | A swap takes effect once | `swap_looks_for_itself` | `a_swap_that_a_rival_has_finished_is_acknowledged_and_not_made_again`, and the model |
 | A refusal is final | `refusal_needs_a_chosen_base`, `refused_swap_buries_its_attempts`, `lineage_must_reach_back` | the model |
 | Also after a plain write | `plain_write_leaves_a_gap` | `a_swap_that_was_read_and_then_overwritten_is_not_said_to_be_refused` |
@@ -159,7 +152,6 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | Promises and plain writes are taken in the order of their times | `promise_waits_for_earlier_writes`, `write_waits_for_an_earlier_promise` | `plain_writes_take_two_trips_beside_swaps_and_changes_of_tags`, `a_far_change_of_tags_gets_its_turn_among_near_writers_who_never_pause` |
 | A read does not chase swaps | `replica_repeats_its_vote` | `a_read_ends_with_its_write_back_although_the_key_has_been_swapped_again` |
 | No gateway spreads a recent swap without its lineage | `swap_travels_with_its_lineage` | `a_swap_whose_only_witness_is_cut_off_gets_a_verdict` |
-| No plain write is stamped ahead of right clocks | `write_waits_out_a_lead` | `a_write_that_was_given_up_just_after_a_contest_undoes_no_later_one` |
 | Settling changes nothing | `settling_keeps_the_date`, `claim_covers_a_settled_entry` | `an_object_that_is_settled_keeps_its_date_and_its_blocks` |
 | Blocks stay while a swap may name them | `swap_within_deadline`, `late_entry_frees_nothing` | `a_swap_that_arrives_very_late_under_a_stamp_in_the_future_still_has_its_blocks`, `a_write_that_is_late_proves_no_block_dead` |
 | A promise survives its disk | - | `a_promise_outlives_a_disk_that_is_emptied_or_rolled_back`, and the model |
@@ -336,7 +328,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Backups do not vouch for each other | `backups_wait_for_an_operator` | `two_restored_folders_do_not_vouch_for_each_other` |
 | A copied folder takes on no damage | `copy_inherits_no_damage` | `a_folder_that_is_moved_beside_a_damaged_replica_needs_no_command` |
 | It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
-| Nor one on a disk that comes later | `lost_references_are_rebuilt`, `open_mark_keeps_blocks`, `open_mark_keeps_strays`, `strays_go_only_on_proof`, `lost_reference_is_no_release`, `lack_of_a_reference_needs_marks` | those of `versions/late_disks.rs` |
+| Nor one on a disk that comes later | `lost_references_are_rebuilt`, `open_mark_keeps_blocks`, `open_mark_keeps_strays`, `strays_go_only_on_proof`, `lost_reference_is_no_release` | those of `versions/late_disks.rs` |
 | It deletes a revived version whatever date that shows | `revived_version_is_known_by_its_commit` | `nor_an_upload_in_parts_whose_date_is_ambiguous` |
 | What it brings back has its blocks | `release_waits_for_the_third` | `the_version_that_an_accepted_loss_brings_back_still_has_its_blocks` |
 
@@ -428,7 +420,6 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | A write is never sent to both sets | `doubtful_fast_write_is_not_spread` | `a_fast_write_that_a_silent_replica_may_have_taken_is_acknowledged_only_if_no_newer_write_hides_it` |
 | A slow request does not come to that | `write_takes_the_latest_record` | `a_request_that_held_its_record_through_a_whole_move_is_served_while_a_replica_is_silent` |
 | A frozen shard never changes | `frozen_shard_refuses_writes` | `a_write_that_stalled_until_its_key_was_copied_is_not_acknowledged` |
-| | `frozen_shard_takes_no_edit` | `a_frozen_shard_takes_no_edit` |
 | | `copy_waits_for_all_three` | `a_move_waits_for_a_replica_that_is_away_and_everything_works_meanwhile` |
 | | `learner_takes_seals` | `a_new_replica_takes_no_write_for_a_shard_that_its_bucket_has_left` |
 | | `damage_may_hide_a_seal` | `a_learner_waits_for_the_seals_that_its_sources_cannot_read` |
@@ -501,7 +492,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A permit makes one object | `completion_keeps_to_its_permit` | `a_slow_attempt_does_not_take_a_deleted_object_for_the_absence_that_it_read` |
 | Also across a move | `permit_holds_in_one_set` | `nor_does_it_take_a_tombstone_that_a_move_has_left_behind_for_that_absence` |
 | An answer and an abort exclude each other | `upload_changes_as_it_was_read` | `a_completion_whose_object_was_deleted_unseen_and_an_abort_do_not_both_succeed` |
-| A busy key keeps no completion out | `permit_runs_ahead_of_a_busy_key`, `attempt_counts_as_overwritten` | `a_completion_succeeds_although_its_key_is_overwritten_all_the_time` |
+| A busy key keeps no completion out | `permit_runs_ahead_of_a_busy_key` | `a_completion_succeeds_although_its_key_is_overwritten_all_the_time` |
 | Blocks are claimed before their entry leaves | `entry_waits_for_its_adoption` | `no_object_shows_before_its_blocks_are_claimed` |
 | An attempt of format 7 stays listed while it may have been made | `attempt_leaves_only_on_proof` | `an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended` |
 | So does a step that replaces its object | `step_ends_the_upload_first` | `a_repetition_undoes_no_write_that_replaced_the_object` |
@@ -511,8 +502,6 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A purged base may still be swapped | `absence_spends_no_permit` | the model's `each_step_of_a_completion_is_needed` |
 | Sightings do not pile up | `notes_are_cleared` | `housekeeping_confirms_the_objects_of_dead_gateways_and_clears_the_sightings` |
 | A conditional write leaves no doubt | `lineage_tells_of_an_attempt` | `a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload` |
-| Nor does a write just after an upgrade, of what an earlier program left open | `write_ends_an_inherited_upload`, `switch_waits_for_inherited_uploads` | `an_upload_that_an_earlier_program_left_open_is_not_made_again_before_the_switch`, and its twin |
-| `upgrade finish --force` passes over no node that is in reach and still ends such uploads | `force_passes_over_no_held_switch` | `not_even_force_switches_while_a_node_in_reach_is_ending_such_uploads` |
 | Nor does the purging of tombstones | `housekeeping_settles_attempts` | `housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go` |
 | Nor does a move | `move_settles_attempts` | `a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind` |
 | A refused completion lists no attempt | — | `a_completion_that_was_forbidden_does_not_come_to_count_as_made` |
@@ -528,7 +517,6 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A node follows the format of every message | `format_spreads_with_every_message` | `a_site_that_was_forced_past_is_told_and_loses_nothing` |
 | Or refuses the message | `newer_formats_are_refused` | `an_old_node_takes_in_nothing_after_the_switch` |
 | What an old release sends is refused too | `old_release_has_no_effect` | `a_write_through_an_old_node_has_no_effect_after_the_switch` |
-| No record is newer than the format in force | `new_records_wait_for_their_format` | `until_the_switch_no_record_is_newer_than_the_old_release` |
 | A disk says which format it holds | `format_is_saved_with_its_first_row` | `a_disk_says_which_format_it_holds` |
 | And an older release leaves it alone | `newer_disk_is_refused` | `an_old_release_refuses_a_newer_disk` |
 | Nobody follows an empty disk | `empty_disk_raises_no_format` | `an_empty_disk_does_not_switch_the_cluster_whatever_its_release` |
@@ -558,7 +546,6 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Of two halves only one is most | `only_one_half_is_most` | `of_two_halves_one_goes_on_and_the_other_obeys_no_revoked_key_whoever_is_expelled` |
 | Sites that never joined stop counting | `apply_ends_an_open_announcement` | `a_site_that_an_interrupted_apply_announced_counts_until_the_next_apply` |
 | Also while sites join | `new_sites_are_announced` | `sites_that_have_missed_the_joining_of_others_do_not_take_themselves_for_most` |
-| A change reaches a site that only others hear | `other_sites_pass_a_change_on` | `a_site_that_is_reached_only_through_others_obeys_no_revoked_key` |
 | A change of rights may be slow to come | `rights_need_a_lease`, `lease_needs_the_grantors_changes` | `a_node_to_which_a_revocation_is_slow_to_come_does_not_obey_the_key` |
 | A node that returns judges by leases before it has caught up | `returned_node_takes_leases_at_once` | `a_site_that_returns_soon_judges_rights_without_a_trip_and_knows_what_it_missed` |
 | Nodes that lack it do not keep each other going | `leases_of_most_sites` | `nor_do_two_that_have_leases_of_each_other` |

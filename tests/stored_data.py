@@ -3,7 +3,8 @@
     target/venv/bin/python tests/stored_data.py NAME PROGRAM [LATER_PROGRAM...]
 
 packs the folders that PROGRAM wrote as tests/stored/NAME.tar.xz. Each LATER_PROGRAM first runs on them, until its
-format is in force. The keys in those folders belong to no real cluster.
+format is in force. PROGRAM may also be such an archive, whose folders are then taken further.
+The keys in those folders belong to no real cluster.
 """
 
 import hashlib
@@ -17,7 +18,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
 
-from harness import Cluster, run, wait_for
+from harness import Cluster, Node, run, wait_for
 
 ARCHIVES = Path(__file__).parent / "stored"
 MIB = 1 << 20
@@ -186,9 +187,17 @@ def switch_format(cluster: Cluster) -> None:
     wait_for("the switch", lambda: all(f"format = {newest}\n" in label.read_text() for label in labels))
 
 
+def unpack(cluster: Cluster, path: Path) -> Json:
+    with tarfile.open(path) as archive:
+        archive.extractall(cluster.dir, filter="data")
+    stored: Json = json.loads((cluster.dir / "stored.json").read_text())
+    cluster.nodes = [Node(cluster.dir / folder, *place) for folder, *place in stored["nodes"]]
+    return stored
+
+
 def record(name: str, program: Path, *later: Path) -> None:
     with closing(Cluster(tempfile.mkdtemp(), partitions=16, binary=program)) as cluster:
-        stored = store(cluster)
+        stored = unpack(cluster, program) if program.suffix == ".xz" else store(cluster)
         for program in later:
             start(cluster, program)
             switch_format(cluster)

@@ -64,14 +64,6 @@ def test_rights_and_versions_hold_at_every_step_of_a_rolling_upgrade(new_cluster
         upgrade(cluster, node)
         check()
         assert "upgrade" in node.cli("confirm-time", "--yes", check=False).stderr
-        if node.status()["format"] >= 8:
-            continue
-        with refused("NotImplemented"):
-            put(cluster.s3(node), bucket, "cold", StorageClass="STANDARD_IA")
-        with refused("NotImplemented"):
-            cluster.s3(node).put_object_lock_configuration(**lock)
-        with refused("NotImplemented"):
-            cluster.s3(node).create_bucket(Bucket="locked", ObjectLockEnabledForBucket=True)
 
     switch_format(cluster)
     check()

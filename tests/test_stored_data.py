@@ -1,16 +1,15 @@
 """What earlier programs stored opens whole. stored_data.py tells what that is, and how the archives are made."""
 
 import fcntl
-import json
 import os
-import tarfile
+from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 
 import pytest
-from harness import COBBLE, Node, wait_for
+from harness import COBBLE, run, wait_for
 from members import read, refusal
-from stored_data import ARCHIVES, contents, finish_upload, start, store, switch_format
+from stored_data import ARCHIVES, contents, finish_upload, start, store, switch_format, unpack
 
 
 def check(cluster, stored, are_unpacked=False):
@@ -53,21 +52,48 @@ def check(cluster, stored, are_unpacked=False):
     assert read(cluster.s3(key=rotated), "limited", "only") == b"one"
 
 
-@pytest.mark.parametrize("name", ["0.2.0-by-way-of-0.3.0", "6f2fd36", "0.3.0", "0.4.0"])
-def test_folders_that_an_earlier_program_wrote_open_whole(new_cluster, name):
-    cluster, path = new_cluster(), ARCHIVES / f"{name}.tar.xz"
-    with tarfile.open(path) as archive:
-        archive.extractall(cluster.dir, filter="data")
-    stored = json.loads((cluster.dir / "stored.json").read_text())
-    cluster.nodes = [Node(cluster.dir / folder, *place) for folder, *place in stored["nodes"]]
+@contextmanager
+def unpacked(cluster, name):
+    stored = unpack(cluster, ARCHIVES / f"{name}.tar.xz")
     # The folders name their ports, so two runs on one machine take turns.
-    with open(Path("/tmp") / f"cobble-{name}.lock", "w") as lock:
+    with open(Path("/tmp") / f"cobble-{name.split('-')[0]}.lock", "w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         try:
-            check(cluster, stored, are_unpacked=True)
+            yield stored
         finally:
             for node in cluster.nodes:
                 node.kill()
+
+
+@pytest.mark.parametrize("name", ["0.2.0-by-way-of-0.4.0", "6f2fd36-by-way-of-0.4.0", "0.3.0-by-way-of-0.4.0", "0.4.0"])
+def test_folders_that_an_earlier_program_wrote_open_whole(new_cluster, name):
+    with unpacked(cluster := new_cluster(), name) as stored:
+        check(cluster, stored, are_unpacked=True)
+
+
+def test_folders_of_0_3_are_refused_even_without_a_label_and_then_open_by_way_of_0_4(new_cluster):
+    with unpacked(cluster := new_cluster(), "0.3.0") as stored:
+        (cluster.nodes[0].dir / "meta/label.toml").unlink()
+        for node in cluster.nodes * 2:
+            refused = run(COBBLE, "serve", "--dir", node.dir, check=False)
+            assert refused.returncode and "has format 7" in refused.stderr and "install release 0.4" in refused.stderr
+        start(cluster, os.environ.get("COBBLE_PREVIOUS") or pytest.skip("COBBLE_PREVIOUS names no release"))
+        switch_format(cluster)
+        for node in cluster.nodes:
+            node.stop()
+        check(cluster, stored)
+
+
+def test_nodes_that_the_last_release_has_only_begun_form_a_cluster(new_cluster):
+    """Without a layout they have the oldest format of their release."""
+    cluster = new_cluster(partitions=16, binary=os.environ.get("COBBLE_PREVIOUS") or COBBLE)
+    for node in [cluster.add(zone) for zone in ("lyon", "gent", "porto")]:
+        node.stop()
+    for node in cluster.nodes:
+        node.binary = COBBLE
+        node.start()
+    wait_for("the layout", lambda: not cluster.nodes[0].cli("layout", "apply", "--yes", check=False).returncode)
+    cluster.wait_ready()
 
 
 def test_folders_that_the_last_release_has_just_written_open_in_place(new_cluster):

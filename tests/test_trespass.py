@@ -78,19 +78,6 @@ def test_no_day_upsets_a_node(cluster, day):
 
 
 def test_a_stranger_pays_for_the_delete_markers_that_a_listing_passes_over(new_cluster):
-    """Format 7 skips no run of them."""
-    cluster = new_cluster(settings="[tuning]\nnewest_format = 7").form()
-    s3, bucket = cluster.s3(), cluster.new_bucket()
-    s3.put_bucket_acl(Bucket=set_versioning(s3, bucket), ACL="public-read")
-    for batch in range(30):
-        s3.delete_objects(Bucket=bucket, Delete={"Objects": [{"Key": f"{batch}/{n:0>990}"} for n in range(100)]})
-    # Two replicas send 3 MB each for it, which is what a stranger may fetch in over 20 seconds.
-    listings = [send("GET", f"{cluster.nodes[0].s3_url}/{bucket}?max-keys=1") for _ in range(2)]
-    assert [listing.code for listing in listings] == [None, "SlowDown"]
-    assert "Contents" not in s3.list_objects_v2(Bucket=bucket)
-
-
-def test_and_for_those_that_lie_between_objects_and_so_are_not_skipped(new_cluster):
     cluster = new_cluster().form()
     s3, marked, plain = cluster.s3(), cluster.new_bucket(), cluster.new_bucket()
     for bucket in (set_versioning(s3, marked), plain):

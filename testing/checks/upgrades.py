@@ -114,7 +114,7 @@ def planned_restarts(rig):
     rig.load.stop()
     for request in rig.load.requests:
         is_its_own = any(request.node == name and start <= request.end and request.start <= end for name, start, end in excused)
-        if not request.ok and request.zone != "porto" and not is_its_own and not request.error.startswith("SlowDown: others"):
+        if not request.ok and request.zone != "porto" and not is_its_own:
             rig.breaches.append(("failure during a planned restart", str(request)))
     waits = [request.end - request.start for request in rig.load.requests if request.ok and request.verb == "GET"]
     rig.tally["longest GET, ms"] = round(1000 * max(waits))

@@ -4,7 +4,7 @@ import time
 from collections import Counter
 
 import pytest
-from harness import each, eventually, finish, known_issue, need, slow, with_control
+from harness import each, eventually, finish, need, slow
 from machine import Machine, restarted_on_a_machine
 from steps import FOUR_SITES, answered, cut_off, done, kill
 
@@ -86,11 +86,8 @@ def test_nor_after_a_start_with_a_slow_clock(new_cluster, slow_by, is_blackout):
 
 
 @slow
-@known_issue(307, "later writes were undone", by_chance=True)
-@with_control
-def test_nor_during_an_upgrade(new_cluster, control):
-    """The format of release 0.3 is still in force, or in the control that of 0.4."""
-    lyon, gent, porto = new_cluster(delays_ms=(60,) * 3, tuning=f"newest_format = {8 if control else 7}").nodes
+def test_nor_during_an_upgrade(new_cluster):
+    lyon, gent, porto = new_cluster(delays_ms=(60,) * 3, tuning="newest_format = 8").nodes
     machine, paths = restarted_on_a_machine(gent), [f"/photos/k{number}" for number in range(20)]
     time.sleep(6)
     connections = [lyon.begin("PUT", path, 6) for path in paths]

@@ -140,7 +140,7 @@ impl Call for RelayBlock {
     type Reply = Option<Bytes>;
 }
 
-/// Reads a piece of a block, as its [proof](crate::store::proof). Since `Format::RELEASE_0_4`.
+/// Reads a piece of a block, as its [proof](crate::store::proof).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadPiece {
     pub block: BlockRef,

@@ -24,7 +24,7 @@ const ROWS_PER_SCAN: Limit = Limit::new(4096, 3);
 /// About four for each of 120 nodes.
 const PARTITIONS_AT_ONCE: usize = 256;
 
-/// Since format 8. Asks for the blocks that have a live reference of this upload.
+/// Asks for the blocks that have a live reference of this upload.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindClaimed(UploadId);
 

@@ -18,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{Class, DiskError};
 use cobble_model::{
-    Entry, Format, Key, Kind, NodeId, PartitionId, Stamp, UploadId,
+    Entry, Key, Kind, NodeId, PartitionId, Stamp, UploadId,
     mutation::{self, Limit},
     reference::Reference,
 };
@@ -69,7 +69,6 @@ pub(super) async fn run(blocks: Arc<Blocks>) {
     }
 }
 
-/// Since format 8.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HintReplaced(pub Vec<Hint>);
 
@@ -85,10 +84,7 @@ pub(super) async fn follow_hints(blocks: Arc<Blocks>) {
     loop {
         sleep(MIN_PAUSE.max(blocks.settings.collection_delay / 2)).await;
         let own = HintReplaced(replaced.take_own(|partition, upload| blocks.share_in(partition) == Some(upload.0 % 3)));
-        if !own.0.is_empty()
-            && peers.formats.state().format >= Format::RELEASE_0_4
-            && mutation::rule("sweep_follows_hints")
-        {
+        if !own.0.is_empty() && mutation::rule("sweep_follows_hints") {
             let nodes = blocks.table.layout().unwrap_or_default().nodes.iter().map(|node| node.id).collect::<Vec<_>>();
             let calls = stream::iter(nodes).map(|node| blocks.while_answering(node, peers.call(node, &own)));
             calls.buffer_unordered(MAX_CALLS).count().await;

@@ -180,7 +180,7 @@ async fn has(blocks: Arc<Blocks>, _: NodeId, HasBlocks(refs): HasBlocks) -> Resu
     require(refs.len() <= MAX_BATCH.get())?;
     let mut held = Vec::with_capacity(refs.len());
     for block in &refs {
-        held.push(blocks.has_block(block).await.filter(|&has| has || !blocks.is_about_to_mark(block.partition)));
+        held.push(blocks.has_block(block).await.filter(|&has| has || !blocks.owes_mark(block.partition)));
     }
     Ok(held)
 }

@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Date, Format, layout::Sites, mutation::rule};
+use cobble_model::{Date, layout::Sites, mutation::rule};
 use cobble_peers::{
     Calendar, CalendarNote, TICK,
     rpc::{Call, Router},
@@ -51,7 +51,7 @@ impl Cluster {
         // The calendar does not follow clocks that have jumped, and may be about to be set right.
         let recent = |note: CalendarNote| note.ended() - Calendar::SAVE_EVERY * 2..note.ended() + PATIENCE;
         let is_recent = note().is_some_and(|note| recent(note).contains(&end));
-        if !is_recent || self.format() < Format::RELEASE_0_4 || !rule("refusal_waits_for_the_calendar") {
+        if !is_recent || !rule("refusal_waits_for_the_calendar") {
             return;
         }
         let remember = async {

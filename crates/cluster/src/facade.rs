@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BlockRef, BucketId, Content, Date, Entry, Format, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp,
-    Watermark, ranges::Ranges,
+    BlockRef, BucketId, Content, Date, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp, Watermark,
+    ranges::Ranges,
 };
 use tokio::time::Instant;
 
@@ -63,8 +63,7 @@ impl Cluster {
     /// Whether writes may take an extra trip until this node has heard more of that site's stamp clock.
     pub fn awaits_witness(&self, site: &Site) -> bool {
         let now = self.peers.now();
-        self.peers.formats.state().format >= Format::RELEASE_0_4
-            && !(self.peers.clock.stamps().covers(now) && self.peers.is_witnessed_by(site, now))
+        !(self.peers.clock.stamps().covers(now) && self.peers.is_witnessed_by(site, now))
     }
 
     pub fn recent_jump_of_stamps(&self) -> Duration {
@@ -140,10 +139,6 @@ impl Cluster {
 
     pub fn room(&self) -> Room {
         self.table.room()
-    }
-
-    pub async fn edit(&self, key: &Key, seen: Stamp, content: Option<Content>) -> Result<bool> {
-        self.table.edit(key, seen, content).await
     }
 
     pub async fn read(&self, key: &Key) -> Result<Found> {

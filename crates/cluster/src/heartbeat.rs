@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Epoch, Format, NodeId, layout::Sites, position::LogPosition};
+use cobble_model::{Epoch, NodeId, layout::Sites, position::LogPosition};
 use cobble_peers::{
     CalendarNote, Clocks, StampReading, TICK,
     rpc::{Call, Failure, Router},
@@ -15,7 +15,7 @@ use cobble_peers::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Cluster, HEARTBEAT_ID, OLD_HEARTBEAT_ID, gossip};
+use crate::{Cluster, HEARTBEAT_ID, gossip};
 
 /// Another site gets a heartbeat at every second tick: about 350 B/s each way.
 const TICKS_PER_SITE: usize = 2;
@@ -30,10 +30,6 @@ const ROTA: usize = 10;
 #[derive(Serialize, Deserialize)]
 struct Heartbeat;
 
-/// That of format 7, which shares no stamp clock.
-#[derive(Serialize, Deserialize)]
-struct OldHeartbeat;
-
 #[derive(Serialize, Deserialize)]
 struct HeartbeatReply {
     clocks: Clocks,
@@ -44,28 +40,12 @@ struct HeartbeatReply {
     away: BTreeSet<NodeId>,
 }
 
-/// What a node knows of the time that has been, in format 7.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Past {
-    calendar: Option<CalendarNote>,
-    has_watermarks_ahead: bool,
-}
-
 impl Call for Heartbeat {
     const ID: u8 = HEARTBEAT_ID;
     type Reply = (HeartbeatReply, Option<CalendarNote>, Option<StampReading>);
 }
 
-impl Call for OldHeartbeat {
-    const ID: u8 = OLD_HEARTBEAT_ID;
-    type Reply = (HeartbeatReply, Past);
-}
-
 pub(super) fn routes(router: &mut Router<Cluster>) {
-    router.on(|cluster, from, OldHeartbeat| async move {
-        let calendar = cluster.peers.clock.calendar().note();
-        Ok((reply_to(&cluster, from), Past { calendar, has_watermarks_ahead: false }))
-    });
     router.on(|cluster, from, Heartbeat| async move {
         let clock = &cluster.peers.clock;
         Ok((reply_to(&cluster, from), clock.calendar().note(), clock.stamps().show()))
@@ -73,9 +53,6 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 async fn ask(cluster: &Cluster, peer: NodeId) -> Result<(HeartbeatReply, Option<CalendarNote>), Failure> {
-    if cluster.format() < Format::RELEASE_0_4 {
-        return cluster.peers.call(peer, &OldHeartbeat).await.map(|(reply, past)| (reply, past.calendar));
-    }
     let asked_at = Instant::now();
     let (reply, calendar, stamps) = cluster.peers.call(peer, &Heartbeat).await?;
     if let Some(site) = cluster.peers.site_of(peer) {

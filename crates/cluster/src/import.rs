@@ -9,7 +9,7 @@ use cobble_model::{BlockHash, Entry, Format, Key, NodeId, PartitionId, Salt};
 use cobble_peers::Formats;
 use cobble_table::replica::Replica;
 
-use crate::{Gossip, Result, Tuning};
+use crate::{Cluster, Gossip, Result, Tuning};
 
 const ENTRIES_PER_CHANGE: usize = 4096;
 
@@ -31,6 +31,11 @@ pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
         replica.update(keys, move |txn| some.iter().for_each(|(key, entry)| txn.merge(key, entry))).await?;
     }
     Ok(())
+}
+
+/// Merges one entry into a running node's replica, for tests of what only an earlier release could store.
+pub async fn entry(cluster: &Cluster, key: Key, entry: Entry) -> Result<()> {
+    Ok(cluster.table.replica.update(key.with_guards(), move |txn| txn.merge(&key, &entry)).await?)
 }
 
 pub async fn gossip(store: &dyn Store) -> Result<Gossip> {

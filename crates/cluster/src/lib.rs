@@ -154,8 +154,6 @@ impl Cluster {
 
 /// The id of the heartbeat, which is answered even while other calls wait for screening.
 const HEARTBEAT_ID: u8 = 178;
-/// The same in format 7.
-const OLD_HEARTBEAT_ID: u8 = 177;
 
 /// Every call that a node answers.
 static ROUTER: LazyLock<Router<Cluster>> = LazyLock::new(|| {

@@ -25,6 +25,8 @@ use crate::{former, settings::Settings, spare_files, trust_list};
 pub const SERVICE_FOLDER: &str = "/var/lib/cobble";
 /// What `init` makes. Each holds secrets or members' data.
 pub const PRIVATE: [&str; 5] = ["cobble.toml", "node.key", "admin.token", "meta", "blocks"];
+/// What release 0.4 puts on a new label. It says nothing, so the store decides whether the folder is too old.
+const FIRST_LABEL: Format = Format(7);
 const ROOT: u32 = 0;
 /// All that a new file system holds.
 const MADE_BY_MKFS: &str = "lost+found";
@@ -213,16 +215,18 @@ impl Folder {
         };
         // A damaged label is no reason to give up the data beside it.
         let format_of = |label: &Label| u8::try_from(label.format).map(Format).ok();
-        let is_own = |label: &Label| format_of(label).is_some_and(Format::is_supported) && label.node == node;
+        let is_own = |label: &Label| {
+            format_of(label).is_some_and(|it| (FIRST_LABEL..=Format::NEWEST).contains(&it)) && label.node == node
+        };
         let is_damaged = |label: &Label| {
             let differs = |copy: &&Label| (copy.format, &copy.node) != (label.format, &label.node);
             label.copy.as_deref().filter(differs).is_some_and(|copy| is_own(copy) || is_own(label))
         };
         let Some(label) = label.filter(|label| !is_damaged(label)) else {
-            return self.write_label(node, Format::OLDEST).map(|()| (lock, Format::OLDEST));
+            return self.write_label(node, FIRST_LABEL).map(|()| (lock, FIRST_LABEL));
         };
         let start_empty = "delete meta/ and keep blocks/, and the node refills from the cluster";
-        let Some(format) = format_of(&label).filter(|format| (Format::OLDEST..=newest).contains(format)) else {
+        let Some(format) = format_of(&label).filter(|format| (FIRST_LABEL..=newest).contains(format)) else {
             let advice = match label.format < u32::from(Format::OLDEST.0) {
                 true => {
                     "install the releases one at a time, and let the cluster switch its format after each. If the cluster \

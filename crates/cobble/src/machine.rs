@@ -15,7 +15,7 @@ use cobble_host::{
     disk::{LARGE_TABLE, LOST_TABLE},
     uplink::Uplink,
 };
-use cobble_model::{Format, NodeId};
+use cobble_model::NodeId;
 use cobble_net::{Cap, Network, NodeKey};
 use tokio::sync::watch;
 
@@ -154,10 +154,7 @@ impl RealMachine {
     pub async fn follow_sites(self, mut cap: watch::Receiver<Cap>, cluster: Arc<Cluster>) {
         loop {
             self.network.set_cap(*cap.borrow(), cluster.site_mates());
-            if cluster.format() >= Format::RELEASE_0_4 {
-                self.network
-                    .set_sites(cluster.site(), cluster.nodes().into_iter().map(|it| (it.id, it.site)).collect());
-            }
+            self.network.set_sites(cluster.site(), cluster.nodes().into_iter().map(|it| (it.id, it.site)).collect());
             tokio::select! {
                 Ok(()) = cap.changed() => {}
                 () = tokio::time::sleep(NEIGHBOURS_CHECKED_EVERY) => {}

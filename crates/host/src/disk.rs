@@ -36,6 +36,12 @@ pub enum DiskError {
     /// No store says this either, but a node that finds at its start that a newer release has used the store.
     #[error("the data has format {0}, which this node cannot read: install the newer release again")]
     NewerFormat(Format),
+    /// Nor this.
+    #[error(
+        "the data has format {0}, which is too old for this release. Nothing is lost: install release 0.4 here, and this one \
+         only once `cobble status` on this node says that format 8 is in force"
+    )]
+    OlderFormat(Format),
     /// Nor this. With the wrong number, a node would look for every name in another partition than the others do.
     #[error(
         "the cluster has {of_layout} partitions, and cobble.toml says {of_settings}: put `partitions = {of_layout}` there"

@@ -19,7 +19,7 @@ pub struct Stamp {
     /// Microseconds since 1970, raised where needed to pass every stamp that the writer heard of.
     pub time: u64,
     /// Drawn at random for each write. It breaks ties, and holds the write's [`UploadId`]. Its lowest bits count
-    /// the [edits](crate::edits_of_0_3) that the write has had.
+    /// the [edits](crate::stored_edits) that the write has had.
     pub writer: u64,
 }
 
@@ -170,7 +170,7 @@ impl Kind {
     pub const LOSS: Self = Self(5);
     /// An upload's claim on a block.
     pub const REFERENCE: Self = Self(8);
-    /// The highest ballot promised for an [edit](crate::edits_of_0_3) of the entry whose name follows: a tombstone, stamped
+    /// The highest ballot promised for an [edit](crate::stored_edits) of the entry whose name follows: a tombstone, stamped
     /// with the ballot.
     pub const EDIT_PROMISE: Self = Self(9);
     /// The edit last accepted for the entry whose name follows. Its stamp is the ballot.
@@ -206,7 +206,7 @@ impl Kind {
         self.is_collected() && (!is_kept || [Self::PROPOSAL, Self::SWAP_PROMISE, Self::LINEAGE].contains(&self))
     }
 
-    /// Whether an entry is a tombstone that is stamped as an [edit](crate::edits_of_0_3) of the version that it expired.
+    /// Whether an entry is a tombstone that is stamped as an [edit](crate::stored_edits) of the version that it expired.
     pub fn is_expiry_marker(self, Version { stamp, live }: Version) -> bool {
         self.0 >= Self::OBJECT.0 && !live && stamp.edits() > 0 && stamp.origin() != 0
     }

@@ -50,7 +50,7 @@ impl PartialOrd<Watermark> for Stamp {
 pub struct Watermarks {
     /// The next closed watermark. Gateways stamp above it, so only one that was frozen is ever refused.
     pub announced: Watermark,
-    /// Gateways may add nothing at or below this stamp, except [edits](crate::edits_of_0_3) of a write that the replica holds.
+    /// Gateways may add nothing at or below this stamp, except [edits](crate::stored_edits) of a write that the replica holds.
     pub closed: Watermark,
     /// The replica has seen every write and tombstone that any replica will ever hold at or below this stamp.
     pub resolved: Watermark,

@@ -17,7 +17,7 @@ use std::{
 };
 
 use cobble_cluster::Cluster;
-use cobble_model::{Format, NodeId, record};
+use cobble_model::{NodeId, record};
 use parking_lot::Mutex;
 use rustix::net::sockopt;
 use serde::{Deserialize, Serialize};
@@ -38,9 +38,9 @@ use crate::{
 };
 
 /// The first byte of a handover. Neither TLS nor HTTP starts with it.
-const HANDOVER: u8 = 0;
-/// The same for one that has a [`Ticket`], since [`Format::RELEASE_0_4`].
-const HANDOVER_WITH_TICKET: u8 = 1;
+const HANDOVER: u8 = 1;
+/// The answer of a node that takes the connection.
+const ACCEPTED: u8 = 0;
 /// A connection that has waited to be accepted for longer is not handed over, or its request would seem new.
 pub const FRESH_FOR: Duration = Duration::from_secs(1);
 /// A round trip on a LAN, to a node that may be busy.
@@ -96,7 +96,7 @@ impl Drop for Carried<'_> {
 }
 
 pub fn is_handover(first_byte: u8) -> bool {
-    matches!(first_byte, HANDOVER | HANDOVER_WITH_TICKET)
+    first_byte == HANDOVER
 }
 
 #[derive(Default)]
@@ -198,23 +198,18 @@ impl Balancer {
             IpAddr::V4(client) => client.to_ipv6_mapped(),
             IpAddr::V6(client) => client,
         };
-        let mut head = [&[HANDOVER][..], &receiver.secret.to_be_bytes(), &client.octets()].concat();
-        if self.cluster.format() >= Format::RELEASE_0_4 {
-            let ticket = TICKET.encode(&Ticket { node: self.cluster.id(), number });
-            head[0] = HANDOVER_WITH_TICKET;
-            head.push(ticket.len().try_into().ok()?);
-            head.extend(ticket);
-        }
+        let ticket = TICKET.encode(&Ticket { node: self.cluster.id(), number });
+        let length = [ticket.len().try_into().ok()?];
+        let head = [&[HANDOVER][..], &receiver.secret.to_be_bytes(), &client.octets(), &length, &ticket].concat();
         stream.write_all(&head).await.ok()?;
-        (stream.read_u8().await.ok()? == HANDOVER).then_some(stream)
+        (stream.read_u8().await.ok()? == ACCEPTED).then_some(stream)
     }
 
     /// Accepts a connection that [is a handover](is_handover), and returns the address of its client.
     pub async fn take_over(&self, stream: &mut TcpStream) -> io::Result<(IpAddr, Option<Carrier>)> {
         let head = async {
-            let (kind, secret, client) =
-                (stream.read_u8().await?, stream.read_u128().await?, stream.read_u128().await?);
-            let mut ticket = vec![0; if kind == HANDOVER_WITH_TICKET { stream.read_u8().await?.into() } else { 0 }];
+            let (_, secret, client) = (stream.read_u8().await?, stream.read_u128().await?, stream.read_u128().await?);
+            let mut ticket = vec![0; stream.read_u8().await?.into()];
             stream.read_exact(&mut ticket).await?;
             io::Result::Ok((secret, client, ticket))
         };
@@ -222,7 +217,7 @@ impl Balancer {
         if secret != self.own.secret {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        stream.write_u8(HANDOVER).await?;
+        stream.write_u8(ACCEPTED).await?;
         let carrier = TICKET.decode(&ticket).ok().map(|ticket| Carrier { cluster: self.cluster.clone(), ticket });
         Ok((Ipv6Addr::from_bits(client).to_canonical(), carrier))
     }

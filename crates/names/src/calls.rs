@@ -14,7 +14,7 @@ pub(crate) enum NameCall {
     Check(String),
     /// How do I hand you a member's connection?
     Handover,
-    /// How many bytes has the client with this ticket acknowledged? Since `Format::RELEASE_0_4`.
+    /// How many bytes has the client with this ticket acknowledged?
     Acknowledged(u64),
 }
 

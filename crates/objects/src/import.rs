@@ -3,17 +3,18 @@
 use bytes::Bytes;
 use cobble_cluster::{Gossip, import::Block};
 use cobble_model::{
-    BlockRef, Content, Entry, Format, Key, Stamp,
+    BlockRef, Content, Entry, Key, Stamp, UploadId,
     id::short_hash,
     reference::{Claim, Reference},
 };
 
 use crate::{
-    Attributes, Bucket, Etag,
+    Attributes, Bucket, Etag, Multipart, Objects, Receipt, Result,
     record::Registered,
     schema::{
         object::{Data, Head, Manifest},
         table::Table,
+        upload::{Attempt, Progress},
     },
 };
 
@@ -27,7 +28,7 @@ pub struct Uploaded {
 
 fn content_of(data: &Data, len: usize, digest: [u8; 16]) -> Content {
     let attributes = Attributes::default();
-    data.content(&Head::new(len as u64, Etag { digest, parts: 0 }, &attributes), &attributes, Format::OLDEST)
+    data.content(&Head::new(len as u64, Etag { digest, parts: 0 }, &attributes), &attributes)
 }
 
 impl Bucket {
@@ -58,5 +59,16 @@ impl Bucket {
             block,
             stored,
         }
+    }
+}
+
+impl Objects {
+    /// Lists an attempt as a gateway of format 7 did, for tests of what such a gateway has left behind.
+    pub async fn make_up_attempt(&self, upload: &Multipart, base: Stamp, writer: UploadId, etag: Etag) -> Result<bool> {
+        let receipt = Receipt::new(Head::new(0, etag, &upload.attributes).summary(base), None);
+        let set = upload.place.bucket();
+        let attempt =
+            Attempt { writer, set, base, replaces: None, is_conditional: false, is_versioned: false, receipt };
+        self.change_upload(upload, Some(Progress::Attempts(vec![attempt]))).await
     }
 }

@@ -90,7 +90,6 @@ pub struct Objects {
     passes: upkeep::housekeeping::Passes,
     account_lookups: Semaphore,
     uses: accounts::Uses,
-    open_uploads: writes::inherited_uploads::OpenUploads,
     skipped_time: skipped_time::LastRead,
     enforced: buckets::enforcing::Enforced,
 }
@@ -116,7 +115,6 @@ impl Objects {
             passes: Default::default(),
             account_lookups: Semaphore::new(accounts::MAX_LOOKUPS),
             uses: Default::default(),
-            open_uploads: Default::default(),
             skipped_time: Default::default(),
             enforced: Default::default(),
         });
@@ -131,7 +129,6 @@ impl Objects {
         objects.cluster.spawn(upkeep::last_count::run(objects.clone()));
         objects.cluster.spawn(upkeep::forced_deletion::run(objects.clone()));
         objects.cluster.spawn(skipped_time::note_blackout(objects.clone()));
-        objects.cluster.spawn(writes::inherited_uploads::end_all_before_the_switch(objects.clone()));
         objects
     }
 

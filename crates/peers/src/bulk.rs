@@ -51,7 +51,6 @@ tokio::task_local! {
     static IN_BULK: ();
 }
 
-/// Only once the cluster has format 8.
 pub fn in_bulk<F: Future>(work: F) -> impl Future<Output = F::Output> {
     IN_BULK.scope((), Urgency::new(Priority::BACKGROUND).scope(work))
 }
@@ -72,7 +71,7 @@ pub fn is_bulk() -> bool {
     IN_BULK.try_with(|()| ()).is_ok()
 }
 
-/// Since format 8. It holds whole requests, and its reply their replies.
+/// It holds whole requests, and its reply their replies.
 #[derive(Serialize, Deserialize)]
 struct Bundle(Bytes);
 

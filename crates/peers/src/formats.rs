@@ -28,6 +28,7 @@ pub struct FormatNote {
 }
 
 pub struct Formats {
+    labelled: Format,
     /// The newest that this node reads.
     pub newest: Format,
     state: AtomicU8,
@@ -39,19 +40,27 @@ pub struct Formats {
 }
 
 impl Formats {
-    /// The node has no format older than `oldest`, whatever its store says.
-    pub fn new(oldest: Format, newest: Format) -> Self {
+    /// The node has no format older than its folder is `labelled` with, whatever its store says.
+    pub fn new(labelled: Format, newest: Format) -> Self {
         let (trial, saved, last_mismatch) = Default::default();
-        Self { newest, state: FormatState::unconfirmed(oldest).to_byte().into(), trial, saved, last_mismatch }
+        let state = FormatState::unconfirmed(labelled.max(Format::OLDEST)).to_byte().into();
+        Self { labelled, newest, state, trial, saved, last_mismatch }
     }
 
     /// Goes on from what the store says. A trial of another release is void, so a node that went back begins again.
-    pub fn resume(&self, saved: FormatNote) {
+    ///
+    /// It fails if the cluster may still use a format that is too old. A store that has never been in a cluster with a
+    /// layout has no format of its own.
+    pub fn resume(&self, saved: FormatNote) -> Result<(), Format> {
+        if saved.state.is_confirmed && saved.state.format.max(self.labelled) < Format::OLDEST {
+            return Err(saved.state.format);
+        }
         self.state.fetch_max(saved.state.to_byte(), SeqCst);
         if saved.newest == self.newest || !rule("going_back_voids_the_trial") {
             *self.trial.lock() = saved.trial;
         }
         *self.saved.lock() = Some(saved);
+        Ok(())
     }
 
     /// What the store should say now.

@@ -124,12 +124,6 @@ impl Peers {
         if all_differ { Vec::new() } else { known.iter().map(|node| (node.id, node.site.clone())).collect() }
     }
 
-    /// Whether the node seems to run a release that knows this format, which need not be in force yet.
-    pub fn seems_to_know(&self, node: NodeId, format: Format) -> bool {
-        let said = || Some(self.membership.roll.read().membership.get(&node)?.release.as_ref()?.newest_format);
-        self.formats.state().format >= format || said() >= Some(format)
-    }
-
     /// The other nodes of this site.
     pub fn site_mates(&self) -> Vec<NodeId> {
         self.membership.in_site(self.site()).into_iter().filter(|&node| node != self.id()).collect()

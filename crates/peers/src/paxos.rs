@@ -1,12 +1,12 @@
-//! The one Paxos proposer. It decides registers, edits and layouts, each of which says how its acceptors are asked.
+//! The one Paxos proposer. It decides registers, swaps and layouts, each of which says how its acceptors are asked.
 //!
 //! Invariant: a value is committed only after a quorum has promised a ballot and a quorum has accepted the value under
 //! that same ballot. Each new ballot is above every one that this proposer has heard of.
 //!
 //! Proposers that compete take turns by age, or a site far from the acceptors could lose to the near ones for ever. The
-//! replicas of keys and registers [keep the turns](cobble_model::turns). The layout's voters do not, and neither does anybody
-//! until an upgrade from release 0.3 has ended. There a proposer that has been losing for long sets its ballot, which is a
-//! time, a little in the future, and the others wait for that time to pass. Wrong clocks only spoil the order.
+//! replicas of keys and registers [keep the turns](cobble_model::turns). The layout's voters do not. There a proposer that has been
+//! losing for long sets its ballot, which is a time, a little in the future, and the others wait for that time to pass. Wrong
+//! clocks only spoil the order.
 
 use std::time::Duration;
 
@@ -21,7 +21,7 @@ const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 const AGE_PER_LEAD: u32 = 8;
 /// Several times what a ballot takes from the furthest site. No rival is waited for any longer.
 pub const LONGEST_TURN: Duration = Duration::from_secs(2);
-/// It leaves room for an urgent change to get ahead of all others.
+/// It is less than a turn, so that rivals wait it out.
 const MAX_LEAD: Duration = Duration::from_millis(1500);
 /// With turns to keep them apart, proposers need to back off only this far.
 const MAX_DOUBLINGS: u32 = 2;
@@ -67,10 +67,6 @@ pub trait Decision {
     /// Whether its ballots are stamps of entries, and so go by the stamp clock. Others go by the date.
     const IS_OF_AN_ENTRY: bool = false;
 
-    /// Whether it still takes turns by leads where wrong clocks have left the ballots far ahead. It then waits a turn even
-    /// if it has no rival.
-    const FOLLOWS_BALLOTS_AHEAD: bool = false;
-
     /// Whether its acceptors keep the [turns](cobble_model::turns), so that it can ask again at once.
     fn has_a_place(&self) -> bool {
         false
@@ -93,8 +89,6 @@ impl Peers {
     pub async fn propose<D: Decision>(&self, mut decision: D, mut highest: Ballot) -> Result<D::Outcome> {
         let (born, mut losses) = (Instant::now(), 0);
         let now = || if D::IS_OF_AN_ENTRY { self.now() } else { self.date() }.micros();
-        // In microseconds: how far ahead of the clock the rivals' time is.
-        let mut shift = 0u64;
         while losses < MIN_BALLOTS || born.elapsed() < CONTENTION_TIMEOUT {
             let (began, has_a_place) = (Instant::now(), decision.has_a_place());
             let is_senior = losses > 0 && !has_a_place && rule("oldest_proposer_goes_first");
@@ -103,20 +97,13 @@ impl Peers {
             } else {
                 Duration::ZERO
             });
-            let ahead = shift.saturating_add(lead.as_micros() as u64);
-            let ballot = Ballot::after(highest, now().saturating_add(ahead), self.random());
+            let ballot = Ballot::after(highest, now().saturating_add(lead.as_micros() as u64), self.random());
             highest = match try_ballot(&mut decision, ballot).await {
                 Ok(outcome) | Err(Stop::Done(outcome)) => return Ok(outcome),
                 Err(Stop::Failed(error)) => return Err(error),
                 Err(Stop::Outbid(other)) => other.max(ballot),
             };
-            let mut rivals_lead = Duration::from_micros(highest.round.saturating_sub(now()));
-            let is_far_ahead = D::FOLLOWS_BALLOTS_AHEAD && !has_a_place && rivals_lead > LONGEST_TURN;
-            if is_far_ahead && rule("turns_follow_ballots_that_are_ahead") {
-                // As if that ballot had the greatest lead, so that this proposer passes nobody who was there before.
-                shift = shift.max((rivals_lead - MAX_LEAD).as_micros() as u64);
-                rivals_lead = rivals_lead.saturating_sub(Duration::from_micros(shift));
-            }
+            let rivals_lead = Duration::from_micros(highest.round.saturating_sub(now()));
             let rivals_turn =
                 if highest > ballot && rivals_lead <= LONGEST_TURN { rivals_lead } else { Duration::ZERO };
             // A ballot that takes longer loses its place, and two such could outbid each other for ever.

@@ -153,8 +153,7 @@ cobble_model::fixture!("header of a member's call", bytes {
 
 impl Peers {
     fn request<C: Call>(&self, call: &C, urgency: Option<Urgency>) -> Bytes {
-        let is_understood = self.formats.state().format >= Format::RELEASE_0_4;
-        let request = header(C::ID, self.formats.newest, urgency.filter(|_| is_understood));
+        let request = header(C::ID, self.formats.newest, urgency);
         let mut request = encode_after(request, call);
         request[1] = self.formats.state().to_byte();
         request.extend(self.generation.trailer());

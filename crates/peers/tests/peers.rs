@@ -110,3 +110,40 @@ async fn a_proposer_starts_again_above_whatever_outbid_it_and_gives_up_in_the_en
     assert!(matches!(lost, Err(Error::Overloaded)));
     assert!(ballots[4] > chosen && began.elapsed() < Duration::from_secs(40));
 }
+
+/// Its one acceptor is `trip` away, and keeps no turns, like a voter on the layout.
+struct Distant<'a> {
+    promised: &'a parking_lot::Mutex<Ballot>,
+    trip: Duration,
+}
+
+impl Decision for Distant<'_> {
+    type Value = ();
+    type Outcome = ();
+
+    async fn prepare(&mut self, ballot: Ballot) -> Phase<(), Self> {
+        sleep(self.trip / 2).await;
+        let promised = ballot.max(*self.promised.lock());
+        *self.promised.lock() = promised;
+        sleep(self.trip / 2).await;
+        cobble_peers::paxos::require_promises(ballot, [promised].into_iter())
+    }
+
+    async fn accept(&mut self, ballot: Ballot, _: &()) -> Phase<(), Self> {
+        self.prepare(ballot).await
+    }
+
+    async fn commit(&mut self, _: Ballot, _: ()) -> Phase<(), Self> {
+        Ok(())
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_far_proposer_gets_its_turn_where_acceptors_keep_none() {
+    let (peers, promised) = (Rig::new().machine(NODES[0], Generation::default()).1, &Default::default());
+    let propose = |trip| peers.propose(Distant { promised, trip: Duration::from_millis(trip) }, Ballot::default());
+    tokio::select! {
+        far = propose(300) => far.unwrap(),
+        () = async { loop { propose(10).await.unwrap() } } => {}
+    }
+}

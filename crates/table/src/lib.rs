@@ -8,13 +8,11 @@
 //! 2. [`coordinator`] runs the quorum protocols for this node's own callers.
 //! 3. `repair` finds and pulls what a replica has missed.
 //! 4. `recovery` refills a replica that has lost something.
-//! 5. `edits_of_0_3` lets it work beside nodes of that release.
 //! 6. `gc` purges tombstones.
 
 mod at_work;
 mod compressed;
 pub mod coordinator;
-mod edits_of_0_3;
 mod gc;
 mod recovery;
 mod repair;
@@ -81,7 +79,6 @@ pub struct Table {
 pub fn routes(router: &mut Router<Table>) {
     replica::routes(router);
     coordinator::routes(router);
-    edits_of_0_3::routes(router);
     repair::routes(router);
     recovery::routes(router);
 }

@@ -81,19 +81,6 @@ async fn two_replicas_go_on_alone_and_the_third_refuses_and_then_catches_up() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn of_three_edits_of_one_version_one_takes_effect() {
-    let tables = start(&Rig::new()).await;
-    let (key, wishes) = (key("a"), ["x", "y", "z"].map(value));
-    let seen = tables[0].write(&key, value("first")).await.unwrap().stamp;
-    let outcomes = join_all(tables.iter().zip(&wishes).map(|(table, wish)| table.edit(&key, seen, wish.clone()))).await;
-    let result = get(&tables[0], "a").await;
-    assert!(wishes.contains(&result));
-    for (outcome, wish) in outcomes.into_iter().zip(wishes) {
-        assert!(!outcome.unwrap() || wish == result);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn three_nodes_that_claim_one_register_all_learn_the_same_winner() {
     let tables = start(&Rig::new()).await;
     let claim = async |table: &Arc<Table>| {

@@ -26,7 +26,6 @@ enum Variant {
     SlowAnswerGivesALease,
     ProbeIsReused,
     ProxyIsUnknown,
-    /// As until an upgrade from 0.3 has ended.
     ClockIsNotShared,
     PromisesTheHastyToo,
     PromisesWithinTheMarginToo,

@@ -33,7 +33,7 @@ fn watchers(admin: &Admin) -> Vec<NodeId> {
     let cluster = &admin.cluster;
     let has_contacts =
         admin.front.names.settings().sites.values().any(|site| site.email.is_some() || site.ntfy.is_some());
-    let Some(layout) = cluster.layout().filter(|_| has_contacts && cluster.format() >= Format::RELEASE_0_4) else {
+    let Some(layout) = cluster.layout().filter(|_| has_contacts) else {
         return Vec::new();
     };
     let sites = Sites::of(&layout);

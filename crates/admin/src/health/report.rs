@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use bytes::Bytes;
 use cobble_cluster::{Depth, Survey};
 use cobble_host::DiskError;
-use cobble_model::{Date, Format, record, safety::Problems};
+use cobble_model::{Date, record, safety::Problems};
 use serde::{Deserialize, Serialize};
 
 use super::{AilingDisk, RELEASE, Reports};
@@ -30,7 +30,7 @@ pub(super) struct Report {
     pub behind: Option<Behind>,
     /// At [`Depth::Full`]. Otherwise they hold only the disks, and come only if one has failed.
     pub details: Option<Details>,
-    /// It follows as a record of its own, from format 8 on.
+    /// It follows as a record of its own.
     #[serde(skip)]
     pub tail: Tail,
 }
@@ -74,10 +74,7 @@ pub(super) struct Details {
 
 impl Admin {
     pub(crate) fn report(&self, depth: Depth) -> Option<Bytes> {
-        let mut report = self.own_report(depth);
-        if self.cluster.format() < Format::RELEASE_0_4 {
-            report.tail = Tail::default();
-        }
+        let report = self.own_report(depth);
         let has_news = report.problems != Problems::default() || report.behind.is_some() || report.details.is_some();
         (has_news || report.tail != Tail::default()).then(|| report.encode())
     }

@@ -10,7 +10,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use cobble_model::{
-    BlockHash, BlockRef, Format, NodeId,
+    BlockHash, BlockRef, NodeId,
     mutation::{self, Limit},
 };
 use cobble_peers::{Direction, Error, Result, rpc::Failure};
@@ -63,10 +63,7 @@ impl Blocks {
     /// The bytes of `piece`, checked against the block's hash. It must lie within the block.
     pub async fn read_piece(self: &Arc<Self>, block: &BlockRef, piece: Range<u32>) -> Result<Bytes> {
         let is_worth_it = allowance(&piece) < block.len as usize && !self.has_block_in_site(block);
-        if !is_worth_it
-            || self.peers.formats.state().format < Format::RELEASE_0_4
-            || !mutation::rule("range_fetches_a_piece")
-        {
+        if !is_worth_it || !mutation::rule("range_fetches_a_piece") {
             let whole = self.read_block(block).await?;
             return whole
                 .get(piece.start as usize..piece.end as usize)

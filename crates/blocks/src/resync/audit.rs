@@ -194,10 +194,6 @@ impl Blocks {
             if need.is_some_and(|(_, need)| need.live.is_some() || self.wait_for_readers(need).is_some()) {
                 return true;
             }
-            // Without marks, only a release shows that no reference was lost.
-            if need.is_none() && !self.can_mark() && mutation::rule("lack_of_a_reference_needs_marks") {
-                return true;
-            }
         }
         self.duty(partition) == duty && self.discard_block(partition, hash).await.is_ok()
     }

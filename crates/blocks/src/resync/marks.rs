@@ -10,7 +10,7 @@
 use std::sync::Arc;
 
 use cobble_host::DiskError;
-use cobble_model::{Content, Entry, Format, Key, PartitionId, Stamp, mutation::rule, ranges::only};
+use cobble_model::{Content, Entry, Key, PartitionId, Stamp, mutation::rule, ranges::only};
 use cobble_peers::{Result, rpc::Refusal};
 use cobble_table::replica::{State, Txn, rows};
 use futures::{StreamExt, stream};
@@ -44,8 +44,7 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
     let (blocks, owed) = (&blocks, &blocks.rebuilding.owed);
     let pay = |partition| async move {
         let only_mark = only(&Key::loss_mark(partition).name).into();
-        if blocks.can_mark()
-            && blocks.table.replica.state().partition(partition).lost_references == only_mark
+        if blocks.table.replica.state().partition(partition).lost_references == only_mark
             && let Err(error) = blocks.open_mark(partition).await
         {
             tracing::debug!(partition = partition.0, "cannot record the loss of references yet: {error}");
@@ -61,17 +60,9 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
 }
 
 impl Blocks {
-    pub(super) fn can_mark(&self) -> bool {
-        self.peers.formats.state().format >= Format::RELEASE_0_4
-    }
-
-    pub(super) fn owes_mark(&self, partition: PartitionId) -> bool {
-        !self.table.replica.state().partition(partition).lost_references.is_empty()
-    }
-
     /// Meanwhile this node tells nobody that it lacks a block, since others cannot know of the loss yet.
-    pub(crate) fn is_about_to_mark(&self, partition: PartitionId) -> bool {
-        self.owes_mark(partition) && self.can_mark()
+    pub(crate) fn owes_mark(&self, partition: PartitionId) -> bool {
+        !self.table.replica.state().partition(partition).lost_references.is_empty()
     }
 
     /// An open stamp above `held`. Two nodes do not draw the same, even if their clocks are behind it.

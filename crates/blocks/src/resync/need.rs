@@ -16,7 +16,7 @@ impl Blocks {
     /// Whether the block is gone on purpose: nothing refers to it, and every holder says that it lacks it. That proves
     /// nothing where references are lost, since its disk may only be unmounted.
     pub async fn was_freed(self: &Arc<Self>, block: BlockRef) -> Result<bool> {
-        if !self.can_mark() || self.any_reference(block.partition, block.hash).await?.is_some() {
+        if self.any_reference(block.partition, block.hash).await?.is_some() {
             return Ok(false);
         }
         let (mut can_tell, mut may_owe_mark) = (false, false);

@@ -107,7 +107,7 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
         }
         let began = Instant::now();
         // Each further mark would make all walks begin again.
-        let expects_more = blocks.table.replica.state().own_partitions().any(|(it, _)| blocks.is_about_to_mark(it));
+        let expects_more = blocks.table.replica.state().own_partitions().any(|(it, _)| blocks.owes_mark(it));
         if !expects_more
             && open.iter().any(|&partition| blocks.table.keeps_house_in(partition))
             && let Err(error) = blocks.lead_rebuilding().await

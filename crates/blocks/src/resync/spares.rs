@@ -84,7 +84,7 @@ impl Blocks {
         let mut spares = BTreeSet::from_iter(those_that(|has| has == Some(true)).into_iter().filter(|_| is_leaver));
         // A replica says that it lacks a block only once it owes no mark, and a mark is closed only once the references
         // are rebuilt. So the three are asked for in this order.
-        if self.can_mark() && !is_open(self.mark(partition).await.ok()?) {
+        if !is_open(self.mark(partition).await.ok()?) {
             spares.extend(self.unreferenced(partition, &those_that(|has| has.is_some())).await.ok()?);
         }
         Some(spares.into_iter().collect())

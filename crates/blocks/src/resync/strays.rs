@@ -111,7 +111,6 @@ impl Blocks {
             let Ok(answers) = try_join_all(asked).await else { break };
             // A replica says that it lacks a block only once it owes no mark, so the mark is asked for after that.
             let has_all_references = answers.iter().flatten().any(|&has| has != Some(true))
-                && self.can_mark()
                 && self.mark(partition).await.is_ok_and(|mark| !(is_open(mark) && rule("open_mark_keeps_strays")));
             let (answers, placement) = (&answers, &placement);
             let clear = |index: usize| async move {

@@ -137,13 +137,8 @@ impl Cluster {
         let arrived = Instant::now();
         let last = self.gossip.catch_up.lookups.lock().entry(Bytes::copy_from_slice(name)).or_default().clone();
         let mut last = last.lock().await;
-        // From then on every change has been sent here. Only a lease proves that it has come.
-        let is_settled =
-            |time| !self.uses_leases() && self.present_since().is_some_and(|since| since + SETTLING <= time);
-        match &*last {
-            Some((began, outcome)) if *began >= arrived => return outcome.clone().map(|()| None),
-            Some((began, Ok(()))) if is_settled(*began) => return Ok(None),
-            _ => {}
+        if let Some((_, outcome)) = last.as_ref().filter(|(began, _)| *began >= arrived) {
+            return outcome.clone().map(|()| None);
         }
         let began = Instant::now();
         let found = Box::pin(self.lookup(name)).await;

@@ -18,7 +18,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{Date, Format, Layout, NodeId, id::short_hash, layout::Sites, mutation::rule};
+use cobble_model::{Date, Layout, NodeId, id::short_hash, layout::Sites, mutation::rule};
 use cobble_peers::{
     TICK,
     rpc::{Call, Router},
@@ -40,7 +40,8 @@ const RENEW_AFTER: Duration = Duration::from_millis(1400);
 const RETRY_AFTER: Duration = Duration::from_millis(900);
 /// A change that the grantor has and the holder lacks is probably on its way. After this it is pulled.
 const PUSH_WAIT: Duration = Duration::from_millis(500);
-/// This long after the switch to a format with leases, no change is under way that does not outlast them.
+/// This long after the switch to a format with leases, no change is under way that does not outlast them. A node
+/// knows only that the switch came before its start.
 const AFTER_THE_SWITCH: Duration = Duration::from_secs(20);
 
 // So the leases that a node gave before it fell silent have ended when a change stops waiting for it.
@@ -116,13 +117,9 @@ impl Leases {
 }
 
 impl Cluster {
-    pub(super) fn uses_leases(&self) -> bool {
-        self.peers.formats.state().format >= Format::RELEASE_0_4 && rule("rights_need_a_lease")
-    }
-
     /// Whether this node may judge rights by its gossip map, with no trip.
     pub fn judges_by_gossip(&self) -> bool {
-        if !self.uses_leases() {
+        if !rule("rights_need_a_lease") {
             return self.is_caught_up();
         }
         let Some(began) = *self.gossip.leases.of_quorum.lock() else { return false };
@@ -281,16 +278,12 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         grantor.recall_changes().await;
         grantor.note_changes_are_recalled();
     });
-    let mut switched = Instant::now();
+    let started = Instant::now();
     loop {
         let _ = timeout(TICK, cluster.next_screening()).await;
-        if !cluster.uses_leases() {
-            switched = Instant::now();
-            continue;
-        }
         let may_ask = cluster.is_caught_up()
             || cluster.is_screened()
-                && switched.elapsed() > AFTER_THE_SWITCH
+                && started.elapsed() > AFTER_THE_SWITCH
                 && rule("returned_node_takes_leases_at_once");
         let Some((layout, present_since)) = cluster.layout().zip(cluster.present_since()).filter(|_| may_ask) else {
             continue;

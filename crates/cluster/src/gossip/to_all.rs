@@ -4,8 +4,7 @@
 //! that itself, and to stop being [caught up](super::catch_up). And [most sites](super::most_sites) have answered.
 //!
 //! A node that is silent here may still hear most sites, and so stay caught up. So every site is then asked to
-//! [outlast the leases](super::outlasting) of the nodes that were missed. In a format without leases it is only asked to **pass on** the
-//! record to the sites that were.
+//! [outlast the leases](super::outlasting) of the nodes that were missed.
 
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
@@ -50,27 +49,13 @@ impl Audience<'_> {
     }
 }
 
-/// Like a [`super::PushRecords`] that is passed on. The reply names the nodes of the site that are not known to have them, nor
-/// to be away.
+/// Like a [`super::PushRecords`] that is passed on. The reply says which nodes of the site have them.
 #[derive(Serialize, Deserialize)]
 struct PushRecords(GossipRecords);
 
 impl Call for PushRecords {
-    const ID: u8 = 156;
-    type Reply = Vec<NodeId>;
-}
-
-/// The same, in the formats that have leases.
-mod leased {
-    use super::*;
-
-    #[derive(Serialize, Deserialize)]
-    pub(super) struct PushRecords(pub GossipRecords);
-
-    impl Call for PushRecords {
-        const ID: u8 = 231;
-        type Reply = Relayed;
-    }
+    const ID: u8 = 231;
+    type Reply = Relayed;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,26 +65,8 @@ struct Relayed {
     missed: Vec<NodeId>,
 }
 
-/// The reply comes once each node of these sites has the records, or is away.
-#[derive(Serialize, Deserialize)]
-struct PassOn {
-    records: GossipRecords,
-    sites: Vec<Site>,
-}
-
-impl Call for PassOn {
-    const ID: u8 = 173;
-    type Reply = ();
-}
-
 pub(super) fn routes(router: &mut Router<Cluster>) {
-    router.on(|cluster, _, PassOn { records, mut sites }| async move {
-        sites.retain(|site| site != cluster.site());
-        Delivery::new(&cluster, records).reach_sites(sites, || true).await;
-        Ok(())
-    });
-    router.on(|cluster, _, PushRecords(records)| async move { Ok(relay(cluster, records).await?.missed) });
-    router.on(|cluster, _, leased::PushRecords(records)| relay(cluster, records));
+    router.on(|cluster, _, PushRecords(records)| relay(cluster, records));
 }
 
 async fn relay(cluster: Arc<Cluster>, records: GossipRecords) -> Result<Relayed, Refusal> {
@@ -173,33 +140,12 @@ impl Delivery {
         sites
     }
 
-    /// Has every other site try to reach those that lack it.
-    async fn pass_on(&self) {
-        let (peers, call) = (&self.cluster.peers, &PassOn { records: self.records.clone(), sites: self.lacking() });
-        if call.sites.is_empty() || !rule("other_sites_pass_a_change_on") {
-            return;
-        }
-        let ask = |site: Site| async move {
-            let insist = async {
-                for relay in peers.relays(&site) {
-                    if is_received(&peers.call(relay, call).await) {
-                        break;
-                    }
-                }
-            };
-            tokio::select! { biased; () = until(|| self.cluster.is_site_away(&site)) => {}, () = insist => {} }
-        };
-        let mut others = peers.membership.sites();
-        others.retain(|site| site != peers.site() && call.sites != [site.clone()]);
-        let _ = timeout(SECOND_WAIT, join_all(others.into_iter().map(ask))).await;
-    }
-
     /// Fails unless enough grantors have outlasted the leases of the nodes that are not known to have it.
     async fn outlast_leases(&self, audience: Audience<'_>) -> Result<()> {
         let (cluster, sites) = (&self.cluster, self.cluster.peers.membership.sites());
         let mut holders: BTreeSet<_> = sites.iter().flat_map(|site| cluster.peers.membership.in_site(site)).collect();
         holders.retain(|node| !self.reached.lock().contains(node));
-        if holders.is_empty() {
+        if holders.is_empty() || !rule("rights_need_a_lease") {
             return Ok(());
         }
         cluster.have_leases_outlasted(audience, self.records.clone(), holders).await
@@ -207,10 +153,7 @@ impl Delivery {
 
     async fn push_through(&self, relay: NodeId) -> Result<Vec<NodeId>, Failure> {
         let (peers, records) = (&self.cluster.peers, self.records.clone());
-        if !self.cluster.uses_leases() {
-            return peers.call(relay, &PushRecords(records)).await;
-        }
-        let Relayed { reached, missed } = peers.call(relay, &leased::PushRecords(records)).await?;
+        let Relayed { reached, missed } = peers.call(relay, &PushRecords(records)).await?;
         self.reached.lock().extend(reached);
         Ok(missed)
     }
@@ -293,9 +236,6 @@ impl Cluster {
             direct.await;
             if is_known_widely() { Ok(()) } else { Err(Error::NoQuorum { unreachable: delivery.lacking() }) }
         };
-        let second = async {
-            if self.uses_leases() { delivery.outlast_leases(audience).await } else { delivery.pass_on().map(Ok).await }
-        };
-        futures::try_join!(direct, second).map(drop)
+        futures::try_join!(direct, delivery.outlast_leases(audience)).map(drop)
     }
 }

@@ -59,7 +59,7 @@ impl Call for AskUsage {
     type Reply = u64;
 }
 
-/// The partitions of which a new node has found blocks on its disks. Release 0.3 does not answer.
+/// The partitions of which a new node has found blocks on its disks.
 #[derive(Serialize, Deserialize)]
 struct AskFoundBlocks;
 

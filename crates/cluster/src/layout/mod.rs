@@ -48,8 +48,6 @@ pub(crate) struct Layouts {
     voting: Mutex<()>,
     /// By the timers that outlast a restart.
     overdue: parking_lot::Mutex<silences::Overdue>,
-    /// Each receiver is one.
-    holds_on_the_switch: tokio::sync::watch::Sender<()>,
 }
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use cobble_model::{
-    Format, Layout, NodeId, PartitionId,
+    Layout, NodeId, PartitionId,
     layout::Offer,
     mutation::{reached, rule},
 };
@@ -62,8 +62,7 @@ impl Cluster {
     pub(super) fn worth_relieving(&self, base: &Layout, mut silent: Vec<NodeId>) -> Vec<NodeId> {
         let up = base.nodes.iter().filter(|node| self.is_up(node.id));
         let offers = up.map(|node| (node.id, Offer { room: u64::MAX, line: u64::MAX })).collect();
-        let is_allowed = self.format() >= Format::RELEASE_0_4 && rule("silent_node_gets_stand_ins");
-        silent.retain(|&node| is_allowed && base.relieve(&[node], &offers, 0).is_some());
+        silent.retain(|&node| rule("silent_node_gets_stand_ins") && base.relieve(&[node], &offers, 0).is_some());
         silent
     }
 

@@ -1,8 +1,7 @@
 //! Deciding when the cluster switches to a newer format.
 //!
 //! A node that cannot read the format in force is shut out by [`cobble_peers`],
-//! whenever and by whomever it was raised. This module avoids shutting anybody out, leaves a day for going
-//! back, and waits for [work](Cluster::hold_switch) that must be done in the old format.
+//! whenever and by whomever it was raised. This module avoids shutting anybody out, and leaves a day for going back.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -12,7 +11,6 @@ use cobble_table::replica::Txn;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::voter::AskLife;
 use crate::{Cluster, Error, Result};
 
 /// A node counts its trial in this many steps, and loses the one that a restart interrupts.
@@ -35,7 +33,6 @@ impl Call for AskRelease {
 
 pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskRelease| async move {
-        cluster.layouts.holds_on_the_switch.closed().await;
         Ok(Readiness { newest: cluster.newest_format(), has_finished_trial: cluster.has_finished_trial() })
     });
 }
@@ -98,11 +95,6 @@ impl Cluster {
         !self.peers.formats.trial.lock().is_zero()
     }
 
-    /// Until the result is dropped, this node does not say that it is ready for a newer format.
-    pub fn hold_switch(&self) -> impl Send + use<> {
-        self.layouts.holds_on_the_switch.subscribe()
-    }
-
     /// The format that this node's store is known to have.
     pub fn saved_format(&self) -> Option<Format> {
         self.peers.formats.saved.lock().map(|saved| saved.state.format)
@@ -125,23 +117,17 @@ impl Cluster {
             return Ok(Vec::new());
         }
         let nodes = concerned_nodes(&layout);
-        let (answers, lives) =
-            futures::join!(self.poll(nodes.clone(), &AskRelease), self.poll(nodes.clone(), &AskLife));
+        let answers = self.poll(nodes.clone(), &AskRelease).await;
         let answered = BTreeSet::from_iter(answers.iter().map(|(node, _)| *node));
         let newcomers = if force { Vec::new() } else { self.newcomers_to(&layout).await };
         let old: Vec<_> =
             answers.iter().chain(&newcomers).filter(|(_, it)| it.newest < format).map(|(node, _)| *node).collect();
         let absent: Vec<_> = nodes.difference(&answered).copied().collect();
-        // A node that holds the switch answers everything else.
-        let holds = |node: &NodeId| !answered.contains(node) && self.newest_format_of(*node) >= Some(format);
-        let holding = Vec::from_iter(lives.iter().map(|(node, _)| *node).filter(holds));
         let is_there = |node| answered.contains(&node);
         let can_do_without = layout.placements.iter().all(|placement| is_quorum(placement, is_there))
             && layout.voters(&[]).is_quorum(is_there);
         let why = if !old.is_empty() {
             format!("format {format} is too new for {}; upgrade first", self.named(&old))
-        } else if !holding.is_empty() && rule("force_passes_over_no_held_switch") {
-            format!("old uploads are still being checked by {}; try again in a while", self.named(&holding))
         } else if !absent.is_empty() && !force {
             format!("there is no answer from {}; wait, or add --force", self.named(&absent))
         } else if !can_do_without && rule("force_leaves_every_quorum") {

@@ -22,19 +22,13 @@ pub struct Format(pub u8);
 
 impl Format {
     /// The oldest that this release can work in. It is at most the newest of the release before.
-    pub const OLDEST: Self = Self::RELEASE_0_3;
-    pub const RELEASE_0_3: Self = Self(7);
+    pub const OLDEST: Self = Self::RELEASE_0_4;
     /// All that release 0.4 adds.
     pub const RELEASE_0_4: Self = Self(8);
     /// All that release 0.5 adds.
     pub const RELEASE_0_5: Self = Self(9);
     /// The newest that this release reads.
     pub const NEWEST: Self = Self::RELEASE_0_5;
-
-    /// Whether this release can work in it.
-    pub fn is_supported(self) -> bool {
-        (Self::OLDEST..=Self::NEWEST).contains(&self)
-    }
 }
 
 impl fmt::Display for Format {

@@ -27,7 +27,7 @@ pub enum Mismatch {
     ClusterIsAhead(Format),
     #[error(
         "The cluster still uses format {0}, which is too old for the release that filled this node's empty disk. \
-         Install the release that the others run, and delete meta/ and blocks/."
+         Install the release that the others run, move meta/ away, and keep blocks/."
     )]
     ClusterIsBehind(Format),
     #[error("A node with an empty disk runs a release that is too new for this cluster.")]

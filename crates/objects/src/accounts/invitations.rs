@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_cluster::requester::urgently;
-use cobble_model::{Date, Format, mutation::rule};
+use cobble_model::{Date, mutation::rule};
 use data_encoding::BASE32_NOPAD;
 
 use super::{
@@ -82,7 +82,6 @@ impl Objects {
     }
 
     async fn new_invitation(&self, lasts: Duration) -> Result<(String, Invitation)> {
-        self.require_format(Format::RELEASE_0_4)?;
         if lasts.is_zero() || lasts > LONGEST {
             return Err(Error::BadKey("let the link last between a second and 90 days"));
         }

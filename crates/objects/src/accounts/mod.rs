@@ -192,9 +192,6 @@ impl Objects {
             let mut account = before.clone();
             edit(&mut account)?;
             account.note_ends(&before, self.known_times().earlier());
-            if !self.cluster.has_format(Format::RELEASE_0_4) {
-                account.ends_set.clear();
-            }
             account.prune_origins();
             if !self.cluster.has_format(Format::RELEASE_0_5) {
                 account.web.origins = Default::default();

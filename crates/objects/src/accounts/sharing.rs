@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::{Date, Format, format::encoded_len};
+use cobble_model::{Date, format::encoded_len};
 
 use super::{AccessKey, Account, Handle, SharedLink, WebAccess, origins::LinkOrigin};
 use crate::{Bucket, DAY, Error, InForce, Objects, Result};
@@ -19,7 +19,6 @@ impl Objects {
         signer: &str,
         edit: impl Fn(&mut WebAccess, &AccessKey, Date) -> Result<()> + Send + Sync,
     ) -> Result<InForce<Arc<Account>>> {
-        self.require_format(Format::RELEASE_0_4)?;
         let id = Account::id_of(signer).ok_or(Error::NoSuchAccessKey)?;
         self.charge_for_change(&self.account(id).await?)?;
         let (now, seed, last) = (self.times().await?.later(), self.random(), parking_lot::Mutex::new(None));

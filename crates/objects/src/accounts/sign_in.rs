@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Date, Format, mutation::rule};
+use cobble_model::{Date, mutation::rule};
 use data_encoding::HEXLOWER;
 
 use super::{
@@ -77,7 +77,6 @@ impl Objects {
     /// The key with which nodes seal the challenges that they hand out, so that none need be stored. Each expulsion brings a
     /// new one, since a thief could have had a passkey answer a challenge that he has dated ahead.
     pub async fn seal_of_challenges(&self) -> Result<[u8; 32]> {
-        self.require_format(Format::RELEASE_0_4)?;
         let mut register = SEAL_REGISTER.to_vec();
         register.extend(self.cluster.hash_of_expulsions().into_iter().flat_map(u64::to_be_bytes));
         let mut held = self.cluster.gossip().get(&register);
@@ -157,7 +156,6 @@ impl Objects {
     /// Makes an account for an identity that has none, and signs in. A name never leads into somebody else's account: if
     /// it is taken, it gets some letters more. Those depend only on the identity, so two tries meet in one account.
     pub async fn sign_up(&self, identity: &[u8; 16], name: &str) -> Result<AccessKey> {
-        self.require_format(Format::RELEASE_0_4)?;
         let credential = Credential::Provider { id: *identity };
         let methods = vec![self.new_method(credential.clone(), false).await?];
         let web = WebAccess { seed: Some(self.random()), methods, ..Default::default() };
@@ -189,7 +187,6 @@ impl Objects {
 
     /// Gives the account of the key `signer` one more way to sign in.
     pub async fn add_method(&self, signer: &str, credential: Credential) -> Result<()> {
-        self.require_format(Format::RELEASE_0_4)?;
         self.claim_identity(&credential, Account::id_of(signer).ok_or(Error::NoSuchAccessKey)?).await?;
         let method = self.new_method(credential, true).await?;
         let added = self.edit_web(signer, |web, key, now| {

@@ -11,7 +11,7 @@ use std::{
 
 use cobble_cluster::requester::regardless;
 use cobble_model::{
-    BucketId, Format, PartitionId, Site, Watermark,
+    BucketId, PartitionId, Site, Watermark,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
@@ -98,9 +98,6 @@ impl Objects {
         new: NewBucket,
         clear: impl FnOnce(Bucket) -> F,
     ) -> Result<Arc<Bucket>> {
-        if new.settings.lock.is_some() {
-            self.require_format(Format::RELEASE_0_4)?;
-        }
         let owned = |bucket: Bucket| (bucket.owner == owner).then(|| Arc::new(bucket)).ok_or(Error::BucketTaken);
         // Should its register be lost, most sites' lack of a bucket must show that it was deleted.
         let needs_most_sites = rule("new_bucket_is_known_to_most_sites");

@@ -4,7 +4,7 @@
 //! Invariant: nothing is dropped that has been acknowledged or read. It goes as an attempt at
 //! [deletion](crate::upkeep::deletion) does, except that an upload in parts makes it fail too.
 
-use cobble_model::{Format, Watermark, mutation::reached};
+use cobble_model::{Watermark, mutation::reached};
 use futures::future::try_join_all;
 
 use crate::{
@@ -20,7 +20,7 @@ impl Objects {
     /// Returns the record in force afterwards, if that has versioning.
     pub(crate) async fn start_afresh(&self, bucket: &Bucket, versioning: Versioning) -> Result<Option<Bucket>> {
         let is_new = |it: &Bucket| it.shards.prefix == it.id && it.moving.is_none() && it.versioning().is_none();
-        if !is_new(bucket) || !self.cluster.has_format(Format::RELEASE_0_4) || !self.is_empty(bucket, None).await? {
+        if !is_new(bucket) || !self.is_empty(bucket, None).await? {
             return Ok(None);
         }
         let begin = |held: &mut Bucket| {

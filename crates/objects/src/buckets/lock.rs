@@ -7,13 +7,12 @@
 use std::sync::Arc;
 
 use cobble_cluster::Times;
-use cobble_model::{Date, Format, lock::DefaultRetention, mutation::rule};
+use cobble_model::{Date, lock::DefaultRetention, mutation::rule};
 
 use crate::{Bucket, Error, Objects, Result, Versioning};
 
 impl Objects {
     pub async fn set_bucket_lock(&self, bucket: &Bucket, default: Option<DefaultRetention>) -> Result<Arc<Bucket>> {
-        self.require_format(Format::RELEASE_0_4)?;
         self.times().await?;
         let change = |held: &mut Bucket| {
             let lock = held.settings.lock.unwrap_or_default().with_default(default, self.known_times().of_new_locks());

@@ -3,7 +3,7 @@
 use std::{borrow::Cow, sync::Arc};
 
 use bytes::Bytes;
-use cobble_model::{Format, fixture, mutation::rule, record};
+use cobble_model::{fixture, record};
 use serde::{Deserialize, Serialize};
 
 use crate::{Attributes, Error, Field, Result, schema::object::Manifest};
@@ -49,10 +49,23 @@ const MEDIA_TYPES: [&str; 24] = [
 fixture!("media types of format 6", bytes MEDIA_TYPES[..16].join(" ").as_bytes());
 fixture!("media types of format 8", bytes MEDIA_TYPES[16..24].join(" ").as_bytes());
 
-/// `tail` is the object's bytes, if it has no manifest. `format` is the one in force.
-pub(crate) fn encode(attributes: &Attributes, manifest: Option<Arc<Manifest>>, tail: &[u8], format: Format) -> Bytes {
-    let knows_all = format >= Format::RELEASE_0_4 || !rule("new_records_wait_for_their_format");
-    let body = match without_media_type(attributes, if knows_all { &MEDIA_TYPES } else { &MEDIA_TYPES[..16] }) {
+/// `tail` is the object's bytes, if it has no manifest.
+pub(crate) fn encode(attributes: &Attributes, manifest: Option<Arc<Manifest>>, tail: &[u8]) -> Bytes {
+    encode_knowing(&MEDIA_TYPES, attributes, manifest, tail)
+}
+
+/// The same, where every release must make the same bytes.
+pub(crate) fn encode_stably(attributes: &Attributes, manifest: Option<Arc<Manifest>>, tail: &[u8]) -> Bytes {
+    encode_knowing(&MEDIA_TYPES[..16], attributes, manifest, tail)
+}
+
+fn encode_knowing(
+    media_types: &[&str],
+    attributes: &Attributes,
+    manifest: Option<Arc<Manifest>>,
+    tail: &[u8],
+) -> Bytes {
+    let body = match without_media_type(attributes, media_types) {
         Some((media_type, others)) => Body::V2(media_type, others, manifest),
         None => Body::V1(Cow::Borrowed(attributes), manifest),
     };
@@ -84,17 +97,18 @@ pub(crate) fn decode(bytes: &Bytes) -> Result<(Attributes, Option<Arc<Manifest>>
 }
 
 #[test]
-fn a_common_media_type_takes_one_byte_once_its_format_is_in_force() {
-    let size = |media_type: &str, format| {
+fn a_common_media_type_takes_one_byte() {
+    let size = |media_type: &str, is_stable| {
         let fields = vec![(Field::ContentType, media_type.into()), (Field::CacheControl, "no-store".into())];
         let attributes = Attributes { fields, ..Attributes::default() };
-        let bytes = encode(&attributes, None, b"tail", format);
+        let bytes = (if is_stable { encode_stably } else { encode })(&attributes, None, b"tail");
         let (read, _, tail) = decode(&bytes).unwrap();
         assert_eq!((read, &tail[..]), (attributes, &b"tail"[..]));
         bytes.len()
     };
-    let saved = |media_type: &str, format| size(&"?".repeat(media_type.len()), format) - size(media_type, format);
+    let saved =
+        |media_type: &str, is_stable| size(&"?".repeat(media_type.len()), is_stable) - size(media_type, is_stable);
     let media_types = ["application/octet-stream", "image/jpeg", "image/heic", "IMAGE/JPEG", ""];
-    assert_eq!(media_types.map(|it| saved(it, Format::RELEASE_0_3)), [25, 11, 0, 0, 0]);
-    assert_eq!(media_types.map(|it| saved(it, Format::RELEASE_0_4)), [25, 11, 11, 0, 0]);
+    assert_eq!(media_types.map(|it| saved(it, true)), [25, 11, 0, 0, 0]);
+    assert_eq!(media_types.map(|it| saved(it, false)), [25, 11, 11, 0, 0]);
 }

@@ -4,9 +4,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{
-    BlockRef, Content, Date, Entry, Format, Key, Kind, Stamp, UploadId, format::encoded_len, lock::Lock,
-};
+use cobble_model::{BlockRef, Content, Date, Entry, Key, Kind, Stamp, UploadId, format::encoded_len, lock::Lock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -95,7 +93,7 @@ enum StoredHead {
     /// Replicas know it by [its index](cobble_model::versions::MARKER_TAG).
     Marker(Head, Option<Box<History>>),
     Assembled(Head, Option<Box<History>>, Began),
-    /// Since [`Format::RELEASE_0_4`].
+    /// Since [`cobble_model::Format::RELEASE_0_4`].
     Classed(Head, Option<Box<History>>, Option<Began>, StorageClass),
     Provisional(Head, Began, StorageClass, Arc<Provisional>),
 }
@@ -219,12 +217,12 @@ pub(crate) enum Data {
 }
 
 impl Data {
-    pub(crate) fn content(&self, head: &Head, attributes: &Attributes, format: Format) -> Content {
+    pub(crate) fn content(&self, head: &Head, attributes: &Attributes) -> Content {
         let (manifest, tail) = match self {
             Self::Inline(bytes) => (None, compression::compress(bytes)),
             Self::Blocks(manifest) => (Some(manifest.clone()), Default::default()),
         };
-        Content { head: head.clone().encode(), body: body::encode(attributes, manifest, &tail, format) }
+        Content { head: head.clone().encode(), body: body::encode(attributes, manifest, &tail) }
     }
 }
 
@@ -316,7 +314,7 @@ mod tests {
     }
 
     fn entry(data: &Data, size: u64, attributes: &Attributes) -> Entry {
-        let content = data.content(&Head::new(size, Etag::default(), attributes), attributes, Format::NEWEST);
+        let content = data.content(&Head::new(size, Etag::default(), attributes), attributes);
         Entry { stamp: Stamp { time: 99, writer: 1 }, content: Some(content) }
     }
 

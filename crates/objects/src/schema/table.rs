@@ -8,7 +8,7 @@ use std::{ops::Range, sync::Arc};
 
 use cobble_cluster::{Upload, requester::note_progress};
 use cobble_model::{
-    BlockRef, Format, UploadId,
+    BlockRef, UploadId,
     format::Record,
     mutation::{Limit, rule},
     record,
@@ -140,9 +140,7 @@ impl Objects {
             Result::<_>::Ok([self.load_page(page).await?, vec![block]].concat())
         };
         match stream::iter(pages.clone()).map(with_rows).buffered(PAGES_AT_ONCE).try_concat().await {
-            Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
-                if self.cluster.has_format(Format::RELEASE_0_4) && rule("references_stand_in_for_a_lost_list") =>
-            {
+            Err(Error::Cluster(cobble_cluster::Error::MissingBlock)) if rule("references_stand_in_for_a_lost_list") => {
                 let claimed = Box::pin(self.cluster.claimed_by(upload)).await?;
                 // Otherwise the references are being released, or have been lost too.
                 let is_kept = pages.iter().all(|page| claimed.contains(&page.block));

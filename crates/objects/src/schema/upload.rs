@@ -66,7 +66,7 @@ pub struct Multipart {
 }
 
 impl Multipart {
-    /// Two [edits](cobble_model::edits_of_0_3) of one entry must differ in their heads, so those hold a `random` number.
+    /// The `random` number sets the head apart from any other with this progress.
     pub(crate) fn content_with(&self, progress: Progress, random: u64) -> Content {
         Content { head: encode_head(self.summary.clone(), self.metadata, progress, random), body: self.body.clone() }
     }
@@ -114,7 +114,7 @@ pub(crate) fn is_half_completed(head: &[u8]) -> bool {
     decode_head(head).is_ok_and(|(_, it)| it != Progress::NONE && !matches!(it, Progress::Permitted(_)))
 }
 
-/// What [format 7](crate::uploads::attempts_of_0_3) has in place of a permit.
+/// What [format 7](crate::uploads::stored_attempts) has in place of a permit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Attempt {
     /// What the stamp of its swap will show.

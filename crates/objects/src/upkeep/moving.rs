@@ -168,7 +168,7 @@ impl Objects {
                     return Err(Error::ReplicaAway);
                 }
                 // No lineage is read from a frozen set.
-                self.resolve_attempts_in(bucket, Duration::ZERO).await?;
+                self.resolve_attempts_in(bucket).await?;
                 let ShardSet { prefix, partitions } = &moving.other;
                 let holds =
                     partitions.iter().map(|&shard| self.cluster.hold(shard, *prefix, bucket.name.clone().into()));
@@ -210,7 +210,7 @@ impl Objects {
                     self.erase_deleted(bucket, moving).await?;
                 }
                 copied?;
-                self.resolve_attempts_in(bucket, GOSSIP_TIME).await?;
+                self.resolve_attempts_in(bucket).await?;
                 swaps_end.await;
                 self.enter(bucket, moving, Stage::Clearing).await?;
             }

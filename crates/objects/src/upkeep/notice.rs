@@ -21,13 +21,12 @@ use cobble_cluster::{
     requester::{self, Requester, on_behalf_of, regardless},
 };
 use cobble_model::{
-    Format, Key,
+    Key,
     format::encoded_len,
     mutation::{Limit, reached, rule},
 };
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use parking_lot::Mutex;
-use tokio::time::sleep;
 
 use crate::{
     Bucket, BucketSettings, Error, Objects, Result,
@@ -42,16 +41,10 @@ const BYTES_IN_NOTICE: u64 = 12 << 10;
 /// So many are recalled at once. A pass that has more under way has found room for bulk work, and so will their recall.
 const FEW_NOTICES: Limit = Limit::new(4, 1);
 const MANY_NOTICES: usize = 256;
-/// Nodes of 0.3 post no notices. They go on deleting for this long after they have read the rules.
-const LEASE_OF_0_3: Duration = Duration::from_secs(3);
 
 impl BucketSettings {
     fn has_rules(&self) -> bool {
         !self.lifecycle.is_empty() || !self.version_rules.is_empty()
-    }
-
-    fn has_the_rules_of(&self, other: &Self) -> bool {
-        self.lifecycle == other.lifecycle && self.version_rules == other.version_rules
     }
 }
 
@@ -63,10 +56,7 @@ pub(crate) fn concerns_one_key(error: &Error) -> bool {
 /// The deletions of one notice.
 struct Batch {
     objects: Arc<Objects>,
-    /// As it was read after the notice had been posted.
-    bucket: Arc<Bucket>,
-    /// There is none until the cluster's format has notes.
-    notice: Option<Key>,
+    notice: Key,
     /// How many looks at it have begun, and the number and the outcome of the last that has ended.
     looks: AtomicU64,
     last_look: tokio::sync::Mutex<(u64, bool)>,
@@ -87,9 +77,7 @@ impl Batch {
     }
 
     async fn stands(&self) -> Result<bool> {
-        let Some(Key { partition, name }) = self.notice.clone() else {
-            return Ok(self.objects.current(&self.bucket).await?.settings.has_the_rules_of(&self.bucket.settings));
-        };
+        let Key { partition, name } = self.notice.clone();
         // A listing leaves the keys behind.
         let Some(row) = self.objects.scan(vec![partition], name).rows(1).await?.pop() else { return Ok(false) };
         Ok(NOTE.decode(&row.head)?.subject == Subject::Deletions { is_recalled: false })
@@ -124,9 +112,7 @@ impl Objects {
     ) -> Result<()> {
         let bucket = self.configure_within_limits(bucket, spender, edit).await?;
         // Also if nothing has changed, since whoever made the change may have failed here.
-        if !self.cluster.has_format(Format::RELEASE_0_4) {
-            sleep(LEASE_OF_0_3).await;
-        } else if rule("change_of_rules_recalls_notices") {
+        if rule("change_of_rules_recalls_notices") {
             let Key { partition, name } = bucket.notices(self.cluster.partitions());
             let notices = self.scan(vec![partition], name).all().await?;
             let recall = |index: usize| self.recall_notice(&bucket, &notices[index].key).boxed();
@@ -183,13 +169,8 @@ impl Objects {
                     }
                 })
             });
-            let batch = Batch {
-                objects: self.clone(),
-                bucket: bucket.clone(),
-                notice: notice.clone(),
-                looks: 0.into(),
-                last_look: Default::default(),
-            };
+            let batch =
+                Batch { objects: self.clone(), notice: notice.clone(), looks: 0.into(), last_look: Default::default() };
             match on_behalf_of(Arc::new(batch), work).await {
                 // Whoever has recalled the notice also deletes it.
                 Err(Error::Cluster(Withdrawn(_))) => {
@@ -199,23 +180,18 @@ impl Objects {
                 }
                 outcome => outcome?,
             }
-            if let Some(notice) = notice {
-                match self.end_notice(&bucket, &notice, unsure.into_inner()).await {
-                    Err(error) if concerns_one_key(&error) => {}
-                    ended => ended?,
-                }
+            match self.end_notice(&bucket, &notice, unsure.into_inner()).await {
+                Err(error) if concerns_one_key(&error) => {}
+                ended => ended?,
             }
             items = rest;
         }
     }
 
-    async fn post_notice(&self, bucket: &Bucket, targets: &Vec<Target>) -> Result<Option<Key>> {
-        if !self.cluster.has_format(Format::RELEASE_0_4) {
-            return Ok(None);
-        }
+    async fn post_notice(&self, bucket: &Bucket, targets: &Vec<Target>) -> Result<Key> {
         let key = bucket.notice_key(self.cluster.random(), self.cluster.partitions());
         self.write_note(bucket, &key, Subject::Deletions { is_recalled: false }, TARGETS.encode(targets)).await?;
-        Ok(Some(key))
+        Ok(key)
     }
 
     /// Anybody may do this at any time. If the notice's pass is alive, it posts another.

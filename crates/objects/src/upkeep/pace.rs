@@ -14,7 +14,6 @@ use cobble_cluster::{
     bulk::{apart, in_bulk, is_bulk},
 };
 use cobble_model::{
-    Format,
     format::leading_fields,
     mutation::{Limit, rule},
 };
@@ -157,7 +156,7 @@ impl Objects {
         S: Future<Output = Result<()>>,
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        let may_go_in_bulk = self.cluster.format() >= Format::RELEASE_0_4 && rule("long_jobs_go_in_bulk");
+        let may_go_in_bulk = rule("long_jobs_go_in_bulk");
         let ((batches, mut given), work) = (mpsc::channel::<Arc<[T]>>(BATCHES_AHEAD.get()), &work);
         let objects = &self.batches.objects.upgrade().expect("it is in use");
         let run = |batch: Arc<[T]>, goes_in_bulk: bool| async move {

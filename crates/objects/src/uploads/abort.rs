@@ -43,7 +43,7 @@ impl Objects {
         let began = Instant::now();
         for _ in (0..).take_while(|&turns| turns < MIN_TURNS || began.elapsed() < CONTENTION_TIMEOUT) {
             let (seen, mut has_tried) = (self.read_head(&upload.bucket, &upload.key).await?, false);
-            match self.review(&upload, &seen, &Default::default()).await {
+            match self.review(&upload, &seen).await {
                 Ok(Outcome::Pending) if rule("abort_spends_the_permit") => self.spend_permit(&upload, &seen).await?,
                 Ok(Outcome::Pending | Outcome::NotMade) => match self.change_upload(&upload, to.clone()).await? {
                     true => return Ok(true),

@@ -7,12 +7,12 @@
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use cobble_cluster::{
-    Error::{DiskFull, MissingBlock, Withdrawn},
+    Error::MissingBlock,
     Upload,
     requester::{last_look, once_told, regardless},
 };
 use cobble_model::{
-    BlockRef, Date, Format, Stamp, Watermark,
+    BlockRef, Date, Stamp,
     completion::Permit,
     mutation::{reached, rule},
 };
@@ -28,7 +28,6 @@ use crate::{
         upload::Progress,
     },
     uploads::{
-        attempts_of_0_3::OwnAttempts,
         parts::PARTS_AT_ONCE,
         review::{CONTENTION_TIMEOUT, MAX_LEAD, MIN_TURNS, Outcome, or_next_turn},
     },
@@ -52,7 +51,6 @@ struct Completion<'a> {
     lead: Duration,
     /// Then the stamp of the key's entry no longer tells when a client changed it.
     has_restamped: bool,
-    own: OwnAttempts,
 }
 
 impl Objects {
@@ -125,26 +123,14 @@ impl<'a> Completion<'a> {
         (blocks, segments): (Vec<BlockRef>, &[Segment]),
         references: &Arc<Upload>,
     ) -> Result<Self> {
-        let (failed_permit, lead, has_restamped, mut own): (_, _, _, OwnAttempts) = Default::default();
-        own.began = objects.cluster.time_past_failed_writes(references.key()).await?.micros();
+        let (failed_permit, lead, has_restamped) = Default::default();
+        objects.cluster.time_past_failed_writes(references.key()).await?;
         let (blocks, segments) =
             futures::try_join!(table::store(references, blocks), table::store(references, segments.to_vec()))?;
         let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: Some((upload.summary.id, segments)) }));
         let (upload, head, references) = (upload.clone(), head.clone(), references.clone());
         let attributes = upload.attributes.clone();
-        Ok(Self {
-            objects,
-            upload,
-            attributes,
-            head,
-            data,
-            references,
-            condition,
-            failed_permit,
-            lead,
-            has_restamped,
-            own,
-        })
+        Ok(Self { objects, upload, attributes, head, data, references, condition, failed_permit, lead, has_restamped })
     }
 
     async fn run(mut self) -> Result<Receipt> {
@@ -175,7 +161,7 @@ impl<'a> Completion<'a> {
     /// With `None` the upload and the key have to be read again.
     async fn take_turn(&mut self, seen: &Seen<'_>) -> Result<Option<Receipt>> {
         let objects = self.objects;
-        let is_pending = match objects.review(&self.upload, seen, &self.own).await? {
+        let is_pending = match objects.review(&self.upload, seen).await? {
             Outcome::Made(_) => return Ok(None),
             outcome => matches!(outcome, Outcome::Pending),
         };
@@ -216,11 +202,6 @@ impl<'a> Completion<'a> {
     /// The progress under which it may replace what it has seen, unless the key needs a new stamp first.
     fn renewed(&self, seen: &Seen<'_>, is_pending: bool) -> Option<Progress> {
         let (objects, stamp) = (self.objects, seen.stamp.filter(|_| !seen.is_frozen())?);
-        // The format has come with the key's votes, so whoever reads what followed a permit's object knows of permits.
-        if !objects.cluster.has_format(Format::RELEASE_0_4) {
-            let (writer, is_conditional) = (self.references.id(), !self.condition.is_none());
-            return objects.with_attempt((&self.upload, seen), writer, self.receipt(None), is_conditional);
-        }
         let until = stamp.date().max(objects.cluster.stamp_time() + self.lead);
         (!is_pending).then(|| objects.new_permit(seen.set(), until))
     }
@@ -240,10 +221,7 @@ impl<'a> Completion<'a> {
     }
 
     /// Which of the key's entries its object may replace.
-    fn bounds(&self, seen: &Seen<'_>) -> Bounds {
-        let Some(Permit { until, .. }) = self.upload.permit() else {
-            return Bounds { latest_base: seen.stamp.unwrap_or_default(), above: Watermark::default() };
-        };
+    fn bounds(&self, seen: &Seen<'_>, Permit { until, .. }: Permit) -> Bounds {
         // A change that it has not seen may have shown the object's date too.
         let second_of = |date: Date| Stamp {
             time: (Date::from_seconds(date.seconds()) + self.upload.summary.lead).micros(),
@@ -254,13 +232,14 @@ impl<'a> Completion<'a> {
     }
 
     async fn store(&mut self, seen: &Seen<'_>) -> Result<Option<Receipt>> {
-        let (objects, upload, permit) = (self.objects, &self.upload, self.upload.permit());
-        let provisional = permit.filter(|_| rule("completed_object_is_provisional")).map(|permit| {
+        let (objects, upload) = (self.objects, &self.upload);
+        let Some(permit) = upload.permit() else { return Ok(None) };
+        let provisional = rule("completed_object_is_provisional").then(|| {
             Arc::new(Provisional { upload: upload.summary.id, permit: permit.id, receipt: self.receipt(None) })
         });
         let head = Head { provisional: provisional.clone(), ..self.head.clone() };
-        let new = (Some(self.data.content(&head, &self.attributes, objects.cluster.format())), Some(&*self.references));
-        let condition = Condition { bounds: Some(self.bounds(seen)), ..self.condition.clone() };
+        let new = (Some(self.data.content(&head, &self.attributes)), Some(&*self.references));
+        let condition = Condition { bounds: Some(self.bounds(seen, permit)), ..self.condition.clone() };
         let (is_made, go) = oneshot::channel();
         let swap = async {
             let made = objects.replace(&seen.bucket, &seen.place, new, &condition).await.map(|it| it.version());
@@ -270,30 +249,21 @@ impl<'a> Completion<'a> {
         // A version's answer is not known beforehand.
         let answer = async {
             let answer = objects.swap_upload(upload, Some(Progress::Answered(self.receipt(None))));
-            permit.is_some() && seen.bucket.fence.is_none() && once_told(go, answer).await.unwrap_or(false)
+            seen.bucket.fence.is_none() && once_told(go, answer).await.unwrap_or(false)
         };
         let (made, is_answered) = futures::join!(Box::pin(swap), Box::pin(answer));
         let made = match made {
             Ok(made) => made,
-            Err(error @ Error::Cluster(DiskFull | Withdrawn(_))) if permit.is_none() => {
-                // If the attempt stayed listed, the key's next plain write could leave the upload in doubt.
-                regardless(objects.resolve_upload(&seen.bucket, &upload.place)).await;
-                return Err(error);
-            }
             Err(error) => {
                 let is_refusal =
                     matches!(error, Error::PreconditionFailed | Error::NoSuchKey | Error::WouldLoseVersion);
-                self.own.note(self.references.id(), is_refusal);
-                self.failed_permit = permit;
+                self.failed_permit = Some(permit);
                 return if is_refusal { Ok(None) } else { Err(error) };
             }
         };
         let (receipt, is_versioned) = (self.receipt(made), seen.bucket.versioning().is_some());
         let answered = Progress::Answered(receipt.clone());
-        if permit.is_none() {
-            objects.finish(&seen.bucket, (seen.key, upload.summary.id), &receipt).await?;
-            objects.clear_parts(&upload.bucket, upload.summary.id).await;
-        } else if is_versioned {
+        if is_versioned {
             // A version counts as soon as it is made, so no rival can have decided otherwise.
             regardless(objects.write_entry(&seen.bucket, &upload.place, Some(upload.content_with(answered, 0))))
                 .await?;

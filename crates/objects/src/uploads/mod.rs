@@ -1,9 +1,9 @@
 //! Multipart uploads, each of which takes effect once or never. `docs/protocols/uploads.md` has the argument.
 
 pub(crate) mod abort;
-pub(crate) mod attempts_of_0_3;
 pub(crate) mod completion;
 pub(crate) mod multipart;
 pub(crate) mod parts;
 pub(crate) mod receipt;
 pub(crate) mod review;
+pub(crate) mod stored_attempts;

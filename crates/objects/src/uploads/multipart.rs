@@ -5,8 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    BucketId, Content, Date, Entry, Format, Stamp, UploadId, Watermark, completion::Permit, format::encoded_len,
-    mutation::rule,
+    BucketId, Content, Date, Entry, Stamp, UploadId, Watermark, completion::Permit, format::encoded_len, mutation::rule,
 };
 
 use crate::{
@@ -46,7 +45,7 @@ impl PartDraft {
         let segment = &Segment { size: body.size, number, checksum, nonce };
         body.flush(|upload, blocks| async move {
             let modified = objects.times().await?.date_beside_stamp();
-            let listed = objects.cluster.has_format(Format::RELEASE_0_4).then(|| blocks.clone());
+            let listed = Some(blocks.clone());
             let content = Content { head: head_of_part(segment, etag, modified, listed), body: BLOCKS.encode(&blocks) };
             let stamp = objects.commit_entry(bucket, &upload, content).await?;
             Ok(Part {
@@ -69,7 +68,7 @@ impl Objects {
         checksum: Option<ChecksumPlan>,
         attributes: &Attributes,
     ) -> Result<MultipartId> {
-        let stamp_time = match self.cluster.has_format(Format::RELEASE_0_4) && rule("upload_notes_the_lead_of_stamps") {
+        let stamp_time = match rule("upload_notes_the_lead_of_stamps") {
             true => self.cluster.time_past_failed_writes(&bucket.object_key(key)).await?,
             false => Date::UNIX_EPOCH,
         };
@@ -80,7 +79,7 @@ impl Objects {
         let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
         let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
         // While the bucket moves, only a read of the key tells in which set a permit would have to hold.
-        let progress = match self.cluster.has_format(Format::RELEASE_0_4) && bucket.overlay().is_none() {
+        let progress = match bucket.overlay().is_none() {
             true => self.new_permit(bucket.shards.prefix, self.cluster.stamp_time()),
             false => Progress::NONE,
         };

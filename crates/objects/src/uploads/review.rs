@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cobble_cluster::{Error::MovedMeanwhile, requester::regardless};
 use cobble_model::{
-    BucketId, Format, Stamp,
+    BucketId, Stamp,
     mutation::{reached, rule},
 };
 use tokio::time::sleep;
@@ -17,7 +17,6 @@ use crate::{
     Error, Multipart, Objects, Receipt, Result,
     entries::swap::Claims,
     schema::upload::{Progress, decode_head},
-    uploads::attempts_of_0_3::OwnAttempts,
     versions::archive::Seen,
 };
 
@@ -57,7 +56,7 @@ pub(super) fn or_next_turn<T: Default>(outcome: Result<T>) -> Result<T> {
 
 impl Objects {
     /// If the upload has made its object, this also tries to end it. Its entry must then be read again.
-    pub(super) async fn review(&self, upload: &Multipart, seen: &Seen<'_>, own: &OwnAttempts) -> Result<Outcome> {
+    pub(super) async fn review(&self, upload: &Multipart, seen: &Seen<'_>) -> Result<Outcome> {
         let (bucket, name) = (&seen.bucket, (seen.key, upload.summary.id));
         let shown = seen.receipt()?.filter(|(id, _)| *id == upload.summary.id).map(|(_, receipt)| receipt);
         if shown.is_some() {
@@ -68,7 +67,7 @@ impl Objects {
             (Progress::Answered(receipt), _) | (_, Some(receipt)) => {
                 return self.finish(bucket, name, receipt).await.map(|()| Outcome::Made(receipt.clone()));
             }
-            (Progress::Attempts(listed), _) => self.outcome_of_attempts(upload, listed, seen, own).await?,
+            (Progress::Attempts(listed), _) => self.outcome_of_attempts(listed, seen).await?,
             (Progress::Permitted(permit), _) if permit.is_spent(seen.set(), seen.stamp, bucket.shards.prefix) => {
                 self.sighting(bucket, permit.id).await?.map_or(Outcome::NotMade, Outcome::Made)
             }
@@ -93,9 +92,6 @@ impl Objects {
     /// The same, with the last look of whoever calls it.
     pub(super) async fn swap_upload(&self, upload: &Multipart, progress: Option<Progress>) -> Result<bool> {
         let content = progress.map(|progress| upload.content_with(progress, self.cluster.random()));
-        if !self.cluster.has_format(Format::RELEASE_0_4) {
-            return self.edit_upload(upload, content).await;
-        }
         let is_as_read = |held: Option<(Stamp, &Bytes)>| {
             held.is_some_and(|(_, head)| decode_head(head).is_ok_and(|(_, held)| held == upload.progress))
                 || !rule("upload_changes_as_it_was_read")

@@ -77,7 +77,7 @@ impl Version {
     pub(crate) fn amended(&self, Amendment { tags, acl, lock }: &Amendment) -> Result<Self> {
         let (mut attributes, manifest, tail) = body::decode(&self.body)?;
         (attributes.tags, attributes.acl) = (tags.clone(), *acl);
-        let body = body::encode(&attributes, manifest, &tail, cobble_model::Format::RELEASE_0_3);
+        let body = body::encode_stably(&attributes, manifest, &tail);
         Ok(Self { head: Head { metadata: encoded_len(&attributes), lock: *lock, ..self.head.clone() }, body, ..*self })
     }
 }

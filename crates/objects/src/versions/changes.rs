@@ -185,11 +185,7 @@ impl Objects {
 
     pub(crate) fn delete_marker(&self) -> Version {
         let head = Head { is_marker: true, ..Head::new(0, Etag::default(), &Attributes::default()) };
-        Version {
-            head,
-            body: body::encode(&Attributes::default(), None, &[], self.cluster.format()),
-            upload: cobble_model::UploadId(0),
-        }
+        Version { head, body: body::encode(&Attributes::default(), None, &[]), upload: cobble_model::UploadId(0) }
     }
 
     /// Deletes versions of one key for good, each if `condition` holds for its index and itself. The outcomes are in

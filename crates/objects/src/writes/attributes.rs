@@ -98,7 +98,7 @@ impl Objects {
             began: summary.began,
             ..Head::new(summary.size, summary.etag, &attributes)
         };
-        (data.content(&head, &attributes, self.cluster.format()), head.metadata.saturating_sub(had))
+        (data.content(&head, &attributes), head.metadata.saturating_sub(had))
     }
 
     /// Changes whatever object the key holds when the swap has its turn, so that overwrites cannot starve it. It continues

@@ -213,7 +213,6 @@ impl Objects {
             };
             return super::draft::following_moves(upload, vec![upload.put(bytes).await?], commit).await;
         }
-        self.end_inherited_upload(bucket, upload.key()).await?;
         let made = Mutex::new(Content::default());
         let remember = |block| {
             *made.lock() = content(block);
@@ -296,7 +295,6 @@ impl Objects {
         (content, upload): (Option<Content>, Option<&Upload>),
         condition: &Condition,
     ) -> Result<Stamp> {
-        self.end_inherited_upload(bucket, key).await?;
         if !condition.is_none() {
             return Box::pin(self.replace_if(bucket, key, (content, condition.claims(upload)), condition)).await;
         }

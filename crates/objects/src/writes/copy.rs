@@ -64,13 +64,13 @@ impl Objects {
         let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
         let replaced = match &source.data {
             Data::Inline(_) => {
-                let content = source.data.content(&head, attributes, self.cluster.format());
+                let content = source.data.content(&head, attributes);
                 self.admit(room.spend(self.replace(bucket, &key, (Some(content), None), condition))).await?
             }
             Data::Blocks(manifest) => {
                 let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
                 let data = self.adopt(&upload, manifest).await?;
-                let content = data.content(&head, attributes, self.cluster.format());
+                let content = data.content(&head, attributes);
                 room.spend(self.replace(bucket, &key, (Some(content), Some(&upload)), condition)).await?
             }
         };

@@ -175,11 +175,7 @@ impl Draft {
         let head = self.objects.new_head(self.size, etag, attributes).await?;
         self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
         let replaced = if self.size <= INLINE_LIMIT as u64 {
-            let content = Data::Inline(mem::take(&mut self.buffer).into()).content(
-                &head,
-                attributes,
-                self.objects.cluster.format(),
-            );
+            let content = Data::Inline(mem::take(&mut self.buffer).into()).content(&head, attributes);
             let write = self.objects.replace(&self.bucket, &self.key, (Some(content), None), &self.condition);
             self.objects.admit(self.room.spend(write)).await?
         } else if self.transfer.is_none() {
@@ -195,11 +191,8 @@ impl Draft {
         cluster.admit_transfer(Direction::Out, self.buffer.len()).await?;
         let upload = self.near_home(cluster.begin_short_upload(self.key.clone(), self.bucket.salt()));
         let content = |block| {
-            Data::Blocks(Arc::new(Manifest { blocks: Table::Rows(vec![block]), assembly: None })).content(
-                head,
-                attributes,
-                self.objects.cluster.format(),
-            )
+            Data::Blocks(Arc::new(Manifest { blocks: Table::Rows(vec![block]), assembly: None }))
+                .content(head, attributes)
         };
         self.room.in_blocks = self.size;
         let unsent = self.objects.outflow.add(self.buffer.len());
@@ -212,7 +205,7 @@ impl Draft {
         let (objects, bucket, condition) = &(self.objects.clone(), self.bucket.clone(), self.condition.clone());
         let commit = |upload: Arc<Upload>, blocks| async move {
             let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
-            let content = data.content(head, attributes, objects.cluster.format());
+            let content = data.content(head, attributes);
             objects.replace(bucket, upload.key(), (Some(content), Some(&upload)), condition).await
         };
         self.flush(commit).await

@@ -4,6 +4,5 @@ pub(crate) mod attributes;
 pub(crate) mod condition;
 pub(crate) mod copy;
 pub(crate) mod draft;
-pub(crate) mod inherited_uploads;
 pub(crate) mod lock;
 pub(crate) mod outflow;

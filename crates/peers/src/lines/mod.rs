@@ -33,7 +33,7 @@ mod waiting;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_host::net::{Carried, Congestion, Pacing, Path};
-use cobble_model::{Format, NodeId, Site};
+use cobble_model::{NodeId, Site};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -330,9 +330,7 @@ pub async fn run(peers: Arc<Peers>, send_report: fn(&Arc<Peers>, NodeId, &Report
         sleep(tick).await;
         let own = lines.state.lock().own_congestion();
         let paths = peers.net.measure(own);
-        // Until all neighbours report their loads, a node cannot know the site's.
-        let has_reports = peers.formats.state().format >= Format::RELEASE_0_4;
-        let (carried, mates) = (if has_reports { peers.net.carried() } else { Carried::default() }, peers.site_mates());
+        let (carried, mates) = (peers.net.carried(), peers.site_mates());
         lines.update(&paths, carried, tick, mates.len() + 1);
         let (uplink, report) = {
             let mut state = lines.state.lock();

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use cobble_objects::{Bucket, Error, Format};
+use cobble_objects::{Bucket, Error};
 
 use super::{Call, elements, invalid, members};
 use crate::{admission::COST_OF_LOOKUP, error::Result};
@@ -16,7 +16,6 @@ const COST_OF_SEARCH: u64 = 64 * COST_OF_LOOKUP;
 impl Call<'_> {
     async fn own_bucket(&self) -> Result<Arc<Bucket>> {
         self.manager()?;
-        self.context.objects.require_format(Format::RELEASE_0_4)?;
         self.context.admission.charge(self.payer, COST_OF_SEARCH).await?;
         let name = self.get("Bucket")?;
         require!(s3s::path::check_bucket_name(name), InvalidBucketName);

@@ -4,7 +4,7 @@
 //! token, a passkey's answer or the provider's word.
 
 use cobble_identity::{Challenge, Identity, Passkeys};
-use cobble_objects::{AccessKey, Account, Credential, Format, Log, SignInMethod};
+use cobble_objects::{AccessKey, Account, Credential, Log, SignInMethod};
 use data_encoding::HEXLOWER;
 
 use super::{Call, Caller, audit::Deed, elements, members, refuse};
@@ -47,9 +47,8 @@ impl Caller<'_> {
     /// What the cluster offers. It takes no trip.
     pub(super) fn options(&self) -> String {
         let settings = self.context.names.settings();
-        let is_upgraded = self.context.objects.require_format(Format::RELEASE_0_4).is_ok();
         elements([
-            ("PageUrl", settings.page_url.as_ref().filter(|_| is_upgraded).map_or("", |page| &page.origin)),
+            ("PageUrl", settings.page_url.as_ref().map_or("", |page| &page.origin)),
             ("Provider", settings.provider.issuer.as_deref().unwrap_or_default()),
             ("WebsiteDomain", settings.website_domains.first().map_or("", String::as_str)),
         ])

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_objects::{Acl, Attributes, Bucket, Format, Summary};
+use cobble_objects::{Acl, Attributes, Bucket, Summary};
 use futures::Stream;
 use hyper::{HeaderMap, header};
 use s3s::{S3Response, dto::*};
@@ -46,9 +46,6 @@ impl<'a> Destination<'a> {
             "A key cannot hold control characters, which no listing can show."
         );
         let attributes = Attributes { lock: call.asked_lock()?, ..attributes::from_headers(&call.headers)? };
-        if attributes.class() != Default::default() {
-            call.objects().require_format(Format::RELEASE_0_4)?;
-        }
         let allows = |bucket: &Bucket| {
             let may = |action| call.may(bucket, action, Some(key));
             Ok(may(Action::PUT)?

@@ -38,7 +38,6 @@ use quick_cache::{Weighter, sync::Cache};
 
 use crate::Table;
 
-pub(crate) use self::swap::HEAD_START;
 pub use self::{
     fast_write::{FastStamp, PendingWrite},
     list::{ListQuery, Listed, Listing},

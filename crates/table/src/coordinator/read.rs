@@ -9,9 +9,9 @@ use std::{sync::Arc, time::Duration};
 use cobble_host::priority::Urgency;
 use cobble_model::{
     Entry, Key, NodeId, Watermark,
-    edits_of_0_3::may_return,
     id::short_hash,
     mutation::{reached, rule},
+    stored_edits::may_return,
 };
 use cobble_peers::{DiskWork, Error, Result};
 use futures::{FutureExt, channel::mpsc};

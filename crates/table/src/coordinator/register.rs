@@ -9,10 +9,10 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Ballot, Date, Format, Key, Kind, NodeId, PartitionId, mutation::rule};
+use cobble_model::{Ballot, Date, Key, Kind, NodeId, PartitionId, mutation::rule};
 use cobble_peers::{
     Error, Result,
-    paxos::{Decision, LONGEST_TURN, Phase, Stop, require_promises},
+    paxos::{Decision, Phase, Stop, require_promises},
     requester::{is_urgent, last_look},
 };
 use tokio::sync::{Mutex, mpsc};
@@ -25,7 +25,7 @@ use super::{
 use crate::{
     Table,
     replica::{
-        calls::{Accept, Prepare, Range},
+        calls::{Accept, Range},
         registers,
     },
 };
@@ -194,19 +194,12 @@ struct Change<'a, F> {
 impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F> {
     type Value = Bytes;
     type Outcome = Option<Agreed>;
-    const FOLLOWS_BALLOTS_AHEAD: bool = true;
 
     async fn prepare(&mut self, ballot: Ballot) -> Phase<Bytes, Self> {
         let (table, name, has_rivals) = (self.table, self.name, std::mem::replace(&mut self.has_lost, true));
-        let promises = if self.has_a_place() {
-            self.ticket.enter(&self.key);
-            let prepare = || registers::Prepare { name: name.clone(), ballot, ticket: self.ticket.number() };
-            table.gather(self.key.partition, Fanout::All, prepare).await?
-        } else {
-            table
-                .gather(self.key.partition, Fanout::All, || Prepare { name: name.clone(), ballot: Some(ballot) })
-                .await?
-        };
+        self.ticket.enter(&self.key);
+        let prepare = || registers::Prepare { name: name.clone(), ballot, ticket: self.ticket.number() };
+        let promises = table.gather(self.key.partition, Fanout::All, prepare).await?;
         require_promises(ballot, promises.answers().map(|register| register.promised))?;
         let current = promises.answers().filter_map(|register| register.accepted.clone()).max();
         let after = |current: Option<(Ballot, Bytes)>| {
@@ -233,7 +226,7 @@ impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F
         let is_wanted = own.apply(&mut proposal).await.is_ok();
         drop(own);
         self.aboard = self.riders.board(&mut proposal, Some(self.id)).await;
-        let tours = has_rivals && self.has_a_place() && !is_urgent() && rule("site_shares_a_ballot");
+        let tours = has_rivals && !is_urgent() && rule("site_shares_a_ballot");
         self.guests = if tours { table.tour_site(name, &mut proposal).await } else { Vec::new() };
         proposal
             .value
@@ -258,10 +251,6 @@ impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F
     }
 
     fn has_a_place(&self) -> bool {
-        self.table.peers.formats.state().format >= Format::RELEASE_0_4
-    }
-
-    fn lead(&self) -> Duration {
-        if is_urgent() && !self.has_a_place() { LONGEST_TURN } else { Duration::ZERO }
+        true
     }
 }

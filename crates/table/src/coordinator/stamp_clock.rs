@@ -17,13 +17,7 @@ use crate::{Table, replica::stamp_clock::Advance};
 impl Table {
     /// Whether a stamp may be taken from the clock and sent, without asking anybody.
     pub(super) fn may_stamp_alone(&self, partition: PartitionId) -> bool {
-        match self.shares_stamp_clock() {
-            true => {
-                (self.peers.has_stamp_lease() && self.is_covered(partition, self.peers.now()))
-                    || !rule("fast_write_is_covered")
-            }
-            false => self.peers.clock.is_agreed(),
-        }
+        (self.peers.has_stamp_lease() && self.is_covered(partition, self.peers.now())) || !rule("fast_write_is_covered")
     }
 
     /// A later gateway hears of it from most sites, or if it is cut off from those, from the replicas.
@@ -37,7 +31,7 @@ impl Table {
 
     /// Resolves once this node's stamp clock has passed every write that had failed before the call.
     pub async fn pass_failed_writes(self: &Arc<Self>, partition: PartitionId) -> Result<()> {
-        if self.shares_stamp_clock() && !self.peers.has_stamp_lease() && rule("gateway_without_a_lease_asks") {
+        if !self.peers.has_stamp_lease() && rule("gateway_without_a_lease_asks") {
             self.advance_replicas(partition, Date::UNIX_EPOCH).boxed().await?;
         }
         Ok(())
@@ -45,7 +39,7 @@ impl Table {
 
     /// Resolves once a plain write may be sent under `stamp`.
     pub(super) async fn cover(self: &Arc<Self>, partition: PartitionId, stamp: Stamp) -> Result<()> {
-        if self.shares_stamp_clock() && !self.is_covered(partition, stamp.date()) && rule("stamp_is_covered") {
+        if !self.is_covered(partition, stamp.date()) && rule("stamp_is_covered") {
             reached("replicas_witness_a_stamp");
             self.advance_replicas(partition, stamp.date()).boxed().await?;
         }
@@ -54,9 +48,7 @@ impl Table {
 
     /// Call it whenever a plain write leaves, so that an error is [held](cobble_peers::outlasting_its_stamps).
     pub(super) fn note_sent(&self, stamp: Stamp) {
-        if self.shares_stamp_clock() {
-            self.peers.clock.stamps().note_sent(stamp.date());
-        }
+        self.peers.clock.stamps().note_sent(stamp.date());
     }
 
     async fn advance_replicas(self: &Arc<Self>, partition: PartitionId, time: Date) -> Result<()> {

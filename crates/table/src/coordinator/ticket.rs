@@ -73,11 +73,7 @@ impl Ticket {
         let Some(key) = key.filter(|_| rule("refused_rival_leaves")) else { return };
         let Ok(votes) = table.no_votes::<()>(key.partition) else { return };
         let leave = Leave { key, ticket };
-        votes
-            .placement()
-            .voters()
-            .filter(|&node| table.takes_turns_with(node))
-            .for_each(|node| table.peers.tell(node, &leave));
+        votes.placement().voters().for_each(|node| table.peers.tell(node, &leave));
     }
 }
 

@@ -3,6 +3,8 @@
 //! Resolved watermarks rise in anti-entropy sessions. The delay here only decides how long a gateway may be frozen
 //! before its write is refused. Nothing is safe or unsafe because of it.
 
+mod expiry_markers;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{
@@ -12,9 +14,9 @@ use cobble_model::{
 use futures::{StreamExt, future::try_join_all, stream};
 use tokio::time::sleep;
 
+use self::expiry_markers::convert_expiry_markers;
 use crate::{
     Table,
-    edits_of_0_3::convert_expiry_markers,
     recovery::sources::find_sources,
     repair::{ENTRIES_PER_CHANGE, calls::AskStatus, pull::PullError},
     replica::{State, Txn, calls::PartitionEpoch, index},

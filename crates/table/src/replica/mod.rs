@@ -221,6 +221,6 @@ async fn load_batches(store: &dyn Store, formats: &Formats) -> Result<u64, DiskE
         return Err(DiskError::NewerFormat(saved.format));
     }
     let (note, batches) = state::BATCHES.decode(&row)?;
-    formats.resume(note);
+    formats.resume(note).map_err(DiskError::OlderFormat)?;
     Ok(batches)
 }

@@ -13,7 +13,7 @@ use std::{
 };
 
 use cobble_model::{
-    Epoch, Format, Key, NodeId, Stamp,
+    Epoch, Key, NodeId, Stamp,
     mutation::rule,
     turns::{Standing, Turns},
 };
@@ -166,16 +166,8 @@ async fn wait_until(contest: &watch::Sender<Contest>, limit: Instant, test: impl
 }
 
 impl Table {
-    /// Replicas of release 0.3 keep no places, and its gateways never say that they leave.
-    pub(crate) fn takes_turns_with(&self, node: NodeId) -> bool {
-        self.peers.formats.newest >= Format::RELEASE_0_4 && self.peers.seems_to_know(node, Format::RELEASE_0_4)
-    }
-
     /// Says whether this ballot may be promised. It resolves at the ticket's turn, when there is news, or after a while.
     pub(super) async fn await_turn(&self, key: &Key, ticket: (u64, NodeId), ballot: u64) -> bool {
-        if !self.takes_turns_with(ticket.1) {
-            return true;
-        }
         let (contest, limit) = (self.replica.contests.open(key), Instant::now() + LONGEST_HOLD);
         let standing = |contest: &Contest| contest.turns.standing(ticket, ballot);
         contest.send_modify(|contest| contest.turns.enter(ticket, ballot, Instant::now() + LONGEST_TURN));
@@ -216,7 +208,7 @@ impl Table {
     /// it wait for as long as the result lives.
     pub(super) async fn order_promise(&self, key: &Key, ballot: u64) -> Option<Arrival> {
         let (contest, now) = (self.replica.contests.get(key)?, self.peers.now().micros());
-        // Only a wrong clock or a proposer of release 0.3 is further off.
+        // Only a wrong clock is further off.
         let distance = Some(Duration::from_micros(ballot.abs_diff(now))).filter(|&it| it < LONGEST_HOLD)?;
         let due = if ballot > now { Instant::now() + distance } else { Instant::now().checked_sub(distance)? };
         let (arrival, limit) = (Arrival::new(&contest, (ballot, true)), Instant::now() + LONGEST_HOLD);

@@ -9,9 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_host::{Room, Rows};
-use cobble_model::{
-    Content, Entry, Format, Key, Kind, format::leading_fields, mutation::rule, record, shard_move::Access,
-};
+use cobble_model::{Content, Entry, Key, Kind, format::leading_fields, mutation::rule, record, shard_move::Access};
 use cobble_peers::rpc::{Call, Refusal, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -298,18 +296,12 @@ impl Table {
             let ahead = if taken.bytes > 0 { ahead } else { 0 };
             (!(taken.bytes..=taken.bytes + 2 * ahead).contains(&taken.saved)).then_some(taken.bytes + ahead)
         };
-        let is_kept = self.peers.formats.state().format >= Format::RELEASE_0_4;
-        if let Some(bytes) = due.filter(|_| is_kept && rule("floor_outlasts_a_restart")) {
+        if let Some(bytes) = due.filter(|_| rule("floor_outlasts_a_restart")) {
             let save = move |txn: &mut Txn| txn.note(Keyspace::Disk.key(&[TAKEN_ROW]), TAKEN.encode(&bytes));
             self.replica.update(Vec::new(), save).await?;
             self.taken_from_reserve.lock().saved = bytes;
         }
         Ok(())
-    }
-
-    /// For an edit's proposal, which holds the whole entry once more until the watermarks collect it.
-    pub(crate) fn admit_proposal(&self, key: &Key, content: Option<&Content>) -> Result<(), Refusal> {
-        self.draw_on_reserve(size(key, content), Share::Successor)
     }
 }
 

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use cobble_host::Store;
-use cobble_model::{Date, Format, NodeId, mutation::rule, record};
+use cobble_model::{Date, NodeId, mutation::rule, record};
 use cobble_peers::{
     StampClock, TICK,
     rpc::{Refusal, Router},
@@ -24,7 +24,7 @@ record!(const RESERVATION: Date = "reservation of the stamp clock");
 /// In [`Keyspace::Disk`].
 const RESERVATION_ROW: &[u8] = b"reservation";
 
-/// Since format 8. The vote says that the replica's stamp clock has passed this time for good, and where it stands.
+/// The vote says that the replica's stamp clock has passed this time for good, and where it stands.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Advance(pub Date);
 
@@ -64,11 +64,6 @@ async fn advance(
 }
 
 impl Table {
-    /// Until the cluster has switched to this release, each node's stamp clock is its own.
-    pub(crate) fn shares_stamp_clock(&self) -> bool {
-        self.peers.formats.state().format >= Format::RELEASE_0_4
-    }
-
     /// Release 0.3 left watermarks in the future when clocks went back, and no fast write can be finished below them. All
     /// partitions raise theirs together, so any will tell.
     fn pass_own_watermarks(&self) {
@@ -86,7 +81,7 @@ pub(crate) async fn keep_reserving(table: Arc<Table>) {
     loop {
         table.pass_own_watermarks();
         sleep(TICK).await;
-        if table.shares_stamp_clock() && clock.next_reservation().is_some() {
+        if clock.next_reservation().is_some() {
             let node = table.clone();
             match table.replica.update(Vec::new(), move |txn| reserve(txn, node.peers.clock.stamps())).await {
                 Ok(reserved) => reserved.into_iter().for_each(|reserved| clock.mark_reserved(reserved)),

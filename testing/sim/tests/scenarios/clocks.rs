@@ -7,7 +7,7 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 
 use crate::staging::{
-    SEVERAL_COLLECTIONS, YEAR, collecting, needs_rule_if_unaware, outsider, place, recover, set_clocks, set_round_trip,
+    SEVERAL_COLLECTIONS, YEAR, collecting, needs_rule_if_unaware, outsider, place, recover, set_clocks,
     unaware_of_setbacks, until_purged,
 };
 
@@ -61,27 +61,6 @@ fn the_time_catches_up_with_watermarks_that_are_ahead_of_it() {
         assert!(is_stamped_ahead().await);
         w.wait(300).await;
         assert!(!is_stamped_ahead().await);
-    });
-}
-
-#[test]
-fn an_edit_is_not_outbid_for_ever_by_watermarks_that_are_ahead_of_the_clock() {
-    needs_rule_if_unaware("ballot_runs_ahead_of_the_watermarks", || {
-        let tuning = Tuning { collection_delay: Duration::from_millis(100), ..Tuning::default() };
-        Setup { tuning, ..collecting() }.run(async |w| {
-            let ([a, b, c], gateway, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
-            // A round of watermarks takes up to 300 ms, so at least two fit between two prepares.
-            for (replica, next) in [(a, b), (b, c), (c, a)] {
-                set_round_trip(w, replica, next, 40);
-                set_round_trip(w, replica, gateway, 800);
-            }
-            w.put(a, "k").await.unwrap();
-            let held = w.held(a, "k").await.unwrap();
-            set_clocks(w, &w.nodes(), -YEAR).await;
-
-            let edit = w.on(gateway, |cluster| async move { cluster.edit(&key, held.stamp, held.content).await });
-            assert!(edit.await.unwrap());
-        })
     });
 }
 

@@ -5,9 +5,8 @@ use std::time::Duration;
 use cobble_model::Content;
 use cobble_sim::{Calls, Setup, needs_rule};
 
-use crate::staging::{
-    collecting, lagging_closed_watermarks, missing_writes, outsider, put_and_drop_what_is_unsynced, unknown_to, without,
-};
+use crate::staging::{collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, unknown_to, without};
+use crate::stored_edits::plant_edit;
 
 const CENTURY: i64 = 100 * 365 * 24 * 3600;
 
@@ -173,8 +172,7 @@ fn a_change_to_the_version_in_force_is_not_lost_to_a_failed_write() {
         write("failed").await.unwrap_err();
         missing.release();
 
-        let expiring = key.clone();
-        w.on(a, |cluster| async move { cluster.edit(&expiring, seen, None).await }).await.unwrap();
+        plant_edit(w, &[a, b, c], &key, seen, None).await;
         let found = without(w, a, async || w.on(b, |cluster| async move { cluster.read(&key).await }).await).await;
         assert_ne!(found.unwrap().entry.unwrap().stamp, seen);
     });
@@ -192,8 +190,7 @@ fn a_put_that_stalled_while_the_version_before_it_expired_is_not_acknowledged() 
             on_its_way.catches(3).await;
 
             // The expiry gets a stamp above the PUT's, before the PUT's gateway gives up.
-            let expired = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await;
-            assert!(expired.unwrap());
+            plant_edit(w, &w.replicas("k"), &key, seen, None).await;
             w.until("the marker is converted", async || w.held(a, "k").await.unwrap().stamp != seen.edited()).await;
             on_its_way.release();
             put.await.unwrap_err();
@@ -220,30 +217,5 @@ fn a_read_of_a_busy_key_needs_no_write_back_and_misses_no_acknowledged_write() {
             let _no_write_backs = w.net().hold(Calls::named("Store").from(reader));
             assert_eq!(w.get(reader, "k").await.unwrap(), Some(value));
         })
-    });
-}
-
-#[test]
-fn an_expiry_in_flight_does_not_beat_a_stalled_put_that_lagging_closed_watermarks_let_through() {
-    collecting().run(async |w| {
-        let ([a, b, c], slow, key) = (w.replicas("k"), outsider(w, "k"), w.key("k"));
-        w.put(a, "k").await.unwrap();
-        let seen = w.held(a, "k").await.unwrap().stamp;
-        let _repair = w.stop_repair();
-        let _lagging = lagging_closed_watermarks(w, &[b, c]).await;
-        let on_its_way = w.net().hold(Calls::named("Store").from(slow));
-        let put = w.put(slow, "k");
-        on_its_way.catches(3).await;
-        w.wait(11).await;
-
-        let in_flight = w.net().hold(Calls::named("CommitEdit").from(a));
-        let expiry = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await });
-        // It is either put off, or about to be installed.
-        w.wait(2).await;
-        on_its_way.release();
-        let value = put.await.unwrap();
-        in_flight.release();
-        let _ = expiry.await;
-        assert_eq!(w.get(slow, "k").await.unwrap(), Some(value));
     });
 }

@@ -11,6 +11,7 @@ use crate::staging::{
     YEAR, collecting, missing_writes, outsider, put_and_drop_what_is_unsynced, recover, set_clocks, set_round_trip,
     stop_anti_entropy, unaware_of_setbacks, until_purged, without,
 };
+use crate::stored_edits::plant_edit;
 
 fn with_fast_writes(scenario: impl AsyncFnOnce(&World)) {
     Setup { fast_writes: true, ..Setup::default() }.run(async |w| {
@@ -206,8 +207,7 @@ fn an_expiry_does_not_beat_a_fast_write_that_stalled_and_is_acknowledged() {
 
         // Long enough for a closed watermark to pass it, and not for its gateway to give up.
         w.wait(12).await;
-        let expired = w.on(a, |cluster| async move { cluster.edit(&key, seen, None).await }).await;
-        assert!(expired.unwrap());
+        plant_edit(w, &w.replicas("k"), &key, seen, None).await;
         on_its_way.release();
         // The expiry is made behind the judge's back, so only an acknowledged write is looked for.
         if let Ok(value) = put.await {

@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_cluster::Tuning;
-use cobble_model::{Format, NodeId, Site};
+use cobble_model::{NodeId, Site};
 use cobble_objects::{KeyState, Manager, NewKey};
 use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
@@ -113,21 +112,17 @@ fn a_node_whose_zone_was_renamed_stands_for_its_old_site_while_another_is_away()
 
 #[test]
 fn a_site_that_is_reached_only_through_others_obeys_no_revoked_key() {
-    let scenario = |newest_format| {
-        for since_the_cut in [0, 2, 20] {
-            Setup { tuning: Tuning { newest_format, ..Tuning::default() }, ..with_sites(4) }.run(async |w| {
-                let [near, _, _, far] = firsts(w);
-                let keys = keys(w, near).await;
-                // Gossip would bring it in a second or two.
-                let _no_pulls = w.net().lose(Calls::named("BranchSums").from(far));
-                w.net().cut(&[near], &[far]);
-                w.wait(since_the_cut).await;
-                assert_eq!(revoke_and_try(w, &keys, near, far).await, keys.len());
-            });
-        }
-    };
-    needs_rule("other_sites_pass_a_change_on", || scenario(Format::OLDEST));
-    scenario(Format::NEWEST);
+    for since_the_cut in [0, 2, 20] {
+        with_sites(4).run(async |w| {
+            let [near, _, _, far] = firsts(w);
+            let keys = keys(w, near).await;
+            // Gossip would bring it in a second or two.
+            let _no_pulls = w.net().lose(Calls::named("BranchSums").from(far));
+            w.net().cut(&[near], &[far]);
+            w.wait(since_the_cut).await;
+            assert_eq!(revoke_and_try(w, &keys, near, far).await, keys.len());
+        });
+    }
 }
 
 #[test]

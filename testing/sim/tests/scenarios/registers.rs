@@ -1,8 +1,7 @@
 //! Compare-and-set, and the gossip map that spreads its results.
 
 use bytes::Bytes;
-use cobble_cluster::Tuning;
-use cobble_model::{Format, NodeId};
+use cobble_model::NodeId;
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
@@ -32,19 +31,9 @@ fn of_ten_gateways_that_claim_a_name_at_once_all_learn_the_same_winner() {
 
 #[test]
 fn six_gateways_that_change_one_register_without_a_pause_all_get_their_turns() {
-    take_turns(Format::NEWEST, "oldest_ticket_goes_first");
-}
-
-#[test]
-fn so_they_do_before_an_upgrade_has_ended() {
-    take_turns(Format::RELEASE_0_3, "oldest_proposer_goes_first");
-}
-
-fn take_turns(newest_format: Format, rule: &str) {
-    needs_rule(rule, || {
+    needs_rule("oldest_ticket_goes_first", || {
         for seed in 0..4 {
-            let tuning = Tuning { newest_format, ..Tuning::default() };
-            Setup { seed, tuning, sites: 6, partitions: 1, ..Setup::default() }.run(async |w| {
+            Setup { seed, sites: 6, partitions: 1, ..Setup::default() }.run(async |w| {
                 let keep_changing = async |node| {
                     let began = tokio::time::Instant::now();
                     while began.elapsed().as_secs() < 120 {

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use cobble_cluster::Tuning;
 use cobble_judge::Value;
-use cobble_model::{Format, NodeId, mutation};
+use cobble_model::{NodeId, mutation};
 use cobble_sim::{Edits, Setup, Shows, Started, known_issue, needs_rule};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
@@ -182,33 +181,28 @@ fn changes_of_tags_all_succeed_beside_each_other_and_beside_overwrites() {
 
 #[test]
 fn a_write_that_was_given_up_just_after_a_contest_undoes_no_later_one() {
-    needs_rule("write_waits_out_a_lead", || {
-        for (seed, newest_format) in (0..8).flat_map(|seed| [(seed, Format::NEWEST), (seed, Format::RELEASE_0_3)]) {
-            scene(
-                Setup { seed, tuning: Tuning { newest_format, ..Tuning::default() }, ..Setup::default() },
-                async |s| {
-                    let ([x, y], moment) = (s.gateways, || sleep(Duration::from_millis(40)));
-                    s.set_round_trips(10).await;
-                    let (stalled, late) = (s.hold("Store", x, &[]), s.put(x));
-                    stalled.catches(3).await;
-                    s.swap(y, None).await.unwrap().unwrap();
-                    s.until_equal(&s.replicas).await;
-                    stalled.release();
-                    late.await.unwrap();
+    for seed in 0..8 {
+        scene(Setup { seed, ..Setup::default() }, async |s| {
+            let ([x, y], moment) = (s.gateways, || sleep(Duration::from_millis(40)));
+            s.set_round_trips(10).await;
+            let (stalled, late) = (s.hold("Store", x, &[]), s.put(x));
+            stalled.catches(3).await;
+            s.swap(y, None).await.unwrap().unwrap();
+            s.until_equal(&s.replicas).await;
+            stalled.release();
+            late.await.unwrap();
 
-                    let (on_its_way, _given_up) = (s.hold("Store", x, &[]), s.put(x));
-                    on_its_way.catches(3).await;
-                    s.w.pause(x);
-                    moment().await;
-                    let last = s.put(y).await.ok();
-                    on_its_way.release();
-                    moment().await;
-                    assert_eq!(s.get(y).await.unwrap(), last);
-                    s.w.crash(x);
-                },
-            );
-        }
-    });
+            let (on_its_way, _given_up) = (s.hold("Store", x, &[]), s.put(x));
+            on_its_way.catches(3).await;
+            s.w.pause(x);
+            moment().await;
+            let last = s.put(y).await.ok();
+            on_its_way.release();
+            moment().await;
+            assert_eq!(s.get(y).await.unwrap(), last);
+            s.w.crash(x);
+        });
+    }
 }
 
 #[test]

@@ -3,11 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_cluster::{
-    Tuning,
-    requester::{Requester, Withdrawn, on_behalf_of},
-};
-use cobble_model::{Format, NodeId};
+use cobble_cluster::requester::{Requester, Withdrawn, on_behalf_of};
+use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, Started, World, needs_rule};
 use futures::future::{BoxFuture, join_all};
 use tokio::time::{Instant, sleep, timeout};
@@ -124,18 +121,12 @@ fn changes_that_wait_for_one_without_a_quorum_fail_with_it() {
 
 #[test]
 fn six_sites_take_turns_at_a_register_whose_ballots_are_an_hour_ahead() {
-    needs_rule("oldest_ticket_goes_first", || take_turns_an_hour_ahead(Format::NEWEST));
+    needs_rule("oldest_ticket_goes_first", take_turns_an_hour_ahead);
 }
 
-#[test]
-fn so_they_do_before_an_upgrade_has_ended() {
-    needs_rule("turns_follow_ballots_that_are_ahead", || take_turns_an_hour_ahead(Format::RELEASE_0_3));
-}
-
-fn take_turns_an_hour_ahead(newest_format: Format) {
+fn take_turns_an_hour_ahead() {
     for seed in 0..4 {
-        let tuning = Tuning { newest_format, ..Tuning::default() };
-        Setup { seed, tuning, sites: 6, partitions: 1, ..Setup::default() }.run(async |w| {
+        Setup { seed, sites: 6, partitions: 1, ..Setup::default() }.run(async |w| {
             let set = |node| w.on(node, |cluster| async move { cluster.change(NAME, |_| Some("x".into())).await });
             set_clocks(w, &w.nodes(), 3600).await;
             set(w.nodes()[0]).await.unwrap();

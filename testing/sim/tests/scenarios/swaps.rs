@@ -393,22 +393,6 @@ fn a_fast_write_that_a_swap_has_seen_is_not_made_again() {
 }
 
 #[test]
-fn an_expiry_by_0_3_and_a_swap_of_one_version_never_both_win() {
-    needs_rule("edit_heeds_swaps", || {
-        scene(Setup::default(), async |s| {
-            let ([x, y], from) = (s.gateways, s.put(s.gateways[0]).await.ok());
-            s.until_equal(&s.replicas).await;
-            let (stalled, (key, seen)) = (s.hold("CommitEdit", x, &[]), s.held(s.replicas[0]).await.unwrap());
-            let expiry = s.w.on(x, |cluster| async move { cluster.edit(&key, seen.stamp, None).await });
-            stalled.catches(3).await;
-            s.swap(y, from).await.unwrap().unwrap();
-            stalled.release();
-            assert!(!expiry.await.unwrap());
-        })
-    });
-}
-
-#[test]
 fn the_middle_of_three_replies_is_not_returned_if_a_swap_will_bury_it() {
     needs_rule("median_heeds_swaps", || {
         scene(Setup::default(), async |s| {

@@ -14,7 +14,7 @@ use futures::{FutureExt, future::join};
 use crate::staging::recover;
 
 const BEFORE: Format = Format::OLDEST;
-const AFTER: Format = Format::RELEASE_0_4;
+const AFTER: Format = Format::NEWEST;
 const OLD: RangeInclusive<Format> = BEFORE..=BEFORE;
 const NEW: RangeInclusive<Format> = BEFORE..=AFTER;
 /// A release that has dropped the older format.
@@ -27,7 +27,7 @@ fn old_cluster(sites: usize, nodes_per_site: usize) -> Setup {
     Setup { sites, nodes_per_site, tuning, fast_writes: true, ..Setup::default() }
 }
 
-async fn commit_edit(w: &World, nodes: &[NodeId], release: RangeInclusive<Format>) {
+async fn install(w: &World, nodes: &[NodeId], release: RangeInclusive<Format>) {
     for &node in nodes {
         w.install_release(node, release.clone()).await;
         w.until("it serves", async || w.is_ready(node)).await;
@@ -44,15 +44,14 @@ fn finish(w: &World, node: NodeId, force: bool) -> impl Started<Vec<NodeId>> + u
     w.on(node, move |cluster| async move { cluster.finish_upgrade(force).await })
 }
 
-fn photo() -> Attributes {
-    Attributes { fields: vec![(Field::ContentType, "image/heic".into())], ..Attributes::default() }
-}
-
+/// A gateway that has the newer format gives it another media type, which stands for a record of that format.
 fn put_photo(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl Started<u64> + use<> {
-    w.put_object_with(node, bucket, key, photo())
+    let is_newer = w.is_running(node) && w.cluster(node).format() == AFTER;
+    let fields = vec![(Field::ContentType, if is_newer { "image/heic" } else { "image/jpeg" }.into())];
+    w.put_object_with(node, bucket, key, Attributes { fields, ..Attributes::default() })
 }
 
-/// The objects on this node whose bodies name a media type that only the newer format has.
+/// The objects on this node whose bodies name that media type.
 async fn newer_records(w: &World, node: NodeId) -> usize {
     let mut count = 0;
     for partition in (0..w.setup().partitions).map(PartitionId) {
@@ -99,13 +98,13 @@ fn upgrade_node_by_node() {
         let (nodes, bucket) = (w.nodes(), w.create_bucket(w.nodes()[0], "photos").await.unwrap());
         put_photo(w, nodes[0], &bucket, "from before").await.unwrap();
         let scenario = async || {
-            commit_edit(w, &nodes, NEW).await;
+            install(w, &nodes, NEW).await;
             w.wait(TRIAL * 3 / 4).await;
-            commit_edit(w, &nodes[3..4], OLD).await;
+            install(w, &nodes[3..4], OLD).await;
             w.wait(TRIAL).await;
             assert_eq!((formats(w, &nodes), newer_records(w, nodes[3]).await), (vec![BEFORE], 0));
 
-            commit_edit(w, &nodes[3..4], NEW).await;
+            install(w, &nodes[3..4], NEW).await;
             w.wait(TRIAL * 3 / 4).await;
             assert_eq!(formats(w, &nodes), [BEFORE], "the node that went back has not had its day");
             // A restart does not begin the day again.
@@ -115,18 +114,7 @@ fn upgrade_node_by_node() {
         };
         assert!(under_load(w, &bucket, scenario).await > 500);
 
-        // An old record stays readable, and an edit writes it anew.
         w.converge().await;
-        let count = async || futures::future::join_all(nodes.iter().map(|&node| newer_records(w, node))).await;
-        let (before, held) = (count().await.into_iter().sum::<usize>(), bucket.clone());
-        let edit = w.as_member(nodes[1], |objects| async move {
-            let object = objects.get(&held, "from before").await?.expect("the object");
-            assert_eq!(object.attributes, photo());
-            objects.edit(&held, "from before", object, |_| {}).await
-        });
-        edit.await.unwrap();
-        w.converge().await;
-        assert_eq!(count().await.into_iter().sum::<usize>(), before + 3);
         w.get_object(nodes[2], &bucket, "from before").await.unwrap().expect("the object");
     });
 }
@@ -142,19 +130,14 @@ fn a_node_that_went_back_has_a_whole_day_again() {
 }
 
 #[test]
-fn until_the_switch_no_record_is_newer_than_the_old_release() {
-    needs_rule("new_records_wait_for_their_format", upgrade_node_by_node);
-}
-
-#[test]
 fn an_absent_site_holds_the_switch_back_even_if_it_was_upgraded() {
     needs_rule("absent_node_holds_the_switch_back", || {
         old_cluster(4, 1).run(async |w| {
             let (away, others) = (w.site(3), w.nodes_except(&w.site(3)));
-            commit_edit(w, &away, NEW).await;
+            install(w, &away, NEW).await;
             w.wait(2 * TRIAL).await;
             w.isolate(&away);
-            commit_edit(w, &others, NEW).await;
+            install(w, &others, NEW).await;
             w.wait(3 * TRIAL).await;
             assert!(finish(w, others[0], false).await.unwrap_err().to_string().contains("in site3"));
             assert_eq!(formats(w, &w.nodes()), [BEFORE]);
@@ -170,7 +153,7 @@ fn force_passes_over_neither_a_node_that_answers_nor_a_quorum() {
     needs_rule("force_leaves_every_quorum", || {
         old_cluster(3, 1).run(async |w| {
             let nodes = w.nodes();
-            commit_edit(w, &nodes[..2], NEW).await;
+            install(w, &nodes[..2], NEW).await;
             assert!(finish(w, nodes[0], true).await.unwrap_err().to_string().contains("too new"));
             w.isolate(&nodes[..1]);
             assert!(finish(w, nodes[0], true).await.is_err());
@@ -190,7 +173,7 @@ fn force_past_a_site() {
         w.isolate(&away);
 
         let scenario = async || {
-            commit_edit(w, &others, NEW).await;
+            install(w, &others, NEW).await;
             assert_eq!(finish(w, others[0], true).await.unwrap(), away);
             put_photo(w, others[1], &bucket, "newer").await.unwrap();
             w.net().heal();
@@ -205,7 +188,7 @@ fn force_past_a_site() {
             }
             let keys = w.list_objects(others[0], &bucket).await.unwrap();
             assert!(!keys.iter().any(|key| key.starts_with("from outside")));
-            commit_edit(w, &away, NEW).await;
+            install(w, &away, NEW).await;
         };
         under_load(w, &bucket, scenario).await;
         w.recover().await;
@@ -229,7 +212,7 @@ fn an_old_node_takes_in_nothing_after_the_switch() {
         old_cluster(3, 1).run(async |w| {
             let [a, b, old] = w.nodes()[..] else { unreachable!() };
             let bucket = w.create_bucket(a, "photos").await.unwrap();
-            commit_edit(w, &[a, b], NEW).await;
+            install(w, &[a, b], NEW).await;
             w.isolate(&[old]);
             finish(w, a, true).await.unwrap();
             w.net().heal();
@@ -245,7 +228,7 @@ fn a_write_through_an_old_node_has_no_effect_after_the_switch() {
     needs_rule("old_release_has_no_effect", || {
         old_cluster(3, 1).run(async |w| {
             let [a, b, old] = w.nodes()[..] else { unreachable!() };
-            commit_edit(w, &[a, b], NEW).await;
+            install(w, &[a, b], NEW).await;
             w.wait(10).await;
             let _unasked = w.net().lose(Calls::named("AskRelease").to(old));
             finish(w, a, true).await.unwrap();
@@ -260,7 +243,7 @@ fn go_back_after_the_first_newer_record() {
     old_cluster(3, 1).run(async |w| {
         let [a, b, c] = w.nodes()[..] else { unreachable!() };
         let bucket = w.create_bucket(a, "photos").await.unwrap();
-        commit_edit(w, &[a, b, c], NEW).await;
+        install(w, &[a, b, c], NEW).await;
         w.isolate(&[c]);
         finish(w, a, true).await.unwrap();
         w.net().heal();
@@ -289,7 +272,7 @@ fn an_empty_disk_does_not_switch_the_cluster_whatever_its_release() {
     needs_rule("empty_disk_raises_no_format", || {
         old_cluster(4, 1).run(async |w| {
             let [founder, b, c, _old] = w.nodes()[..] else { unreachable!() };
-            commit_edit(w, &[b, c], NEW).await;
+            install(w, &[b, c], NEW).await;
             w.wipe(founder);
             w.install_release(founder, NEXT).await;
             w.wait(60).await;
@@ -297,7 +280,7 @@ fn an_empty_disk_does_not_switch_the_cluster_whatever_its_release() {
             assert!(w.cluster(founder).format_mismatch().unwrap().to_string().contains("still uses format"));
 
             w.wipe(founder);
-            commit_edit(w, &[founder], NEW).await;
+            install(w, &[founder], NEW).await;
             w.recover().await;
             assert_eq!(formats(w, &w.nodes()), [BEFORE]);
         });
@@ -364,8 +347,7 @@ fn no_order_of_upgrades_and_faults_gives_a_wrong_answer_or_a_newer_record_to_an_
                     }
                 }
                 w.heal().await;
-                futures::future::join_all(nodes.iter().map(|node| commit_edit(w, std::slice::from_ref(node), NEW)))
-                    .await;
+                futures::future::join_all(nodes.iter().map(|node| install(w, std::slice::from_ref(node), NEW))).await;
                 w.until("the switch", async || formats(w, &nodes) == [AFTER]).await;
             };
             under_load(w, &bucket, scenario).await;

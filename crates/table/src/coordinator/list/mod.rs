@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{
-    Format, Key, PartitionId, Stamp, Watermark,
+    Key, PartitionId, Stamp, Watermark,
     mutation::{Limit, reached, rule},
 };
 use cobble_peers::Result;
@@ -164,7 +164,7 @@ impl Table {
         let rows = (share + 3 * share.isqrt() + 2).min(limit + 1);
         let (mut wanted, narrow) = (rows, NARROW_ROWS.max(rows.saturating_mul(partitions.len())));
         // A sealed range must reach its replicas.
-        let has_sketches = query.seal.is_none() && self.peers.formats.state().format >= Format::RELEASE_0_4;
+        let has_sketches = query.seal.is_none();
         let may_skip = !shows_tombstones && rule("listing_skips_dead_runs");
         let may_tell = has_sketches && rule("found_folders_are_not_sent_again");
 

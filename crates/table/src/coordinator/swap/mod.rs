@@ -20,7 +20,6 @@ use cobble_model::{
 use cobble_peers::{Error, LateWrite, Result};
 use futures::FutureExt;
 
-pub(crate) use self::proposer::HEAD_START;
 use self::proposer::Proposer;
 use super::{Found, ticket::Ticket};
 use crate::{Table, replica::Rank};

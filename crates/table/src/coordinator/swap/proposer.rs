@@ -35,7 +35,7 @@ use crate::{
 };
 
 /// In microseconds: more than the watermarks rise in the longest pause between two ballots.
-pub(crate) const HEAD_START: u64 = 10_000_000;
+const HEAD_START: u64 = 10_000_000;
 /// More than the longest link takes one way.
 const MAX_LEAD: Duration = Duration::from_millis(400);
 /// How long a proposer waits for a lineage beyond two round trips.
@@ -241,20 +241,6 @@ impl<C> Proposer<'_, C> {
         }
     }
 
-    /// Ends a late write that has taken effect by now, without a ballot. Each promise makes other writes late in turn.
-    /// One that has a place must not spend this trip: it would hold its turn with a ballot that writes have passed since.
-    async fn stop_if_overwritten(&mut self) -> Result<(), Stop<Outcome>> {
-        let votes = self.table.gather(self.key.partition, Fanout::All, || self.request(None)).await?;
-        let base = self.survey(&votes)?;
-        let is_settled = base.is_chosen && base.sure_lineage.has_passed(&self.progress.attempts);
-        match self.fate(&base.sure_lineage) {
-            Fate::Made(stamp) if is_settled && self.progress.shard != ShardIs::Current => {
-                Err(Stop::Done(self.end(Swapped::Made(stamp), base.found(), base)))
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// A move waits for all three replicas of an old shard to be equal, and cannot wait for repair. So each that may lack
     /// this swap pulls it from one that may have it.
     fn spread(&self, stamp: Stamp, accepted: &Votes<u64>) {
@@ -292,13 +278,6 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
     const IS_OF_AN_ENTRY: bool = true;
 
     async fn prepare(&mut self, Ballot { round: time, .. }: Ballot) -> Phase<Proposed, Self> {
-        if self.progress.purpose == Purpose::Finish
-            && self.progress.is_outbid
-            && !self.has_a_place()
-            && rule("late_write_looks_before_it_bids_again")
-        {
-            self.stop_if_overwritten().boxed().await?;
-        }
         let (table, key, is_final) = (self.table, self.key, self.progress.shard == ShardIs::Final);
         if !is_final {
             self.ticket.enter(key);
@@ -431,16 +410,11 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
     }
 
     fn has_a_place(&self) -> bool {
-        let votes = self.table.no_votes::<()>(self.key.partition);
-        votes.is_ok_and(|it| it.placement().voters().all(|node| self.table.takes_turns_with(node)))
+        true
     }
 
     /// Among plain writes a ballot has the time at which it will reach a quorum, so that none above it arrives first.
-    /// A late write that has no place needs a lead to go before its rivals.
     fn lead(&self) -> Duration {
-        if self.progress.purpose == Purpose::Finish && !self.has_a_place() {
-            return 2 * MAX_LEAD;
-        }
         let Some(votes) = self.table.no_votes::<()>(self.key.partition).ok().filter(|_| self.is_overtaken) else {
             return Duration::ZERO;
         };

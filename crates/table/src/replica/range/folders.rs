@@ -48,7 +48,6 @@ impl Folders {
     }
 }
 
-/// Since format 8.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FoundFolders {
     pub id: [u8; 8],

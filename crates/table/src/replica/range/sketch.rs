@@ -42,7 +42,7 @@ const YOUNG: u64 = 2_000_000;
 /// Likewise all of a range that has no more items than this.
 const FEW_ITEMS: Limit = Limit::new(8, 0);
 
-/// Since format 8. Its range has no seal.
+/// Its range has no seal.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Sketch {
     pub range: Range,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cobble_cluster::Tuning;
-use cobble_model::{Format, NodeId};
+use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
 use futures::future::{join_all, try_join_all};
 
@@ -259,17 +259,6 @@ fn a_node_whose_disk_hangs_gets_stand_ins_and_returns_once_it_works() {
         w.settle().await;
         assert!(w.replicas("k").contains(&hung));
         assert_eq!(w.get(hung, "k").await.unwrap(), Some(value));
-    })
-}
-
-#[test]
-fn nobody_stands_in_while_nodes_may_go_back_to_the_last_release() {
-    let mut setup = prompt(3);
-    setup.tuning.newest_format = Format::RELEASE_0_3;
-    setup.run(async |w| {
-        w.crash(w.replicas("k")[0]);
-        w.wait(4 * DELAY).await;
-        assert_eq!(w.layout().version, 1);
     })
 }
 

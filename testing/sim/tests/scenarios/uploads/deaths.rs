@@ -11,12 +11,6 @@ use crate::staging::{SEVERAL_COLLECTIONS, collecting};
 /// More half trips than the longest completion takes.
 const MOMENTS: usize = 54;
 
-/// Runs the scenario in both formats, of which the older needs the rule.
-fn format_7_needs(rule: &str, setup: Setup, scenario: impl Fn(&Setup)) {
-    scenario(&setup);
-    needs_rule(rule, || scenario(&in_format_7(setup.clone())));
-}
-
 impl Scene<'_> {
     /// Begins to complete uploads half a trip apart, and then cuts their gateway's power. With `replaces`, each key
     /// holds an object beforehand.
@@ -103,22 +97,19 @@ fn a_repetition_undoes_no_write_that_replaced_the_object() {
 
 #[test]
 fn a_conditional_write_in_between_is_neither_undone_nor_taken_to_have_replaced_the_upload() {
-    let scenario = |setup: &Setup| {
-        in_every_mode(setup, async |s, replaces| {
-            let on = if replaces { Condition::default() } else { Condition::absent() };
-            for (upload, made) in s.interrupted(replaces, &on).await {
-                let any = Condition { matches: Some(Etags::Any), ..Condition::default() };
-                s.put_if(&upload, "later", if made.is_some() { any } else { holding(replaces) }).await;
-                if made.is_none() && !replaces {
-                    let refused = s.complete_if(s.near, &upload, &on).await;
-                    assert!(matches!(refused, Err(Failure::Objects(Error::PreconditionFailed))), "{refused:?}");
-                }
-                s.repeat(&upload, made, &Condition::default()).await;
-                assert_eq!(s.held(&upload).await, if made.is_some() { "later" } else { "uploaded" });
+    in_every_mode(&calm(), async |s, replaces| {
+        let on = if replaces { Condition::default() } else { Condition::absent() };
+        for (upload, made) in s.interrupted(replaces, &on).await {
+            let any = Condition { matches: Some(Etags::Any), ..Condition::default() };
+            s.put_if(&upload, "later", if made.is_some() { any } else { holding(replaces) }).await;
+            if made.is_none() && !replaces {
+                let refused = s.complete_if(s.near, &upload, &on).await;
+                assert!(matches!(refused, Err(Failure::Objects(Error::PreconditionFailed))), "{refused:?}");
             }
-        });
-    };
-    format_7_needs("lineage_tells_of_an_attempt", calm(), scenario);
+            s.repeat(&upload, made, &Condition::default()).await;
+            assert_eq!(s.held(&upload).await, if made.is_some() { "later" } else { "uploaded" });
+        }
+    });
 }
 
 #[test]
@@ -201,28 +192,24 @@ async fn repeat_after(s: &Scene<'_>, meanwhile: impl Future) {
 }
 
 #[test]
-fn housekeeping_finds_out_what_became_of_an_attempt_before_the_tombstones_go() {
+fn a_repetition_revives_nothing_once_the_tombstones_have_gone() {
     let mut setup = calm();
     setup.tuning.collection_delay = Duration::from_secs(25 * 60);
-    format_7_needs("housekeeping_settles_attempts", setup, |setup| {
-        scene(setup.clone(), None, async |s| repeat_after(&s, s.w.wait(75 * 60)).await);
-    });
+    scene(setup, None, async |s| repeat_after(&s, s.w.wait(75 * 60)).await);
 }
 
 #[test]
-fn a_move_finds_out_what_became_of_an_attempt_before_it_leaves_the_tombstones_behind() {
-    format_7_needs("move_settles_attempts", calm(), |setup| {
-        for mode in MODES {
-            scene(setup.clone(), mode, async |s| {
-                let moved = async {
-                    s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
-                    s.w.wait(1).await;
-                    s.w.buckets_have_moved().await;
-                };
-                repeat_after(&s, moved).await;
-            });
-        }
-    });
+fn nor_once_a_move_has_left_them_behind() {
+    for mode in MODES {
+        scene(calm(), mode, async |s| {
+            let moved = async {
+                s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
+                s.w.wait(1).await;
+                s.w.buckets_have_moved().await;
+            };
+            repeat_after(&s, moved).await;
+        });
+    }
 }
 
 fn die_during_a_move(mode: Option<Versioning>, stage: Stage) {
@@ -250,37 +237,13 @@ fn a_gateway_may_die_at_any_stage_of_a_move_without_versioning() {
 }
 
 #[test]
-fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
-    needs_rule("attempt_leaves_only_on_proof", || {
-        scene(in_format_7(collecting()), None, async |s| {
-            let mut in_doubt = 0;
-            let interrupted = s.interrupted(false, &Condition::default()).await;
-            join_all(interrupted.iter().filter(|(_, made)| made.is_some()).map(|(upload, _)| s.delete(upload))).await;
-            s.w.wait(SEVERAL_COLLECTIONS).await;
-            for (upload, made) in &interrupted {
-                let repeated = s.complete(s.near, upload).await;
-                let is_made_now = made.is_none() && repeated.is_ok();
-                assert_eq!(s.held(upload).await, if is_made_now { "uploaded" } else { "" });
-                assert!(matches!(repeated, Ok(_) | Err(Failure::Objects(Error::UploadInDoubt))), "{repeated:?}");
-                assert!(is_gone(&s.abort(s.near, upload).await));
-                in_doubt += usize::from(repeated.is_err());
-            }
-            assert!(in_doubt > 0);
-            assert_eq!(s.usage().await.uploads, 0);
-        });
-    });
-}
-
-#[test]
 fn a_completion_that_was_interrupted_can_be_answered_after_a_plain_write() {
     for on in [Condition::default(), Condition::absent()] {
-        format_7_needs("lineage_bridges_a_plain_write", calm(), |setup| {
-            scene(setup.clone(), None, async |s| {
-                for (upload, made) in s.interrupted(false, &on).await {
-                    s.put(&upload, "later").await;
-                    s.repeat(&upload, made, &Condition::default()).await;
-                }
-            });
+        scene(calm(), None, async |s| {
+            for (upload, made) in s.interrupted(false, &on).await {
+                s.put(&upload, "later").await;
+                s.repeat(&upload, made, &Condition::default()).await;
+            }
         });
     }
 }

@@ -2,15 +2,15 @@
 
 mod copies;
 mod deaths;
+mod inherited;
 mod races;
 mod sightings;
-mod switch;
 mod trips;
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Format, Kind, NodeId, PartitionId};
+use cobble_model::{Kind, NodeId, PartitionId};
 use cobble_objects::{
     Attributes, Bucket, Condition, Error, Etag, ListRequest, MultipartId, Objects, Summary, Usage, Versioning,
 };
@@ -37,17 +37,6 @@ struct Upload {
 
 fn calm() -> Setup {
     Setup { sites: 4, partitions: 1, ..Setup::default() }
-}
-
-/// A cluster whose upgrade from 0.3 has not ended. Only the key's history tells what became of an attempt there.
-fn in_format_7(mut setup: Setup) -> Setup {
-    setup.tuning.newest_format = Format::RELEASE_0_3;
-    setup
-}
-
-/// Each kind of bucket, in both formats.
-fn cases() -> impl Iterator<Item = (Setup, Option<Versioning>)> {
-    [calm(), in_format_7(calm())].into_iter().flat_map(|setup| MODES.map(|mode| (setup.clone(), mode)))
 }
 
 fn scene(setup: Setup, versioning: Option<Versioning>, scenario: impl AsyncFnOnce(Scene)) {
@@ -175,8 +164,8 @@ impl Scene<'_> {
 #[test]
 fn a_repeated_completion_gets_the_first_answer_whatever_has_become_of_the_key() {
     needs_rule("completion_leaves_a_receipt", || {
-        for (setup, mode) in cases() {
-            scene(setup, mode, async |s| {
+        for mode in MODES {
+            scene(calm(), mode, async |s| {
                 let upload = &s.uploads("k", 1).await[0];
                 let first = s.complete(s.far, upload).await.unwrap();
                 s.put(upload, "later").await;
@@ -218,8 +207,8 @@ fn a_receipt_takes_no_room_keeps_no_bucket_and_runs_out() {
 
 #[test]
 fn a_completion_that_is_refused_leaves_its_upload_as_it_was() {
-    for (setup, mode) in cases() {
-        scene(setup, mode, async |s| {
+    for mode in MODES {
+        scene(calm(), mode, async |s| {
             for (number, upload) in s.uploads("k", 20).await.iter().enumerate() {
                 let completion = s.complete_if(s.far, upload, &Condition::absent());
                 tokio::time::sleep(ROUND_TRIP / 2 * number as u32).await;

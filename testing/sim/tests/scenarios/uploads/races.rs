@@ -18,8 +18,8 @@ async fn with_every_head_start(s: &Scene<'_>, race: impl AsyncFn(&Upload, Durati
 
 #[test]
 fn two_completions_give_one_answer_and_a_deletion_after_either_stays() {
-    for ((setup, mode), moves) in cases().flat_map(|case| [(case.clone(), false), (case, true)]) {
-        scene(setup, mode, async |s| {
+    for (mode, moves) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
+        scene(calm(), mode, async |s| {
             if moves {
                 s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
             }
@@ -40,8 +40,8 @@ fn two_completions_give_one_answer_and_a_deletion_after_either_stays() {
 #[test]
 fn of_a_completion_and_an_abort_exactly_one_succeeds() {
     needs_rule("abort_spends_the_permit", || {
-        for (setup, mode) in cases() {
-            scene(setup, mode, async |s| {
+        for mode in MODES {
+            scene(calm(), mode, async |s| {
                 with_every_head_start(&s, async |upload, head_start| {
                     let completion = s.complete(s.far, upload);
                     sleep(head_start).await;
@@ -58,12 +58,9 @@ fn of_a_completion_and_an_abort_exactly_one_succeeds() {
 #[test]
 fn a_slow_attempt_does_not_take_a_deleted_object_for_the_absence_that_it_read() {
     needs_rule("completion_keeps_to_its_permit", || {
-        for (setup, wait) in [(calm(), 0), (in_format_7(calm()), 0), (collecting(), SEVERAL_COLLECTIONS)] {
+        for (setup, wait) in [(calm(), 0), (collecting(), SEVERAL_COLLECTIONS)] {
             scene(setup, None, async |s| {
                 let upload = &s.uploads("k", 1).await[0];
-                if !s.w.cluster(s.near).has_format(Format::RELEASE_0_4) {
-                    s.delete(upload).await;
-                }
                 let delay = s.w.net().hold(Calls::named("PrepareSwap").from(s.far));
                 let slow = s.complete(s.far, upload);
                 delay.catches(1).await;
@@ -82,8 +79,8 @@ fn a_slow_attempt_does_not_take_a_deleted_object_for_the_absence_that_it_read() 
 
 #[test]
 fn a_completion_and_a_plain_write_beside_it_both_succeed() {
-    for (setup, mode) in cases() {
-        scene(setup, mode, async |s| {
+    for mode in MODES {
+        scene(calm(), mode, async |s| {
             with_every_head_start(&s, async |upload, head_start| {
                 let completion = s.complete(s.far, upload);
                 sleep(head_start).await;
@@ -137,22 +134,18 @@ fn a_completion_whose_object_was_deleted_unseen_and_an_abort_do_not_both_succeed
 
 #[test]
 fn a_completion_succeeds_although_its_key_is_overwritten_all_the_time() {
-    for (setup, rule) in
-        [(calm(), "permit_runs_ahead_of_a_busy_key"), (in_format_7(calm()), "attempt_counts_as_overwritten")]
-    {
-        needs_rule(rule, || {
-            scene(setup.clone(), None, async |s| {
-                let uploads = s.uploads("k", 5).await;
-                for upload in &uploads {
-                    tokio::select! {
-                        biased;
-                        completed = s.complete(s.far, upload) => assert_eq!(completed.unwrap().etag, UPLOADED),
-                        () = async { loop { s.put(upload, "plain").await } } => {}
-                    }
+    needs_rule("permit_runs_ahead_of_a_busy_key", || {
+        scene(calm(), None, async |s| {
+            let uploads = s.uploads("k", 5).await;
+            for upload in &uploads {
+                tokio::select! {
+                    biased;
+                    completed = s.complete(s.far, upload) => assert_eq!(completed.unwrap().etag, UPLOADED),
+                    () = async { loop { s.put(upload, "plain").await } } => {}
                 }
-            });
+            }
         });
-    }
+    });
 }
 
 #[test]
@@ -184,8 +177,8 @@ impl Requester for Revoked {
 
 #[test]
 fn a_completion_that_was_forbidden_does_not_come_to_count_as_made() {
-    for (setup, mode) in cases() {
-        scene(setup, mode, async |s| {
+    for mode in MODES {
+        scene(calm(), mode, async |s| {
             let upload = &s.uploads("k", 1).await[0];
             let forbidden = s.at(s.far, |objects, bucket| {
                 on_behalf_of(Arc::new(Revoked), complete(objects, bucket, upload.clone(), Condition::default()))

@@ -119,8 +119,8 @@ fn a_completion_that_outlasts_its_clients_patience_ends_in_some_retry() {
 #[test]
 fn no_object_shows_before_its_blocks_are_claimed() {
     needs_rule("entry_waits_for_its_adoption", || {
-        for (setup, mode) in cases() {
-            scene(setup, mode, async |s| {
+        for mode in MODES {
+            scene(calm(), mode, async |s| {
                 let upload = &s.uploads("k", 1).await[0];
                 let unclaimed = s.w.net().hold(Calls::named("AdoptBlocks").from(s.far));
                 let completion = s.complete(s.far, upload);

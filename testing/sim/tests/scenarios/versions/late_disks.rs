@@ -1,7 +1,7 @@
 //! An object survives an accepted loss, its references do not, and its blocks are on a disk that comes back only later.
 
 use bytes::Bytes;
-use cobble_model::{BLOCK_SIZE, BlockRef, Format, NodeId, PartitionId, reference::Reference};
+use cobble_model::{BLOCK_SIZE, BlockRef, NodeId, PartitionId, reference::Reference};
 use cobble_sim::fake::Image;
 
 use super::*;
@@ -10,13 +10,8 @@ use crate::staging::{accept_loss, needs_rule_without};
 /// One replica holds the object's entry and none of its references. The other two lose their rows, and their data disks
 /// are unmounted while the loss is accepted. The scenario is given one of those disks. Its answers are not judged.
 fn after_a_loss(size: usize, scenario: impl AsyncFnOnce(&Scene, Image)) {
-    after_a_loss_in(Format::NEWEST, size, scenario);
-}
-
-fn after_a_loss_in(format: Format, size: usize, scenario: impl AsyncFnOnce(&Scene, Image)) {
     // With small limits, a body of two blocks has its list in a third.
-    let mut setup = Setup { partitions: 1, small_limits: size > BLOCK_SIZE, ..collecting() };
-    setup.tuning.newest_format = format;
+    let setup = Setup { partitions: 1, small_limits: size > BLOCK_SIZE, ..collecting() };
     unversioned(setup, async |s| {
         let (w, bucket) = (s.w, s.bucket.clone());
         let lost: Vec<_> = w.replicas("").into_iter().filter(|&node| node != s.near).collect();
@@ -103,18 +98,6 @@ fn a_late_disk_keeps_its_blocks_in_a_replica_in_another_node_and_after_a_move() 
             })
         });
     }
-}
-
-#[test]
-fn so_it_does_before_the_cluster_has_marks_in_a_node_that_never_heard_of_the_loss() {
-    needs_rule_without("revived_version_is_claimed", "lack_of_a_reference_needs_marks", || {
-        after_a_loss_in(Format::RELEASE_0_3, 20_000, async |s, disk| {
-            let newcomer = s.outsider();
-            s.move_away_from(s.other_replica()).await;
-            s.mount(newcomer, &disk).await;
-            assert_eq!(s.is_readable("photo").await, Some(true));
-        })
-    });
 }
 
 /// The scenario is given a disk with the object's bytes, which nobody can know to be needed. The disk with the

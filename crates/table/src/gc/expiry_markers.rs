@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use cobble_host::Scan;
-use cobble_model::{Entry, Key, PartitionId, edits_of_0_3 as edit, mutation::reached};
+use cobble_model::{Entry, Key, PartitionId, mutation::reached, stored_edits as edit};
 
 use crate::{
     Table,
