@@ -36,6 +36,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [rivals.md](rivals.md): rivals for a key or a register meet at its replicas
 - [edits.md](edits.md): changing tags, and expiring an object, without a wrong answer
 - [deleting-the-edit.md](deleting-the-edit.md): permits, a completion in four trips, and what goes with format 7
+- [dropping-0.3.md](dropping-0.3.md): what went with format 7, and how its folders still open
 - [sightings.md](sightings.md): how an interrupted completion always gets its answer
 - [gossip.md](gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones
 - [versions.md](versions.md): versions of objects, behind a head that dictates every write to the archive
@@ -321,6 +322,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-333-347-659-what-status-calls-safe.md](bug-333-347-659-what-status-calls-safe.md): `status` spared sites and nodes that were needed
 - [bug-170-210-figures-that-showed-nothing.md](bug-170-210-figures-that-showed-nothing.md): late blocks and a backlog of entries vanished from `status`
 - [bug-680-two-copies-beside-a-stand-in.md](bug-680-two-copies-beside-a-stand-in.md): open: blocks that a stand-in does without are not counted as late
+- [bug-740-uploads-in-doubt.md](bug-740-uploads-in-doubt.md): open: an upload from format 7 stays in doubt
 - [bug-332-507-safety-beside-stand-ins.md](bug-332-507-safety-beside-stand-ins.md): `status` could spare a site that had the last copy of blocks
 - [bug-348-403-404-versions-of-the-layout.md](bug-348-403-404-versions-of-the-layout.md): changes of the layout took quorums away, filled stand-ins, or differed from what was shown
 - [bug-417-506-509-returns.md](bug-417-506-509-returns.md): a node's return was worse than its absence
@@ -345,6 +347,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-466-equal-changes.md](bug-466-equal-changes.md): equal changes used up an account's room for buckets
 - [bug-751-752-753-what-dates-cannot-tell.md](bug-751-752-753-what-dates-cannot-tell.md): three wrong answers about dates that no node can avoid
 - [remainders-clocks-and-rights.md](remainders-clocks-and-rights.md): what became of 0.4's known faults of clocks and rights
+- [remainders-upgrades.md](remainders-upgrades.md): what became of the known faults of the upgrade from 0.3
 - [bug-464-468-tunnels-and-names.md](bug-464-468-tunnels-and-names.md): IPv6 over tunnels, and slips in names
 - [bug-411-slow-mail-server.md](bug-411-slow-mail-server.md): a slow mail server got the same alert every minute
 - [bug-654-655-656-657-browsers-and-slow-clocks.md](bug-654-655-656-657-browsers-and-slow-clocks.md): four side effects of earlier fixes, in browsers and behind proxies

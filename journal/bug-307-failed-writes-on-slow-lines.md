@@ -26,11 +26,12 @@ A node whose heartbeats to most sites all take over half a second *to get there*
 
 ## What stays open (known issue 307)
 
-**While format 7 is in force,** nothing is shared or reserved, and a node that restarts with a slow clock stamps below a failed write. Nodes of 0.3 cannot witness a time, and any node may go back to 0.3 until the switch.
-A reservation alone would be worse: the restarted node would lead the others by minutes, and its own failed writes would undo theirs. An upgrade from 0.4 is not affected.
+Its part in format 7 [went with that format](dropping-0.3.md).
 
 **One node speaks for its site.** If a site's nodes do not hear each other, one of them can hold a lease and have missed a jump that the other has witnessed.
 The simulator shows it with two nodes in each site, where one of each gets no heartbeat through to the other three. No fix was tried. It would need leases from most of each site's nodes, and so many more heartbeats.
+Two cheaper ways fail on paper. Replicas could refuse stamps from before a jump, but that fails every write in flight, and repair can still carry one from a replica that has missed the jump.
+Or a node could speak only while it hears most of its site, but a gateway without a lease may then ask two replicas that have both missed it. So the replicas themselves must witness a jump too.
 
 ## Tests
 
