@@ -28,4 +28,5 @@ A node that had lost only its key never showed its token.
 **Cost.** One new call, which needs no switch of the format. A node with an empty disk pays one more round trip before it pulls gossip.
 A node with a wrong number that loses its disk has to be given the right one, and says so.
 
-**What remains.** The node in the used folder must itself run this release, or the other cluster must be in format 9. A node without a layout still joins contacts that run 0.4, which cannot name their cluster.
+**What remains.** The node in the used folder must itself run this release, or the other cluster must be in format 9. Contacts that run 0.4 cannot name their cluster.
+A founder without a layout therefore waits until one of them is upgraded, also if it has merely lost its disk. An invited node still joins them, or no empty disk would refill early in an upgrade.

@@ -48,6 +48,11 @@ def check(cluster, stored, are_unpacked=False):
     old = read(s3, "plain", "blocks")
     s3.delete_object(Bucket="plain", Key="blocks")
     assert s3.get_object(Bucket="plain", Key="blocks", VersionId="null")["Body"].read() == old
+    if not stored["has_versions"]:
+        namesake = keys["guest"]["access_key_id"]
+        assert namesake in first.cli("account", "quota", "ada", "--objects", 9, check=False).stderr
+        first.cli("account", "rename", namesake, "the other ada")
+        assert first.json("account", "show", "the other ada")["buckets"] == []
     rotated = first.json("key", "rotate", keys["limited"]["access_key_id"])
     assert read(cluster.s3(key=rotated), "limited", "only") == b"one"
 

@@ -192,8 +192,6 @@ def test_a_trial_with_0_4_on_a_retired_machine_erases_no_cluster_amid_its_upgrad
     assert not (wrong := lyon.wrong_reads(objects)), f"the clusters have merged: {wrong}. {lyon.headline()}"
 
 
-@slow
-@known_issue(317, "it has joined its former cluster")
 def test_a_founder_stays_out_of_its_former_cluster_that_runs_0_4(new_cluster, monkeypatch):
     with release_0_4(monkeypatch):
         gent = new_cluster().nodes[1]
@@ -201,3 +199,17 @@ def test_a_founder_stays_out_of_its_former_cluster_that_runs_0_4(new_cluster, mo
     gent.stop()
     start_over(gent, by_init_of_0_4, "--partitions", 16)
     assert not eventually(lambda: len(gent.status().get("nodes", [])) > 1, 30), "it has joined its former cluster"
+
+
+def test_a_founder_with_an_empty_disk_returns_once_another_node_is_upgraded(new_cluster, monkeypatch):
+    with release_0_4(monkeypatch):
+        cluster = new_cluster()
+    lyon, gent, _ = cluster.nodes
+    objects = lyon.store("note", 10, 2000)
+    peers = lyon.dir / "peers"
+    need(eventually(lambda: peers.exists() and id_of(gent) in peers.read_text(), 60), "lyon to know its peers")
+    lyon.stop()
+    start_over(lyon, by_emptying_the_disk)
+    gent.stop()
+    gent.start()
+    assert eventually(cluster.is_whole, 120) and not lyon.wrong_reads(objects)
