@@ -213,3 +213,18 @@ def test_a_founder_with_an_empty_disk_returns_once_another_node_is_upgraded(new_
     gent.stop()
     gent.start()
     assert eventually(cluster.is_whole, 120) and not lyon.wrong_reads(objects)
+
+
+@slow
+@known_issue(317, "it has joined its former cluster")
+def test_an_invited_node_stays_out_of_its_former_cluster_that_runs_0_4(new_cluster, monkeypatch):
+    with release_0_4(monkeypatch):
+        cluster = new_cluster()
+    lyon, gent, _ = cluster.nodes
+    need(eventually((gent.dir / "peers").exists, 60), "gent to know its peers")
+    gent.stop()
+    founder = Node(cluster, "oslo")
+    need(founder.init("--capacity", "100GB", "--partitions", 16), "`init` to work")
+    founder.start()
+    start_over(gent, by_init_of_0_4, "--join", token_of(founder))
+    assert not eventually(lambda: row_of(lyon, gent), 30), "it has joined its former cluster"
