@@ -28,6 +28,9 @@ use crate::{
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
+/// [`RocksStore::progress`].
+type Progress = (u64, u64);
+
 #[derive(Serialize, Deserialize)]
 struct Note {
     lineage: u64,
@@ -35,12 +38,14 @@ struct Note {
     /// The lineage's anchor, if it was touched under the running node. No stopped node's files were put back then.
     touched: Option<FileIdentity>,
     end: Option<End>,
+    /// How far the rows had come, if `meta/` could not count this turn. Only they tell it from an earlier snapshot then.
+    #[serde(default)]
+    uncounted: Option<Progress>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct End {
-    /// [`RocksStore::progress`].
-    rows: (u64, u64),
+    rows: Progress,
     /// Of an empty file beside the note, which no tool can put back.
     anchor: FileIdentity,
 }
@@ -66,7 +71,10 @@ pub struct LastRun {
     /// Whether no tool and no rollback has touched the lineage's anchor.
     is_in_place: bool,
     /// How far the rows had come, if a note shows that this folder is from the last stop.
-    ended_with: Option<(u64, u64)>,
+    ended_with: Option<Progress>,
+    /// The lineage and the turn that `meta/` showed.
+    found: Option<(u64, u64)>,
+    uncounted: Option<Progress>,
 }
 
 impl LastRun {
@@ -74,15 +82,17 @@ impl LastRun {
     pub fn find(folder: &Folder, node: NodeId, generation: Option<&str>) -> Result<Self> {
         let in_cache = cache_folder().map(|cache| cache.join(node.to_string()));
         let notes: Vec<_> = [folder.path().join("run-note")].into_iter().chain(in_cache).collect();
-        let mut last = Self { meta: folder.meta(), notes, is_in_place: false, ended_with: None };
+        let mut last =
+            Self { meta: folder.meta(), notes, is_in_place: false, ended_with: None, found: None, uncounted: None };
         let record = lineage::read(&last.meta).ok().flatten();
         let Some(record) = record.filter(|record| !record.is_rolled_back(generation)) else { return Ok(last) };
         let found: Vec<(_, Note)> = last.notes.iter().filter_map(|file| Some((file, read_checked(file)?))).collect();
         if found.iter().any(|(file, note)| note.outdates(file, &record)) {
-            tracing::warn!("{} is not the one with which this node last ran", last.meta.display());
-            lineage::end(&last.meta).with_context(|| format!("cannot write to {}", last.meta.display()))?;
+            last.disown()?;
             return Ok(last);
         }
+        last.found = Some((record.lineage, record.turn));
+        last.uncounted = found.iter().filter_map(|(_, note)| note.uncounted).max();
         let touched = record.touched_anchor(&last.meta);
         let was_running = touched.is_some() && found.iter().any(|(_, note)| note.touched == touched);
         let ended_with = found.into_iter().find_map(|(file, note)| {
@@ -95,6 +105,18 @@ impl LastRun {
         Ok(last)
     }
 
+    fn disown(&mut self) -> Result<()> {
+        (self.is_in_place, self.ended_with) = (false, None);
+        tracing::warn!("{} is not the one with which this node last ran", self.meta.display());
+        lineage::end(&self.meta).with_context(|| format!("cannot write to {}", self.meta.display()))
+    }
+
+    /// Makes `meta/` count as a copy if a note outdates its rows.
+    pub fn check(&mut self, rows: &RocksStore) -> Result<()> {
+        let (store, commits) = rows.progress_at_opening();
+        if self.uncounted.is_some_and(|last| store == last.0 && commits < last.1) { self.disown() } else { Ok(()) }
+    }
+
     /// Whether the rows are known to be no backup: nobody has touched them, or they hold all that the last run wrote.
     pub fn vouches_for(&self, rows: &RocksStore) -> bool {
         let (store, commits) = rows.progress_at_opening();
@@ -103,10 +125,12 @@ impl LastRun {
     }
 
     /// Call it before the node answers anybody.
-    pub fn note_start(self, lineage: u64) -> Arc<Run> {
+    pub fn note_start(self, lineage: u64, rows: &RocksStore) -> Arc<Run> {
         let record = lineage::recorded(&self.meta).ok().flatten().filter(|record| record.lineage == lineage);
-        let run = Run { meta: self.meta, notes: self.notes, record };
-        run.write(lineage, run.record.as_ref().map_or(0, |record| record.turn), None);
+        let turn = record.as_ref().map_or(0, |record| record.turn);
+        let uncounted = (self.found == Some((lineage, turn))).then(|| rows.progress_at_opening());
+        let run = Run { meta: self.meta, notes: self.notes, record, uncounted };
+        run.write(lineage, turn, None, uncounted);
         Arc::new(run)
     }
 }
@@ -117,6 +141,8 @@ pub struct Run {
     notes: Vec<PathBuf>,
     /// As the start has written it.
     record: Option<LineageRecord>,
+    /// Of the start.
+    uncounted: Option<Progress>,
 }
 
 impl Run {
@@ -131,8 +157,10 @@ impl Run {
             let run = self.clone();
             let look = move || {
                 let now = run.touched();
-                if now != noted {
-                    run.note(None);
+                if now != noted
+                    && let Some(record) = run.own_record()
+                {
+                    run.write(record.lineage, record.turn, None, run.uncounted);
                 }
                 now
             };
@@ -140,30 +168,39 @@ impl Run {
         }
     }
 
-    /// Call it with the rows' [progress](RocksStore::progress) only once the node answers nobody.
-    pub fn note(&self, ended_with: Option<(u64, u64)>) {
+    /// The record in `meta/`, unless another has been put there.
+    fn own_record(&self) -> Option<LineageRecord> {
         let is_ours = |record: &LineageRecord| {
             record.is_in_place(&self.meta).unwrap_or(false)
                 || self.touched().is_some_and(|it| record.touched_anchor(&self.meta) == Some(it))
         };
-        if let Some(record) = lineage::read(&self.meta).ok().flatten().filter(is_ours) {
-            self.write(record.lineage, record.turn, ended_with);
-        }
+        lineage::read(&self.meta).ok().flatten().filter(is_ours)
     }
 
-    fn write(&self, lineage: u64, turn: u64, ended_with: Option<(u64, u64)>) {
+    /// Call it only once the node answers nobody. Unless it `may_vouch`, the note only outdates earlier folders.
+    pub fn note_stop(&self, rows: Progress, may_vouch: bool) {
+        let own = self.own_record();
+        let Some(record) = own.as_ref().or(self.record.as_ref()) else { return };
+        let is_uncounted = self.record.as_ref().is_some_and(|start| start.turn == record.turn);
+        let ended_with = (may_vouch && own.is_some()).then_some(rows);
+        self.write(record.lineage, record.turn, ended_with, is_uncounted.then_some(rows));
+    }
+
+    fn write(&self, lineage: u64, turn: u64, ended_with: Option<Progress>, uncounted: Option<Progress>) {
         for file in &self.notes {
             let write = || {
                 let anchor = anchor_of(file);
                 fs::remove_file(&anchor)
                     .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
                 let end = ended_with.map(|rows| lineage::make_anchor(&anchor).map(|anchor| End { rows, anchor }));
-                write_checked(file, &Note { lineage, turn, touched: self.touched(), end: end.transpose()? })
+                write_checked(file, &Note { lineage, turn, touched: self.touched(), end: end.transpose()?, uncounted })
             };
             if let Err(error) = write() {
-                // A node on a full disk must start, and the earlier note could make it a copy at each start.
                 tracing::warn!("cannot note this run in {}: {error:#}", file.display());
-                let _ = fs::remove_file(file);
+                // The earlier note still outdates earlier snapshots, but must not make this folder a copy at each start.
+                if read_checked(file).is_none_or(|note: Note| note.lineage != lineage || note.turn > turn) {
+                    let _ = fs::remove_file(file);
+                }
             }
         }
     }
@@ -174,4 +211,24 @@ fn cache_folder() -> Option<PathBuf> {
     let named = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
     let folder = named.or_else(|| Some(env::home_dir()?.join(".cache")))?.join("cobble");
     (fs::create_dir_all(&folder).is_ok() && access(&folder, Access::WRITE_OK).is_ok()).then_some(folder)
+}
+
+#[tokio::test]
+async fn a_stop_that_its_folder_could_not_count_outdates_the_rows_from_before_it() {
+    for later_commits in [0, 1] {
+        let folder = tempfile::tempdir().unwrap();
+        let (meta, note) = (folder.path(), folder.path().join("run-note"));
+        let rows = RocksStore::open(&meta.join("rows")).unwrap();
+        let last_run = |uncounted| {
+            let notes = vec![note.clone()];
+            LastRun { meta: meta.into(), notes, is_in_place: true, ended_with: None, found: None, uncounted }
+        };
+        let start = lineage::at_start(meta, None, true, async { Ok(()) }).await.unwrap();
+        let (store, commits) = rows.progress_at_opening();
+        last_run(None).note_start(start.lineage, &rows).note_stop((store, commits + later_commits), true);
+
+        let mut next = last_run(read_checked::<Note>(&note).unwrap().uncounted);
+        next.check(&rows).unwrap();
+        assert_eq!(lineage::read(meta).unwrap().is_some(), later_commits == 0);
+    }
 }

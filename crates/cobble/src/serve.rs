@@ -93,7 +93,7 @@ impl Serve {
         let (_claim, labelled_format) = folder.claim(&key, settings.tuning.newest_format())?;
         let meta = folder.meta();
         let generation = Generation::new(meta.clone(), settings.generation_file.clone())?;
-        let last_run = LastRun::find(folder, key.id(), generation.digest().as_deref())?;
+        let mut last_run = LastRun::find(folder, key.id(), generation.digest().as_deref())?;
         let s3_port = listen(settings.s3_listen, "s3_listen")?;
         let admin_port = listen(settings.admin_listen, "admin_listen")?;
 
@@ -102,6 +102,7 @@ impl Serve {
         if settings.doubt_every_start {
             lineage::end(&meta).with_context(|| format!("cannot write to {}", meta.display()))?;
         }
+        last_run.check(machine.rows())?;
         let is_vouched_for = last_run.vouches_for(machine.rows());
         let Start { lineage, may_be_backup } = tokio::select! {
             biased;
@@ -109,7 +110,7 @@ impl Serve {
             () = stop.clone() => return Ok(()),
         };
         meta_disk::note(folder);
-        let run = last_run.note_start(lineage);
+        let run = last_run.note_start(lineage, machine.rows());
         if let Err(error) = generation.clone().watch() {
             tracing::debug!("cannot hear of snapshots: {error}");
         }
@@ -189,7 +190,7 @@ impl Serve {
         }
         lineage::at_stop(&meta);
         // Until the switch, release 0.4 may run next, and would leave the note of an end standing.
-        run.note((cluster.format() >= Format::RELEASE_0_5).then(|| machine.rows().progress()));
+        run.note_stop(machine.rows().progress(), cluster.format() >= Format::RELEASE_0_5);
         tracing::info!("stopped");
         outcome
     }
