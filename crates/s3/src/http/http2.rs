@@ -61,7 +61,7 @@ struct Signs {
 impl Shared {
     pub(super) async fn converse_in_http2(
         self: &Arc<Self>,
-        stream: TlsStream<Socket>,
+        mut stream: TlsStream<Socket>,
         client: &Arc<Client>,
         mut stopping: watch::Receiver<()>,
     ) -> io::Result<()> {
@@ -86,8 +86,8 @@ impl Shared {
         builder.timer(TokioTimer::new()).max_concurrent_streams(room.most()).max_header_list_size(MAX_BUFFER);
         builder.max_send_buf_size(MAX_BUFFER as usize);
         builder.initial_connection_window_size(WINDOW).initial_stream_window_size(WINDOW);
-        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
-        let converse = async {
+        let mut serve = async |stream: &mut TlsStream<Socket>| {
+            let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
             tokio::select! {
                 ended = &mut connection => return ended.map_err(io::Error::other),
                 () = sleep(MAX_AGE) => {}
@@ -102,6 +102,11 @@ impl Shared {
                     ended => return ended?.map_err(io::Error::other),
                 }
             }
+        };
+        let converse = async {
+            serve(&mut stream).await?;
+            // Any frame that came to a closed socket would reset it, and so discard the ends of the responses.
+            timeout(DEAF_TIMEOUT, tokio::io::copy(stream.get_mut().0, &mut tokio::io::sink())).await?.map(drop)
         };
         tokio::select! {
             ended = converse => ended,
