@@ -346,6 +346,9 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-504-unnamed-rules.md](bug-504-unnamed-rules.md): rules were refused for an id that Cobble had given
 - [bug-466-equal-changes.md](bug-466-equal-changes.md): equal changes used up an account's room for buckets
 - [bug-751-752-753-what-dates-cannot-tell.md](bug-751-752-753-what-dates-cannot-tell.md): three wrong answers about dates that no node can avoid
+- [bug-754-757-ends-and-newcomers.md](bug-754-757-ends-and-newcomers.md): tokens and links that came back, and downloads that were cut short
+- [bug-758-stops-on-ailing-disks.md](bug-758-stops-on-ailing-disks.md): a stop on an ailing disk did not outdate its snapshots
+- [bug-759-ends-of-http2.md](bug-759-ends-of-http2.md): over HTTP/2, long downloads lost their last bytes
 - [remainders-clocks-and-rights.md](remainders-clocks-and-rights.md): what became of 0.4's known faults of clocks and rights
 - [remainders-upgrades.md](remainders-upgrades.md): what became of the known faults of the upgrade from 0.3
 - [bug-464-468-tunnels-and-names.md](bug-464-468-tunnels-and-names.md): IPv6 over tunnels, and slips in names

@@ -8,6 +8,7 @@ from urllib.parse import parse_qs, urlsplit
 
 import pytest
 from harness import client_environment, run, wait_for
+from page_faults import Outage
 from page_name import call
 from selenium.webdriver import Keys
 from test_page_sharing import key_in
@@ -104,3 +105,24 @@ def test_a_key_in_the_overlap_of_its_rotation_stays_signed_in_for_over_ten_minut
     person.script("const now = Date.now; Date.now = () => now() + 600_000")
     time.sleep(3)
     assert "Your sign-in has ended" not in person.script("return document.body.innerText"), "she is signed out"
+
+
+@pytest.mark.parametrize("keys", [19, 0], ids=["fault", "control"])
+def test_the_tenth_minute_of_a_sign_in_cuts_no_deletion_short_unsaid(person, keys):
+    for _ in range(keys):
+        person.iam.create_access_key()
+    person.put({"old/a": b"a", "old/b": b"b"})
+    person.driver.get(person.origin)
+    person.type("[name=id]", person.key["access_key_id"])
+    person.type("[name=secret]", person.key["secret_access_key"] + "\n")
+    person.press(person.bucket)
+    person.select("old")
+    person.press("Delete")
+    person.wait_for("dialog", "in 2 files")
+    outage = Outage(person, holds=True)
+    person.press("Delete")
+    outage.wait_for_a_try()
+    person.script("const now = Date.now; Date.now = () => now() + 600_000")
+    time.sleep(3)
+    outage.end()
+    wait_for("its end or a warning", lambda: not person.stored() or "may have been done" in person.texts("body")[0])

@@ -26,7 +26,9 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
   const [isLeaving, setLeaving] = useState(false);
   function expire() {
     forgetSession(session);
-    onEnd("Your sign-in has ended. Sign in again to go on.");
+    const isAmidAStep = document.querySelector("form[aria-busy=true]") !== null;
+    const warning = isAmidAStep ? " A part of your last step may have been done, so check it." : "";
+    onEnd(`Your sign-in has ended. Sign in again to go on.${warning}`);
   }
   const [{ member, queue }] = useState(() => {
     const client = new Client(session.key, { onDeadKey: expire, onLateCancel: () => setCancelLate(true) });

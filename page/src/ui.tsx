@@ -85,7 +85,7 @@ export function Form({ verb, danger, plain, action, onCancel, children }: FormPr
     setState({ isBusy: false, error: failure });
   }
   return (
-    <form onSubmit={submit}>
+    <form onSubmit={submit} aria-busy={isBusy}>
       {children}
       {error && <p role="alert">{error}</p>}
       <div class="buttons">

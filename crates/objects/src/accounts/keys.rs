@@ -323,10 +323,14 @@ impl Objects {
         .await
     }
 
-    /// Sets the time at which the key stops working, or with `None` lets it work for ever.
+    /// Sets the time at which the key stops working, or with `None` lets it work for ever. Links that have ended with it stay so.
     pub async fn expire_key(&self, id: &str, expires: Option<Date>) -> Result<Arc<Account>> {
-        self.edit_keys_beside(id, Manager::Operator, |account, _| account.key_mut(id).map(|key| key.expires = expires))
-            .await
+        let now = self.times().await?.later();
+        let expire = |account: &mut Account, _| {
+            account.keep_links(|key| !key.has_ended(now));
+            account.key_mut(id).map(|key| key.expires = expires)
+        };
+        self.edit_keys_beside(id, Manager::Operator, expire).await
     }
 
     /// Leaves nothing of the key.

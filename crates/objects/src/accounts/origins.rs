@@ -95,8 +95,13 @@ impl Account {
                 None => self.keys.retain(|key| key.id != id),
             }
         }
+        self.keep_links(|key| key.state != KeyState::Revoked);
+    }
+
+    /// Ends for good each link whose key is gone, or does not pass.
+    pub(super) fn keep_links(&mut self, passes: impl Fn(AccessKey) -> bool) {
         let mut links = std::mem::take(&mut self.web.links);
-        links.retain(|link| self.link_key(link).is_some_and(|key| key.state != KeyState::Revoked));
+        links.retain(|link| self.link_key(link).is_some_and(&passes));
         self.web.links = links;
     }
 

@@ -28,9 +28,7 @@ impl Objects {
             if last.as_ref() != Some(&account.web) {
                 let key = account.manager(signer, now)?;
                 account.web.seed.get_or_insert(seed);
-                let mut links = std::mem::take(&mut account.web.links);
-                links.retain(|link| account.link_key(link).is_some_and(|key| !key.has_ended(now)));
-                account.web.links = links;
+                account.keep_links(|key| !key.has_ended(now));
                 edit(&mut account.web, &key, now)?;
                 *last = Some(account.web.clone());
             }

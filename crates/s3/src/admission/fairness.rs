@@ -69,7 +69,7 @@ impl Fairness {
         let wanted = held.by_payer.get(payer).copied().unwrap_or(0) + weight;
         let is_short = held.total + wanted > 2 * self.limit;
         let (hoarder, &most) = is_short.then(|| held.by_payer.iter().max_by_key(|(_, weight)| **weight))??;
-        (most > (2 * wanted).max(WEIGHT_OF_A_BROWSER.min(self.limit / 8))).then(|| hoarder.clone())
+        (most > (2 * wanted).max(WEIGHT_OF_A_BROWSER)).then(|| hoarder.clone())
     }
 
     pub(super) fn take(self: &Arc<Self>, payer: &Payer, weight: usize) -> Option<Permit> {

@@ -195,6 +195,14 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_small_node_spares_the_browsers_that_are_reading() {
+        let admission = admission(2 << 30);
+        let mut held = fill(&admission, |number| (1 + number / 6, None)).await;
+        assert!(download(&admission, 0, None).await.is_none());
+        assert_eq!(drop_the_closed(&mut held), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_trickle_hides_no_stalled_upload_and_the_nodes_own_pauses_make_none() {
         let client = Reader::new(Payer::at([192, 0, 2, 1].into()), Arc::default());
         let mut body = BodyWait::new(client.clone());

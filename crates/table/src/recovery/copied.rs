@@ -77,6 +77,7 @@ pub(super) fn notice(txn: &mut Txn, lineage: u64) {
         "this folder was copied, moved or restored; it counts again in each partition once both other replicas answer"
     );
     txn.change_disk(|disk| (disk.lineage, disk.copied_in_life) = (Some(lineage), Some(disk.history.life())));
+    txn.erase_invitations();
     let own: Vec<PartitionId> = txn.state().own_partitions().map(|(partition, _)| partition).collect();
     for partition in own {
         txn.change_partition(partition, |state| {

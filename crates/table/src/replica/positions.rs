@@ -62,6 +62,7 @@ impl Table {
         let forget = move |txn: &mut Txn| {
             if txn.state().disk.history.is_behind(batches, furthest) {
                 txn.change_disk(|disk| disk.forget(furthest));
+                txn.erase_invitations();
             }
         };
         self.replica.update(Vec::new(), forget).await

@@ -282,6 +282,12 @@ impl Txn {
         self.batch.rows.push((key, Some(value)));
     }
 
+    /// Ends the join tokens that this node has made. A disk that may be old may not know that they are used up.
+    pub(crate) fn erase_invitations(&mut self) {
+        let start = Keyspace::Invitations.key(&[]);
+        self.batch.erase.push((start.clone(), rows::prefix_end(&start)));
+    }
+
     /// Has this batch committed even if it is empty, and with it the [`FormatNote`](cobble_peers::FormatNote).
     pub fn force_commit(&mut self) {
         self.counts = true;
