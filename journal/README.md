@@ -335,6 +335,11 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-661-untraded-sign-ins.md](bug-661-untraded-sign-ins.md): a tab whose key was not traded made keys at any age
 - [bug-366-566-sign-ins.md](bug-366-566-sign-ins.md): old sign-ins made keys, and a typed key could not sign in with sites away
 - [bug-651-670-old-objects-on-two-replicas.md](bug-651-670-old-objects-on-two-replicas.md): `accept-loss` took old objects that had just been rewritten
+- [bug-463-keys-with-an-intent.md](bug-463-keys-with-an-intent.md): in a move, a failed write stopped its key's swaps
+- [bug-67-versioning-by-quorum.md](bug-67-versioning-by-quorum.md): no first versioning while a site was away
+- [bug-60-swaps-in-a-move.md](bug-60-swaps-in-a-move.md): swaps wait or fail while their bucket moves
+- [bug-632-675-names-and-full-replicas.md](bug-632-675-names-and-full-replicas.md): a deleted bucket's name, and copies that fill a disk
+- [remainders-buckets.md](remainders-buckets.md): what became of the remainders of buckets and their moves
 - [bug-652-plan-of-a-loss.md](bug-652-plan-of-a-loss.md): `accept-loss` applied another layout than it had shown
 - [bug-658-lost-holds.md](bug-658-lost-holds.md): after a loss amid a move, later deletions were undone
 - [bug-671-674-cannot-tell.md](bug-671-674-cannot-tell.md): "cannot tell" was taken for "no"

@@ -8,7 +8,7 @@ A model found these on real nodes, as it tried to break those fixes.
 | 623 | So did a long listing, with reads of 100 ms | The whole scan was one step | The same |
 | 631 | Beside two full, upgraded nodes, a gateway of 0.4 got 507 for listings and deletions | It cannot insist, so its promises had the lowest rank | **Open.** We ranked them as insisted on. Refused uploads then ate the reserve down to 3 MB, and the listing still failed, so that was undone |
 | 621 | A removed node with a read-only data disk is never safe to stop | It cannot erase its blocks, so they keep counting | **Open** |
-| 632 | With two of five sites away, 46 of 48 deleted names could not be used again, against 26 before | The fix of 416 first lists every old shard | **Open.** The deleted record should say that its clearing has ended |
+| 632 | With two of five sites away, 46 of 48 deleted names could not be used again, against 26 before | The fix of 416 first lists every old shard | [The deleted record says that its clearing has ended](bug-632-675-names-and-full-replicas.md) |
 
 For 622 we weighed a longer limit for the opening, which would hold up a start beside a disk that has really hung. For 621, counting such a disk as empty would also end its drain early, so it needs a figure of its own.
 

@@ -15,4 +15,4 @@ handful of partitions. Watermarks rise only in a round that finds no hold, so mo
 **The product is unchanged.** Collection in a partition is put off while buckets move into it without a pause, and catches up afterwards. The cure would be a hold that only caps the watermarks at its own base, which would then come from the clock. That changes the
 replicas' rounds and the model of moves, and is untried.
 
-**Test.** `moves_that_overlap_keep_a_dead_reference_until_they_pause` stages the cause.
+**Test.** `room_is_freed_while_moves_overlap` stages the cause, and is marked as known issue 730.

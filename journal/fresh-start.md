@@ -17,4 +17,4 @@ The new prefix is the complement of the id, and the fence names it. So the recor
 
 **What it costs.** Nothing while all replicas are there, since the fence is tried first. If a site has gone unnoticed, that takes its 10 s. A request that is under way at the last step begins again, or if it is a listing, may get 503.
 
-**What is left.** A bucket that holds anything, or has moved, still needs all its replicas.
+**What is left.** A bucket that holds anything, or has moved, is [fenced by a quorum](bug-67-versioning-by-quorum.md), which came later.

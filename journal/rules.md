@@ -344,6 +344,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Rows that free nothing leave the reserve to deletions | `rows_that_free_nothing_are_rationed`, `deletion_insists`, `full_replicas_third_is_walked` | those in `room.rs`, `blocks/full_replicas.rs` and `versions/full_disks.rs` |
 | A full node gets room in every state | `stalled_claim_is_restamped`, `full_node_frees_spares`, `owner_frees_during_a_move`, `full_joiner_abstains`, `mending_needs_no_room` | those in `blocks/full_replicas.rs` |
 | Making room loses nothing | `held_watermark_is_not_stalled`, `freeing_asks_a_quorum`, `promotion_needs_no_room` | those in `versions/full_disks.rs` |
+| A cleared bucket's shards are not needed again | `cleared_bucket_holds_up_no_other` | `a_name_is_used_again_although_the_cleared_shards_of_its_last_bucket_do_not_answer` |
 | A deleted bucket's uploads go before its record | `new_bucket_clears_the_last` | `a_bucket_that_is_made_again_first_clears_the_uploads_that_the_deletion_has_left` |
 | Deletions get a move out of a lack of room | `move_needs_room`, `move_passes_the_capacity`, `full_replica_lets_a_shard_go`, `stalled_move_erases_what_is_deleted`, `deletion_copies_without_room` | those in `versions/full_disks.rs` |
 | But a copied entry stays in the old set | `only_deleted_keys_are_erased_early` | the model `every_rule_of_a_shard_move_is_needed` |
@@ -423,6 +424,8 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | | `copy_waits_for_all_three` | `a_move_waits_for_a_replica_that_is_away_and_everything_works_meanwhile` |
 | | `learner_takes_seals` | `a_new_replica_takes_no_write_for_a_shard_that_its_bucket_has_left` |
 | | `damage_may_hide_a_seal` | `a_learner_waits_for_the_seals_that_its_sources_cannot_read` |
+| A key with an intent is made final by a quorum | `key_with_an_intent_is_closed`, `swap_heeds_a_closed_key` | `closed_keys.rs` |
+| A move makes its own room | `stalled_move_erases_what_is_copied` | `a_move_ends_although_disks_hold_its_bucket_only_once` |
 | The old set stays until each entry has three copies | `move_waits_for_the_third_copy` | `an_old_object_outlasts_the_loss_of_the_two_replicas_that_took_its_copy` |
 | | `full_replica_is_sent_its_copies` | `a_move_ends_although_the_replica_that_missed_its_copies_has_no_capacity_for_them` |
 | Holds outlast an accepted loss | `loss_may_have_taken_a_hold`, `lost_holds_are_placed_again` | `a_move_whose_hold_was_lost_ends_and_undoes_no_later_deletion` |
@@ -464,7 +467,8 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | | `fence_follows_the_bucket` | `a_gateway_that_has_heard_neither_of_versioning_nor_of_a_move_keeps_versions` |
 | | `learner_takes_the_fence` | `a_new_replica_that_has_pulled_nothing_yet_takes_no_plain_write` |
 | | `versions_pass_all_plain_writes` | `a_failed_plain_write_on_one_replica_replaces_no_version` |
-| | `fence_needs_all_three` | `versioning_begins_only_with_all_three_replicas_and_then_needs_two` |
+| | `fence_needs_all_three` | `before_format_9_versioning_begins_only_with_all_three_replicas_and_then_needs_two` |
+| A fence holds without the third replica | `last_look_heeds_the_record`, `fence_buries_failed_writes` | `versions/by_quorum.rs` |
 | Lifecycle rules keep the newest | `expiry_counts_newer_versions_again` | `a_version_stays_that_has_become_one_of_the_newest_since_the_rules_were_applied_to_it` |
 | A change of the setting holds at once | `change_of_versioning_seals_the_shards`, `writer_heeds_a_change_of_versioning` | `a_gateway_that_has_not_heard_of_the_end_of_a_suspension_keeps_the_null_version` |
 | | `step_seals_the_old_set_too` | `nor_does_one_that_has_also_missed_the_start_of_a_move` |

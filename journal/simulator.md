@@ -198,7 +198,7 @@ seed now passes proves nothing; a story does. Clean sweeps also leave room for a
 A seed used to stop at its first slow or refused request, before the judge had seen its record. Conditional writes and moving buckets made that a few seeds in a hundred, so nearly any
 change could fail the tests for a cause that was known. Now such a request is noted, the run goes on, and it fails at the end. The judge gives its verdict even after a panic, and that comes first.
 
-Four failures are only reported (`testing/sim/src/explore/known.rs`). `cobble-sim run` prints and counts them, and fails them with `--strict`. A request is excused by the branches that its own task took,
+Some failures are only reported (`testing/sim/src/explore/known.rs`). `cobble-sim run` prints and counts them, and fails them with `--strict`. A request is excused by the branches that its own task took,
 which `trail.rs` notes, and a cause that it met after the first 4 s is no cause. A slow one must end within 12 s. Delete each when its cause is mended.
 
 | | Known failure | Excused only if |
@@ -206,7 +206,6 @@ which `trail.rs` notes, and a cause that it met after the first 4 s is no cause.
 | A | `PlainWriteIsRefusedAmongSwaps` | A PUT or DELETE of the key that others swap was late, could not tell its fate from the lineage, and got `Contended` within 4 s |
 | B | `PlainWriteWaitsAmongSwaps` | Such a write was late and lost a ballot. Then it succeeded, or ended as in A |
 | C | `ChangeWaitsForAFreeze` | A creation or a change of tags with no rival met a frozen set, and then succeeded |
-| D | `ReferenceStaysUnderAFarPromise` | Clocks have jumped in this run. After the usual ten minutes, the claimed key is still late at a replica under a promise that is ahead of its clock |
 
 In B and C, a request whose own site is struck while it waits is owed no answer any more.
 

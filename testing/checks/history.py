@@ -16,7 +16,9 @@ from operator import attrgetter
 ABSENT = "absent"
 EDITS = ("PUT tags", "PUT acl")  # These take turns, and may be told to slow down.
 STRAY = 30  # seconds for which a write that failed may still get in the way of a conditional one
-FIRST_SWITCH = "PUT first"  # A bucket's first setting of versioning needs all three replicas, and none may be moving.
+FIRST_SWITCH = "PUT first"
+# Known issue 67: what a bucket's first setting of versioning is told before format 9, or if the bucket is large.
+FIRST_SWITCH_ERRORS = ("to be given versioning", "the bucket is still moving", "a replica is away, so each")
 
 
 @dataclass
@@ -200,7 +202,8 @@ def wrong_outcomes(requests, troubles, zones, tally, homes=None):
                 if any(not rival.ok and request.start < rival.end + STRAY for rival in earlier):
                     tally["conditional writes left in doubt by failed plain ones"] += 1
                     continue
-            if request.verb.startswith(FIRST_SWITCH) and request.status == 503 and (away or homes is None):
+            is_known = request.verb.startswith(FIRST_SWITCH) and any(it in request.error for it in FIRST_SWITCH_ERRORS)
+            if is_known and request.status == 503 and (away or homes is None):
                 tally["first settings of versioning that lacked a replica"] += 1
                 continue
             tally["had to succeed"] += 1

@@ -3,12 +3,11 @@
 import shutil
 import time
 
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from steps import MB, move, stage
 
 
 @slow
-@known_issue(675, "the move does not end")
 @with_control
 def test_a_move_ends_although_one_replica_has_room_for_its_bucket_only_once(new_cluster, control):
     """porto has the smallest disk, except in the control."""

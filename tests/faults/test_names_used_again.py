@@ -2,12 +2,11 @@
 
 import time
 
-from harness import each, known_issue, slow, with_control
+from harness import each, slow, with_control
 from steps import FOUR_SITES, done, failures, kill
 
 
 @slow
-@known_issue(632, "of 48 creations")
 @with_control
 def test_names_of_deleted_buckets_can_be_used_with_two_of_five_sites_away(new_cluster, control):
     """The control takes new names, of which about half lack a quorum for their record or their account."""

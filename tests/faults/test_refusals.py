@@ -65,7 +65,6 @@ def test_uploads_survive_a_long_freeze_of_their_gateway_while_a_site_is_away(new
 
 
 @slow
-@known_issue(60, "they got .*503", by_chance=True)
 @with_control
 def test_changes_of_tags_and_conditional_writes_succeed_while_their_bucket_moves(new_cluster, control):
     """Every site is up, on links of 300 ms. Each client has keys of its own. The control moves no bucket."""
@@ -91,7 +90,6 @@ def test_changes_of_tags_and_conditional_writes_succeed_while_their_bucket_moves
 
 
 @slow
-@known_issue(60, "the bucket moved to other shards", by_chance=True)
 @with_control
 def test_a_far_site_adds_and_deletes_versions_while_their_bucket_moves(new_cluster, control):
     """Every site is up, and graz is 270 ms from the others. No two clients share a key. The control moves no bucket."""
@@ -254,7 +252,6 @@ def test_uploads_survive_the_loss_of_a_site_just_after_the_clocks_were_set_back(
     assert not failures(replies), f"of 16 uploads, failed {failures(replies)}: {reasons(replies)}"
 
 
-@known_issue(67, "a bucket needs all its replicas")
 @with_control
 def test_versioning_can_be_turned_on_while_one_site_is_away(new_cluster, control):
     """It is a write like any other, and has a quorum. In the control, no site is away."""

@@ -15,7 +15,6 @@ from steps import EVENLY_APART, FOUR_SITES, cut_off, done, kill, move, outcome, 
 
 
 @slow
-@known_issue(463, "keys still get", by_chance=True)
 @with_control
 def test_conditional_writes_succeed_in_a_move_with_one_site_away(new_cluster, control):
     """lyon is cut off amid PUTs while the bucket moves, or in the control while it is at rest. For half a minute its

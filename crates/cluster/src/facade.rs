@@ -66,6 +66,10 @@ impl Cluster {
         !(self.peers.clock.stamps().covers(now) && self.peers.is_witnessed_by(site, now))
     }
 
+    pub fn stamp_term(&self) -> Duration {
+        self.peers.clock.stamps().term()
+    }
+
     pub fn recent_jump_of_stamps(&self) -> Duration {
         self.peers.clock.stamps().recent_jump()
     }
@@ -155,6 +159,10 @@ impl Cluster {
 
     pub fn keeping_its_place<F: Future>(&self, request: F) -> impl Future<Output = F::Output> + use<F> {
         self.table.keeping_its_place(request)
+    }
+
+    pub async fn close_key(&self, key: &Key, least: Watermark, rank: Rank) -> Result<()> {
+        self.table.close_key(key, least, rank).await
     }
 
     pub fn restamp_with(&self, restamp: Restamp) {

@@ -212,6 +212,11 @@ impl Lineage {
         Self { last, ..self.clone() }
     }
 
+    /// Whether its last entry was stored by settling.
+    pub fn ends_settled(&self) -> bool {
+        self.versions.last() != Some(&self.last)
+    }
+
     /// That of a swap with this stamp, whose base has this lineage.
     pub fn then(&self, stamp: Stamp) -> Self {
         let kept = self.versions.iter().copied().skip((self.versions.len() + 1).saturating_sub(MAX_LINEAGE));

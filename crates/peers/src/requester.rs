@@ -59,7 +59,8 @@ tokio::task_local! {
     static URGENT: ();
 }
 
-fn current() -> Option<Arc<dyn Requester>> {
+/// That of the present task.
+pub fn current() -> Option<Arc<dyn Requester>> {
     REQUESTER.try_with(Clone::clone).ok().flatten()
 }
 

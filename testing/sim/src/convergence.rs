@@ -59,7 +59,7 @@ impl World {
     }
 
     /// While `buckets_move`, their holds can keep the reference of a failed upload for longer than this waits, although
-    /// its only copy has rotted. The caller must then check that [nothing is left](Self::moves_leave_nothing_but).
+    /// its only copy has rotted. The caller must then check that [nothing is left](Self::moves_leave_nothing_behind).
     pub(crate) async fn recover_while(&self, buckets_move: bool) {
         for node in self.nodes() {
             let is_undamaged = || self.disk(node).image().damage.is_empty();

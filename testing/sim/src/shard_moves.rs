@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use cobble_model::{Key, Kind, NodeId, PartitionId, reference::Reference};
+use cobble_model::{Kind, NodeId, PartitionId, reference::Reference};
 use cobble_objects::{Bucket, Destination};
 
-use crate::{Started, World, world::PATIENCE};
+use crate::{Started, World};
 
 impl World {
     /// Returns once the move has begun.
@@ -30,11 +30,6 @@ impl World {
 
     /// Waits until no hold is left, and no block is kept for an entry that does not exist. All nodes must be running.
     pub async fn moves_leave_nothing_behind(&self) {
-        self.moves_leave_nothing_but(async |_| false).await;
-    }
-
-    /// The same, but once all patience is spent, references may be left whose object `is_excused`. Returns those.
-    pub(crate) async fn moves_leave_nothing_but(&self, is_excused: impl AsyncFn(&Key) -> bool) -> Vec<Reference> {
         self.buckets_have_moved().await;
         for node in self.nodes() {
             // Those of a bucket that was deleted in mid-move may have to wait for housekeeping.
@@ -43,7 +38,6 @@ impl World {
         // A deadline that wrong clocks have put further ahead than this keeps its block until the time has come.
         let soon = self.nodes().into_iter().map(|node| self.cluster(node).stamp_time().micros()).min().unwrap_or(0)
             + 120_000_000;
-        let began = self.elapsed();
         self.until_ok(async || {
             let mut live = std::collections::BTreeMap::new();
             for partition in (0..self.setup().partitions).map(PartitionId) {
@@ -59,14 +53,8 @@ impl World {
             if let Some(hold) = live.keys().find(|key| key.kind() == Kind::HOLD) {
                 return Err(format!("left behind: {hold:?}"));
             }
-            let references = live.iter().filter_map(|(key, (_, content))| Reference::parse(key, content));
-            let left: Vec<Reference> = references.filter(is_needless).collect();
-            for reference in &left {
-                if self.elapsed() - began < PATIENCE || !is_excused(&reference.claim.object).await {
-                    return Err(format!("left behind: {reference:?}"));
-                }
-            }
-            Ok(left)
+            let mut references = live.iter().filter_map(|(key, (_, content))| Reference::parse(key, content));
+            references.find(is_needless).map_or(Ok(()), |left| Err(format!("left behind: {left:?}")))
         })
         .await
     }

@@ -124,6 +124,9 @@ pub struct ShardMove {
     pub count: usize,
     /// While it is copying or clearing, if its shards could be counted.
     pub progress: Option<MoveProgress>,
+    /// What holds it up, in words.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub waits_for: Option<String>,
 }
 
 /// How far the present stage of a move has come, in objects.
@@ -148,8 +151,9 @@ impl ShardMove {
                 crate::words::counted(total, "object")
             )
         });
+        let wait = self.waits_for.as_ref().map_or(String::new(), |obstacle| format!(" It waits for {obstacle}."));
         format!(
-            "{bucket} is moving to {} ({}: {work}{progress}).",
+            "{bucket} is moving to {} ({}: {work}{progress}).{wait}",
             crate::words::counted(self.count, "new shard"),
             self.stage
         )

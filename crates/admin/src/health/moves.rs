@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cobble_objects::Bucket;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::time::timeout;
 
 use crate::{
@@ -17,14 +17,15 @@ const COUNTING_TIME: Duration = Duration::from_secs(3);
 
 fn uncounted(bucket: &Bucket) -> Option<ShardMove> {
     let (stage, count) = bucket.moving_to()?;
-    Some(ShardMove { stage: format!("{stage:?}").to_lowercase(), count, progress: None })
+    Some(ShardMove { stage: format!("{stage:?}").to_lowercase(), count, progress: None, waits_for: None })
 }
 
 impl Admin {
     pub(crate) async fn move_of(&self, bucket: &Bucket) -> Option<ShardMove> {
-        let counted = timeout(COUNTING_TIME, self.objects.progress_of_move(bucket)).await;
+        let counted = timeout(COUNTING_TIME, self.objects.progress_of_move(bucket));
+        let (counted, obstacle) = join(counted, timeout(COUNTING_TIME, self.objects.obstacle_of_move(bucket))).await;
         let progress = counted.ok().and_then(Result::ok).flatten().map(|(done, total)| MoveProgress { done, total });
-        Some(ShardMove { progress, ..uncounted(bucket)? })
+        Some(ShardMove { progress, waits_for: obstacle.ok().flatten().map(Into::into), ..uncounted(bucket)? })
     }
 
     pub(super) async fn moving_buckets(&self) -> BTreeMap<String, ShardMove> {

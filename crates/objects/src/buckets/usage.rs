@@ -75,7 +75,9 @@ impl Objects {
     /// Of a bucket that is moving: how many objects its present stage has dealt with, and how many there are. While they are
     /// copied, members' new ones count as done.
     pub async fn progress_of_move(&self, bucket: &Bucket) -> Result<Option<(u64, u64)>> {
-        let Some(moving) = bucket.moving.as_ref().filter(|it| it.stage >= Stage::Copying) else { return Ok(None) };
+        let Some(moving) = bucket.moving.as_ref().filter(|it| it.stage >= Stage::Copying && !it.erases_early()) else {
+            return Ok(None);
+        };
         let counts = self.count_sets(std::slice::from_ref(bucket), |it| it.moving.as_ref()).await?;
         let [new, old] = [&bucket.shards, &moving.other].map(|set| counts[&set.prefix].usage.objects);
         Ok(Some(if moving.stage == Stage::Copying {

@@ -6,24 +6,38 @@
 //! A plain write reads nothing, and wins by its stamp even if it reached one replica only. So before the first change,
 //! **all three** replicas of each shard are [fenced](cobble_model::shard_move::SWAPS_ONLY) against plain writes, and tell
 //! the latest stamp that they hold. Every version is stamped above that.
+//!
+//! With a replica away, or in a move, the gateways [end their plain writes](crate::entries::plain_writes) instead, and the stamp clock
+//! gives that floor. Each object is then stored again above it, so that no failed write on that replica can remove it later.
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::{Watermark, mutation::rule};
+use cobble_cluster::requester::{note_progress, regardless};
+use cobble_model::{
+    Format, Key, Kind, Watermark,
+    mutation::{reached, rule},
+    shard_move::Stage,
+};
 use futures::future::try_join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{
     Bucket, Error, Objects, Result,
-    schema::versioning::{Fence, Versioning},
+    entries::scan::Row,
+    schema::{
+        names::parse_object,
+        versioning::{Fence, Versioning},
+    },
 };
 
 /// How long a member waits for all three replicas: enough for a node that has just been restarted.
 const FENCE_LIMIT: Duration = Duration::from_secs(10);
 const FENCE_PAUSE: Duration = Duration::from_millis(500);
+/// How long one request stores objects again. With the waits before it, that is less than the minute for which SDKs wait.
+const BURIAL_LIMIT: Duration = Duration::from_secs(25);
 
 impl Objects {
-    /// `bucket` is the record in force. The first change needs all the replicas of a bucket that is not empty, and others a quorum.
+    /// `bucket` is the record in force.
     pub async fn set_versioning(&self, bucket: &Bucket, versioning: Versioning) -> Result<Arc<Bucket>> {
         let fenced = match bucket.versioning() {
             None => Some(self.shut_out_plain_writes(bucket, versioning).await?),
@@ -34,7 +48,7 @@ impl Objects {
         };
         let change = |held: &mut Bucket| {
             if held.versioning().is_none() {
-                match fenced.as_ref().filter(|fenced| fenced.shards == held.shards && held.moving.is_none()) {
+                match fenced.as_ref().filter(|fenced| fenced.shards == held.shards) {
                     Some(fenced) => held.fence = fenced.fence,
                     None => return,
                 }
@@ -61,18 +75,90 @@ impl Objects {
 
     /// A fresh start is the second choice, since it makes every gateway's record useless.
     async fn shut_out_plain_writes(&self, bucket: &Bucket, versioning: Versioning) -> Result<Bucket> {
-        if self.can_move(bucket) {
-            return match self.raise_fence(bucket).await {
-                Err(error @ Error::VersioningNeedsAllReplicas) => {
-                    self.start_afresh(bucket, versioning).await?.ok_or(error)
-                }
-                fenced => fenced,
-            };
+        let (seems_whole, has_format) = (self.can_move(bucket), self.cluster.has_format(Format::RELEASE_0_5));
+        if seems_whole {
+            match self.raise_fence(bucket).await {
+                Err(Error::VersioningNeedsAllReplicas) => {}
+                Err(Error::StillMoving) if has_format => {}
+                fenced => return fenced,
+            }
         }
         match self.start_afresh(bucket, versioning).await? {
             Some(started) => Ok(started),
+            None if has_format => Box::pin(self.fence_by_quorum(bucket)).await,
+            None if seems_whole => Err(Error::VersioningNeedsAllReplicas),
             None => self.raise_fence(bucket).await,
         }
+    }
+
+    /// Puts the fence into the record, where it stays for good. So a floor that an earlier attempt has found still holds.
+    async fn begin_fence(&self, bucket: &Bucket, may_move: bool) -> Result<Bucket> {
+        let begin = |held: &mut Bucket| {
+            if (may_move || held.moving.is_none()) && held.versioning().is_none() && held.known_floor().is_none() {
+                held.state.force_step();
+                held.fence = Some(Fence { set: held.shards.prefix, floor: Watermark::default() });
+            }
+        };
+        let begun = self.change_bucket(bucket, begin).await?;
+        let is_in_the_way = begun.exists() && begun.versioning().is_none() && begun.moving.is_some() && !may_move;
+        if is_in_the_way { Err(Error::StillMoving) } else { Ok(begun) }
+    }
+
+    /// Does what [`Self::raise_fence`] does, with two replicas of each shard, and also in a move.
+    /// A repeated request goes on where the last stopped.
+    async fn fence_by_quorum(&self, bucket: &Bucket) -> Result<Bucket> {
+        let begun = self.begin_fence(bucket, true).await?;
+        if begun.versioning().is_some() || !begun.exists() {
+            return Ok(begun);
+        }
+        reached("bucket_fenced_by_quorum");
+        let floor = match begun.known_floor() {
+            Some(floor) => floor,
+            None => regardless(self.find_floor(&begun)).await?,
+        };
+        note_progress();
+        let fenced = Bucket { fence: Some(Fence { set: begun.shards.prefix, floor }), ..begun };
+        if rule("fence_buries_failed_writes") {
+            timeout(BURIAL_LIMIT, self.bury_plain_writes(&fenced)).await.map_err(|_| Error::VersioningUnderWay)??;
+        }
+        note_progress();
+        Ok(fenced)
+    }
+
+    /// Stores each object again that a failed plain write could still replace.
+    async fn bury_plain_writes(&self, fenced: &Bucket) -> Result<()> {
+        let (shared, floor) = (Arc::new(fenced.clone()), fenced.least_stamp());
+        let bury = move |objects: Arc<Self>, key: Key| {
+            let bucket = shared.clone();
+            async move {
+                // A write to a move's new set replaces an old entry whatever its stamp, but has left an intent.
+                let new = bucket.current_place(&key);
+                let is_safe = new != key
+                    && !bucket.has_frozen(&key)
+                    && objects.read_entry(&bucket, &key).await?.1.is_some_and(|entry| entry.stamp > floor)
+                    && !objects.has_intent(&new).await?;
+                if is_safe { Ok(()) } else { objects.bury_swaps_of(&bucket, &parse_object(&key.name)?, floor).await }
+            }
+        };
+        let is_exposed = |row: &Row| row.stamp <= floor || row.key.bucket() != Some(fenced.shards.prefix);
+        self.for_each_row(self.scan_bucket(fenced, Kind::OBJECT, b""), is_exposed, bury).await
+    }
+
+    /// Also puts it into the record.
+    async fn find_floor(&self, begun: &Bucket) -> Result<Watermark> {
+        self.seal_with_step(begun).await?;
+        if let Some(moving) = begun.overlay().filter(|it| it.stage < Stage::Copying) {
+            self.seal_old_set(begun, moving).await?;
+        }
+        sleep_until(self.end_plain_writes(begun).await?).await;
+        let of_shard = |shard| async move { self.above_plain_writes(&Key::new(shard, Kind::OBJECT, &[])).await };
+        let floor = try_join_all(begun.all_shards().map(of_shard)).await?.into_iter().max().unwrap_or_default();
+        let note = |held: &mut Bucket| {
+            if held.versioning().is_none() && held.fence == begun.fence {
+                held.fence = Some(Fence { set: begun.shards.prefix, floor });
+            }
+        };
+        self.change_bucket(begun, note).await.map(|_| floor)
     }
 
     /// Returns the record under which the shards were fenced, with the floor that was learned.
@@ -81,17 +167,9 @@ impl Objects {
         while !self.can_move(bucket) && rule("fence_needs_all_three") {
             pause(deadline).await?;
         }
-        let begin = |held: &mut Bucket| {
-            if held.moving.is_none() && held.versioning().is_none() {
-                held.state.force_step();
-                held.fence = Some(Fence { set: held.shards.prefix, floor: Watermark::default() });
-            }
-        };
-        let begun = self.change_bucket(bucket, begin).await?;
+        let begun = self.begin_fence(bucket, false).await?;
         if begun.versioning().is_some() || !begun.exists() {
             return Ok(begun);
-        } else if begun.moving.is_some() {
-            return Err(Error::StillMoving);
         }
         let (set, seal) = (begun.shards.prefix, begun.seal_of_shards(begun.state.step()));
         let fence = |shard| async move {

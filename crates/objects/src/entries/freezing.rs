@@ -46,7 +46,7 @@ impl Objects {
             && rule("no_fast_write_before_a_seal")
     }
 
-    fn is_whole(&self, shards: &[PartitionId]) -> bool {
+    pub(crate) fn is_whole(&self, shards: &[PartitionId]) -> bool {
         let is_there = |node| node == self.cluster.id() || self.cluster.is_up(node);
         let is_whole = |placement: &Placement| placement.old.is_none() && placement.voters().all(is_there);
         let layout = self.cluster.layout().unwrap_or_default();
@@ -147,6 +147,7 @@ impl Objects {
         regardless(step).await
     }
 
+    /// `rank` must not be [`Rank::New`], or a fence that was raised amid the move takes the copy for a plain write.
     pub(crate) async fn copy_entry(&self, bucket: &Bucket, moving: &Move, from: &Key, rank: Rank) -> Result<()> {
         let Some(Entry { stamp, content: Some(content) }) = self.cluster.read_final(from).await?.entry else {
             return Ok(());

@@ -8,6 +8,7 @@ pub(crate) mod burial;
 pub(crate) mod freezing;
 pub(crate) mod intent;
 pub(crate) mod notes;
+pub(crate) mod plain_writes;
 pub(crate) mod queues;
 pub(crate) mod scan;
 pub(crate) mod seals;
@@ -310,10 +311,15 @@ impl Objects {
         }
     }
 
-    pub(crate) async fn require_unwritten_in_new_set(&self, bucket: &Bucket, key: &Key, attempt: Stamp) -> Result<()> {
+    /// A record in which a new set lies over that of `key`, unless that move is over.
+    pub(crate) async fn record_of_leaving(&self, bucket: &Bucket, key: &Key) -> Result<Option<Bucket>> {
         let is_leaving = |newer: &Bucket| newer.overlay().is_some_and(|it| Some(it.other.prefix) == key.bucket());
-        let newer = Some(self.record_that(bucket, is_leaving).await?).filter(is_leaving);
-        let newer = newer.ok_or(MovedMeanwhile(attempt))?;
+        let newer = if is_leaving(bucket) { bucket.clone() } else { self.record_that(bucket, is_leaving).await? };
+        Ok(Some(newer).filter(is_leaving))
+    }
+
+    pub(crate) async fn require_unwritten_in_new_set(&self, bucket: &Bucket, key: &Key, attempt: Stamp) -> Result<()> {
+        let newer = self.record_of_leaving(bucket, key).await?.ok_or(MovedMeanwhile(attempt))?;
         // A tombstone is purged there only once the old set is frozen, which then refuses the write.
         let new = newer.current_place(key);
         match try_join(self.cluster.read(&new).err_into(), self.has_intent(&new)).await? {
@@ -366,15 +372,11 @@ impl Objects {
                 let Some(moving) = bucket.overlay() else { return Ok(()) };
                 Box::pin(self.have_sealed(&bucket, moving, bucket.place(&moving.other, &key.name).partition)).await
             };
+            let write = || self.heeding_the_record(&bucket, &key, write(key.clone(), &bucket));
             // A write that fails must not be left in the new set while others can still use the old one unawares.
             let written = match bucket.has_open_old_set(&key) {
-                true => {
-                    Box::pin(
-                        try_join(self.declare_intent(&bucket, &key), sealing).and_then(|_| write(key.clone(), &bucket)),
-                    )
-                    .await
-                }
-                false => try_join(write(key.clone(), &bucket), sealing).await.map(|(written, ())| written),
+                true => Box::pin(try_join(self.declare_intent(&bucket, &key), sealing).and_then(|_| write())).await,
+                false => try_join(write(), sealing).await.map(|(written, ())| written),
             };
             match written {
                 Err(Error::Cluster(Moved)) => bucket = Cow::Owned(self.record_after_move(&bucket).await?),

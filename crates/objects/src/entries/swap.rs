@@ -5,6 +5,7 @@
 //! and the attempt is known to have failed.
 
 use std::{
+    mem::replace,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -31,12 +32,17 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Bucket, Error, Objects, Result,
     entries::{Signs, seals::Shows},
-    schema::object::{Head, Provisional},
+    schema::{
+        object::{Head, Provisional},
+        shards::Move,
+    },
 };
 
-/// How long a swap waits for a plain write that has declared its [intent](crate::entries::intent). The old set is final sooner,
-/// unless a site is away.
-const INTENT_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long a swap waits for a plain write that has declared its [intent](crate::entries::intent), before it sets about
+/// closing the key.
+const INTENT_PATIENCE: Duration = Duration::from_secs(1);
+/// How long it waits in all, beyond the term of the stamp clock that closing takes.
+const INTENT_TIMEOUT: Duration = Duration::from_secs(10);
 const INTENT_PAUSE: Duration = Duration::from_millis(100);
 
 /// What a completion's [permit](cobble_model::completion) lets it replace, in the set of shards that its blocks are
@@ -235,11 +241,20 @@ impl Objects {
     ) -> Result<(Key, SwapOutcome)> {
         let judged_by = bucket.settings.lock;
         let (mut bucket, mut place, mut redirected) = (self.latest(bucket).into_owned(), key.clone(), None);
+        let mut old_set = None;
         loop {
             if progress.first_attempt().is_none() {
+                progress.is_leaving = false;
                 let deletes = (swap.content.is_none() || swap.frees_room) && rule("deletion_copies_without_room");
-                let rank = if deletes { Rank::Deletion } else { Rank::New };
+                let rank = if deletes { Rank::Deletion } else { Rank::Successor };
                 (place, progress.shard) = self.place_of_swap(&mut bucket, key, rank).await?;
+                if bucket.current_place(key) != place {
+                    let above_copies = bucket.overlay().map(Move::above_copies).unwrap_or_default();
+                    let is_same_set = replace(&mut old_set, place.bucket()) == place.bucket();
+                    progress.open_until = if is_same_set { progress.open_until } else { above_copies };
+                } else {
+                    (old_set, progress.open_until) = Default::default();
+                }
                 if swap.base.is_some() && upload.is_some_and(|it| *it.key() != place) && rule("permit_holds_in_one_set")
                 {
                     return Err(Error::PreconditionFailed);
@@ -259,10 +274,20 @@ impl Objects {
                 Some(upload) => upload.swap(swap, progress).await,
                 None => self.cluster.swap(&place, swap, progress).await,
             };
+            if let Some(ballot) = progress.may_be_closed.take() {
+                match Box::pin(self.has_intent_over(&bucket, &place)).await? {
+                    true => progress.is_leaving = progress.first_attempt().is_some(),
+                    false => progress.open_until = ballot,
+                }
+                continue;
+            }
             match (outcome, progress.shard, progress.first_attempt()) {
                 (Ok(outcome), _, attempt) => {
                     if Access::of(outcome.found.seal) < Access::Frozen || !self.is_cleared(&mut bucket, &place).await? {
-                        return Ok((place, outcome));
+                        if outcome.swapped != Swapped::Refused || !progress.is_leaving {
+                            return Ok((place, outcome));
+                        }
+                        progress.forget_attempts();
                     } else if let Some(attempt) = attempt {
                         return Err(MovedMeanwhile(attempt).into());
                     }
@@ -292,7 +317,8 @@ impl Objects {
     /// Whether the entries of the set of `place` may have been erased by now. It brings `bucket` up to date.
     async fn is_cleared(&self, bucket: &mut Bucket, place: &Key) -> Result<bool> {
         *bucket = self.current(bucket).await?;
-        let mut used = [&bucket.shards].into_iter().chain(bucket.overlay().map(|moving| &moving.other));
+        let whole = bucket.overlay().filter(|moving| !moving.erases_early());
+        let mut used = [&bucket.shards].into_iter().chain(whole.map(|moving| &moving.other));
         Ok(used.all(|set| place.bucket() != Some(set.prefix)) && rule("swap_heeds_the_clearing"))
     }
 
@@ -314,14 +340,23 @@ impl Objects {
             }
             if found.entry.is_none() && rule("swap_looks_under_the_new_set") {
                 if has_intent {
-                    // The write shows soon if it is under way. One that has failed is buried once the old set is final.
+                    // The write shows soon if it is under way. One that has failed is buried once the old entry is final.
                     reached("swap_waits_for_an_intent");
-                    if began.elapsed() > INTENT_TIMEOUT {
-                        return Err(Error::Contended);
+                    let closed = match began.elapsed() > INTENT_PATIENCE {
+                        true => Box::pin(regardless(self.close_key(bucket, moving, &old, rank))).await,
+                        false => Ok(false),
+                    };
+                    if matches!(closed, Err(Error::Cluster(Moved))) {
+                        *bucket = Box::pin(self.end_freezing(bucket, &old)).await?;
+                        continue;
+                    } else if !closed? {
+                        if began.elapsed() > INTENT_TIMEOUT + self.cluster.stamp_term() {
+                            return Err(Error::Contended);
+                        }
+                        sleep(INTENT_PAUSE).await;
+                        *bucket = self.latest(bucket).into_owned();
+                        continue;
                     }
-                    sleep(INTENT_PAUSE).await;
-                    *bucket = self.latest(bucket).into_owned();
-                    continue;
                 } else if !bucket.has_frozen(&old) {
                     reached("swap_in_the_old_set");
                     return Ok((old, ShardIs::Owner));

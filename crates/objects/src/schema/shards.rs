@@ -27,10 +27,22 @@ pub(crate) struct Move {
     pub other: ShardSet,
     /// Known once the new set is prepared.
     pub base: u64,
-    /// The number of the step that ended the preparing.
+    /// The number of the step that ended the preparing. A final set needs it no more, and 0 then says that its entries
+    /// are being [erased early](crate::upkeep::third_copies).
     pub first_step: u64,
     /// The node that does the work while it is up. Any other may too, which only wastes work.
     pub mover: NodeId,
+}
+
+impl Move {
+    pub(crate) fn erases_early(&self) -> bool {
+        self.stage == Stage::Copying && self.first_step == 0
+    }
+
+    /// Members' writes to the new set pass it, and so does whoever closes a key in the old one.
+    pub(crate) fn above_copies(&self) -> Watermark {
+        shard_move::above_copies(self.base)
+    }
 }
 
 impl ShardSet {
@@ -91,22 +103,25 @@ impl Bucket {
         self.overlay().is_some_and(|moving| !self.has_frozen(&self.place(&moving.other, &key.name)))
     }
 
-    /// Two records of a bucket send requests to the same places if they agree in this.
-    pub(crate) fn route(&self) -> (BucketId, bool) {
-        (self.shards.prefix, self.overlay().is_some())
+    /// Two records of a bucket send requests to the same places if they agree in this, and no old entry that a
+    /// request under the first may need has been erased under the second.
+    pub(crate) fn route(&self) -> (BucketId, Option<u64>) {
+        (self.shards.prefix, self.overlay().map(|moving| if moving.erases_early() { self.state.step() } else { 0 }))
     }
 
     /// The stamp that its writes must pass.
     pub(crate) fn least_stamp(&self) -> Watermark {
-        let above_copies = self.overlay().map(|moving| shard_move::above_copies(moving.base));
+        let above_copies = self.overlay().map(Move::above_copies);
         let above_plain_writes = self.fence.map(|fence| fence.floor).filter(|_| rule("versions_pass_all_plain_writes"));
         above_copies.max(above_plain_writes).unwrap_or_default()
     }
 
     /// The seal that one of its sets gets in the step with this number.
     pub(crate) fn seal(&self, set: &ShardSet, access: Access, step: u64) -> u64 {
-        let is_fenced = self.fence.is_some_and(|fence| fence.set == set.prefix)
-            || (self.has_tried_afresh() && set.prefix == self.id);
+        // A fence that is raised amid a move names the new set, and covers the old one too.
+        let is_fenced =
+            self.fence.is_some_and(|it| it.set == set.prefix || self.new_set().is_some_and(|new| it.set == new.prefix))
+                || (self.has_tried_afresh() && set.prefix == self.id);
         access.seal(step) | if is_fenced { shard_move::SWAPS_ONLY } else { 0 }
     }
 

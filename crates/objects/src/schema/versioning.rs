@@ -85,6 +85,11 @@ impl Bucket {
         self.settings.versioning
     }
 
+    /// The floor of its present shards' fence, if that has been found.
+    pub(crate) fn known_floor(&self) -> Option<Watermark> {
+        self.fence.filter(|it| it.set == self.shards.prefix && it.floor != Watermark::default()).map(|it| it.floor)
+    }
+
     /// The prefix of the set that a [fresh start](crate::buckets::fresh_start) gives it.
     pub(crate) fn fresh_prefix(&self) -> BucketId {
         BucketId(self.id.0.map(|byte| !byte))

@@ -13,7 +13,6 @@ use std::{collections::BTreeSet, iter::repeat, sync::Arc, time::Duration};
 use cobble_cluster::Error::Fenced;
 use cobble_cluster::Times;
 use cobble_model::{BucketId, Kind, PartitionId, mutation::rule, skipped_time::Proven};
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, oneshot},
@@ -281,12 +280,5 @@ impl Objects {
             }
         }
         Ok(ids)
-    }
-
-    /// Removes whatever is left in a deleted bucket: unfinished uploads, and writes that came too late.
-    pub(crate) async fn clear_deleted(&self, bucket: &Bucket) -> Result<()> {
-        let lifting = try_join_all(bucket.new_set().map(|set| self.lift_holds(set)));
-        let erasing = try_join_all(bucket.sets().map(|set| self.erase_set(set)));
-        futures::try_join!(self.release_holdings(bucket), lifting, erasing).map(drop)
     }
 }

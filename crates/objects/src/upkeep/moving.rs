@@ -17,7 +17,7 @@ use cobble_model::{
 };
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, sleep_until};
 
 use crate::{
     Bucket, Error, Objects, Result,
@@ -111,6 +111,20 @@ impl Objects {
     /// As far as this node has heard.
     pub fn moving_buckets(&self) -> Vec<Bucket> {
         self.watched::<Bucket>().filter(|bucket| bucket.moving.is_some()).collect()
+    }
+
+    /// What the present stage of the bucket's move has to wait for, as far as this node can tell.
+    pub async fn obstacle_of_move(&self, bucket: &Bucket) -> Option<&'static str> {
+        let moving = bucket.moving.as_ref()?;
+        let needed = match moving.stage {
+            Stage::Preparing | Stage::Copying => bucket.shards(),
+            Stage::Draining | Stage::Freezing => &moving.other.partitions,
+            Stage::Clearing => return None,
+        };
+        if !self.is_whole(needed) {
+            return Some("a replica that is away or being replaced");
+        }
+        (moving.stage == Stage::Copying && self.cluster.has_full_replica(needed).await).then_some("room on a full node")
     }
 
     /// Takes up the moves that are this node's, and those of dead nodes for which it is the housekeeper.
@@ -208,6 +222,13 @@ impl Objects {
                 }
                 if matches!(copied, Err(Error::Cluster(DiskFull))) && rule("stalled_move_erases_what_is_deleted") {
                     self.erase_deleted(bucket, moving).await?;
+                }
+                if matches!(copied, Err(Error::Cluster(DiskFull))) {
+                    self.resolve_attempts_in(bucket).await?;
+                    sleep_until(swaps_end.deadline()).await;
+                    if self.erase_copied(bucket, moving).await? {
+                        return Ok(());
+                    }
                 }
                 copied?;
                 self.resolve_attempts_in(bucket).await?;

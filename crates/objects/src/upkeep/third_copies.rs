@@ -2,12 +2,15 @@
 //!
 //! Invariant: the old set is given up only then. A copy on two replicas is as safe as a recent write, but its object may be
 //! years old, and an accepted loss must not take it.
+//!
+//! A replica may have no room for all copies beside the old entries. Those that have their three are then **erased early**.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{Error::DiskFull, Rank};
-use cobble_model::{Key, Kind, mutation::rule};
+use cobble_model::{Format, Key, Kind, mutation::rule};
+use futures::{FutureExt, future::try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -20,6 +23,8 @@ use crate::{
 /// Lets a copy that two replicas have acknowledged reach the third.
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(20);
+/// About so many names are kept in memory. Their entries take up to 256 MiB.
+const ERASURES_IN_ROUND: usize = 16_384;
 
 impl Objects {
     /// Returns once all three replicas of the new set hold a copy, or a later write, of each live entry of the old set.
@@ -79,6 +84,67 @@ impl Objects {
             Err(Error::ReplicaAway) => job.2.lock().iter().min().cloned().map(Some).ok_or(Error::ReplicaAway),
             checked => checked.map(|()| None),
         }
+    }
+
+    /// Erases some of the old entries that have three copies, and says whether there were any.
+    pub(super) async fn erase_copied(&self, bucket: &Bucket, moving: &Move) -> Result<bool> {
+        let may_erase = self.cluster.has_format(Format::RELEASE_0_5) && rule("stalled_move_erases_what_is_copied");
+        if !may_erase || !self.is_whole(&Vec::from_iter(bucket.all_shards())) {
+            return Ok(false);
+        }
+        let keys = self.some_with_three_copies(bucket, moving).await?;
+        if keys.is_empty() || !self.announce_erasure(bucket, moving).await? {
+            return Ok(false);
+        }
+        let erase = |objects: Arc<Self>, keys: Arc<[Key]>| async move {
+            Ok(try_join_all(keys.iter().map(|key| objects.cluster.erase(key))).await.map(drop)?)
+        };
+        self.work_off(|feed| async move { feed.give(keys, |key| key.name.len() as u64).map(|_| Ok(())).await }, erase)
+            .await?;
+        Ok(true)
+    }
+
+    async fn some_with_three_copies(&self, bucket: &Bucket, moving: &Move) -> Result<Vec<Key>> {
+        let job = Arc::new((bucket.clone(), Mutex::new(Vec::new())));
+        let shared = job.clone();
+        let check = move |objects: Arc<Self>, key: Key| {
+            let job = shared.clone();
+            async move {
+                let (bucket, found) = &*job;
+                if objects.require_three_copies(&bucket.current_place(&key)).await.is_ok() {
+                    found.lock().push(key);
+                }
+                Ok(())
+            }
+        };
+        for kind in KINDS {
+            self.for_each_row(
+                self.scan_set(&moving.other, kind),
+                |_| job.1.lock().len() < ERASURES_IN_ROUND,
+                check.clone(),
+            )
+            .await?;
+        }
+        Ok(std::mem::take(&mut *job.1.lock()))
+    }
+
+    /// A reader may have missed a copy, and be about to find the old set empty. This takes a step, whose seal makes it read again.
+    /// Says whether all replicas have that.
+    async fn announce_erasure(&self, bucket: &Bucket, moving: &Move) -> Result<bool> {
+        let marked = Some(Move { first_step: 0, ..moving.clone() });
+        let mark = |held: &mut Bucket| {
+            if held.moving == bucket.moving || held.moving == marked {
+                held.state.force_step();
+                held.moving.clone_from(&marked);
+            }
+        };
+        let (record, old) = (self.change_bucket(bucket, mark).await?, &moving.other);
+        if record.moving != marked || !record.exists() {
+            return Ok(false);
+        }
+        let seal = record.seal(old, moving.stage.access(), record.state.step());
+        let seals = old.partitions.iter().map(|&shard| self.cluster.seal_all(shard, old.prefix, seal, MOVERS_LIMIT));
+        Ok(!try_join_all(seals).await?.contains(&false))
     }
 
     /// [`Error::ReplicaAway`] passes by waiting. If two replicas hold nothing, an accepted loss has taken the copy.

@@ -213,13 +213,14 @@ impl Objects {
             };
             return super::draft::following_moves(upload, vec![upload.put(bytes).await?], commit).await;
         }
-        let made = Mutex::new(Content::default());
-        let remember = |block| {
-            *made.lock() = content(block);
-            made.lock().clone()
+        let (made, key) = (Mutex::new(None), &upload.key().clone());
+        let remember = |block| made.lock().insert(content(block)).clone();
+        let outcome = self.heeding_the_record(bucket, key, upload.put_and_commit(bytes.clone(), remember)).await;
+        let content = match (made.into_inner(), &outcome) {
+            // The last look may come before the block.
+            (None, Err(Moved | Fenced)) => Some(content(Box::pin(upload.put(bytes)).await?)),
+            (made, _) => made,
         };
-        let outcome = upload.put_and_commit(bytes, remember).await;
-        let (key, content) = (upload.key(), Some(made.into_inner()));
         let written = match outcome {
             Err(MovedMeanwhile(stamp)) => {
                 self.finish_in_old_set(bucket, key, Entry { stamp, content: content.clone() }, Some(&upload)).await

@@ -148,8 +148,8 @@ impl Table {
         self.cover(key.partition, entry.stamp).await?;
         if !requester::passes_at_once() && !requester::passes_a_probe().await? {
             // The first trip may be from before whatever has held the request up.
-            let Heard { held, announced, .. } = Box::pin(self.ask(key)).await?;
-            requester::last_look_before_plain_write(self.unchanged_for(held, announced.max(heard.announced))).await?;
+            let Heard { held, announced, .. } = Box::pin(self.ask(key)).await?.cleared_above(key, heard.announced)?;
+            requester::last_look_before_plain_write(self.unchanged_for(held, announced)).await?;
         }
         let written = self.store(key, entry.clone()).await?;
         // Remembering a busy key spares the next write a fast write that would be refused, and the next read the

@@ -222,6 +222,8 @@ async fn store(
     At(partition_epoch, store): At<Store>,
 ) -> Result<Voted<Stored>, Refusal> {
     let Store { name, entry, source } = store;
+    // A member's plain write has a rank only if it deletes.
+    let is_copy_of_a_move = matches!(source, Source::Ranked(_)) && entry.content.is_some();
     let (key, (source, rank)) = (partition_epoch.key(name), source.split());
     match source {
         Source::Eraser => table.admit_erasure(&key, &entry).await?,
@@ -250,7 +252,7 @@ async fn store(
         match source {
             // An acknowledgement would count on a greater entry that the copy of the shard may not have.
             Source::Writer if is_frozen(txn, &key) => return Err(Refusal::BelowWatermark),
-            Source::Writer if refuses_plain_writes(seal_of(txn, &key), key.kind()) => {
+            Source::Writer if refuses_plain_writes(seal_of(txn, &key), key.kind()) && !is_copy_of_a_move => {
                 return Err(Refusal::Late);
             }
             Source::Eraser if entry.content.is_none() && !is_closed(txn, &key, entry.stamp) => txn.merge(&key, &entry),

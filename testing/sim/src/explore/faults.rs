@@ -156,10 +156,6 @@ impl<'a> Weather<'a> {
         !self.is_storm && !was_troubled && self.absent.get() != Some(node)
     }
 
-    pub fn has_had_wrong_clocks(&self) -> bool {
-        [Fault::ClockJump, Fault::AllClocksJump].iter().any(|it| self.counts.borrow().contains_key(&format!("{it:?}")))
-    }
-
     pub fn is_over(&self) -> bool {
         self.is_over.get()
     }

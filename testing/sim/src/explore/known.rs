@@ -5,12 +5,10 @@
 
 use std::time::Duration;
 
-use cobble_model::{Key, Stamp, Watermark, swap::Promised};
 use cobble_objects::Error;
-use cobble_table::replica::{rows::Head, swap::promised};
 
 use super::load::PROMPT;
-use crate::{Failure, World, trail::Branches};
+use crate::{Failure, trail::Branches};
 
 const IS_LATE: &str = "late_write_is_finished";
 pub(super) const LOSES_A_BALLOT: &str = "swap_loses_a_ballot";
@@ -37,8 +35,6 @@ pub enum KnownFailure {
     ReadWaitsAmongSwaps,
     /// A conditional write or a change of tags can be decided only once the old shards of a move are final.
     ChangeWaitsForAFreeze,
-    /// Wrong clocks have put a promise far ahead. The key is late under it, so no claim on it can be ruled out.
-    ReferenceStaysUnderAFarPromise,
 }
 
 /// The only requests that can meet a known failure.
@@ -104,39 +100,6 @@ impl Miss {
                 (met_in_time(MEETS_A_FREEZE) && has_only_waited).then_some(KnownFailure::ChangeWaitsForAFreeze)
             }
         }
-    }
-}
-
-/// Whether [`KnownFailure::ReferenceStaysUnderAFarPromise`] keeps the claims on this object. One replica is enough for that.
-pub(super) async fn is_under_a_far_promise(world: &World, object: &Key, clocks_were_wrong: bool) -> bool {
-    let Some(promise) = object.swap_promise() else { return false };
-    for node in world.layout().placements[usize::from(object.partition.0)].replicas {
-        let row = world.held_at(node, &promise).await;
-        let row = row.map(|it| Head { stamp: it.stamp, head: it.content.map(|it| it.head), past: <_>::default() });
-        let key = ClaimedKey {
-            held: world.held_at(node, object).await.map(|entry| entry.stamp),
-            promised: promised(row.as_ref(), node, Watermark::at(0)),
-            now: world.cluster(node).stamp_time().micros(),
-        };
-        if key.is_under_a_far_promise(clocks_were_wrong) {
-            return true;
-        }
-    }
-    false
-}
-
-/// What one replica knows of the key that a needless reference claims.
-#[derive(Clone, Copy)]
-struct ClaimedKey {
-    held: Option<Stamp>,
-    promised: Promised,
-    /// By the replica's clock, in microseconds.
-    now: u64,
-}
-
-impl ClaimedKey {
-    fn is_under_a_far_promise(self, clocks_were_wrong: bool) -> bool {
-        clocks_were_wrong && self.promised.time > self.now && self.promised.is_late(self.held)
     }
 }
 
@@ -236,20 +199,5 @@ mod tests {
     fn a_changes_wait_is_known_only_if_it_met_a_freeze_and_was_not_refused() {
         let ends = [SUCCEEDED, STRUCK].map(|end| (end, &[MEETS_A_FREEZE][..]));
         only_this_counts_as(ChangeWaitsForAFreeze, ChangeWithoutARival, 6, &ends);
-    }
-
-    #[test]
-    fn a_reference_is_known_to_stay_only_while_its_key_is_late_under_a_promise_from_wrong_clocks() {
-        let at = |time| Some(Stamp { time, writer: Stamp::writer(1) });
-        let key = ClaimedKey { held: at(10), promised: Promised { time: 100, in_time: None }, now: 50 };
-        assert!(key.is_under_a_far_promise(true) && !key.is_under_a_far_promise(false));
-        for other in [
-            ClaimedKey { now: 100, ..key },
-            ClaimedKey { held: at(101), ..key },
-            ClaimedKey { promised: Promised::default(), ..key },
-            ClaimedKey { promised: Promised { time: 100, in_time: Some(key.held) }, ..key },
-        ] {
-            assert!(!other.is_under_a_far_promise(true));
-        }
     }
 }

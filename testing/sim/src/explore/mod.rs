@@ -195,9 +195,9 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
         absences::takes_further_changes(world).await;
         world.recover_while(mix.moves_buckets).await;
     }
-    let is_excused =
-        async |object: &_| known::is_under_a_far_promise(world, object, weather.has_had_wrong_clocks()).await;
-    let left = if mix.moves_buckets { world.moves_leave_nothing_but(is_excused).await } else { Vec::new() };
+    if mix.moves_buckets {
+        world.moves_leave_nothing_behind().await;
+    }
     if mix.moves_buckets || mix.has_versions || mix.has_locks {
         // Whatever blocks have lost their references are gone after this.
         sleep(world.setup().tuning.collection_delay * 3).await;
@@ -216,9 +216,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     OptionFuture::from(expirers.as_ref().map(|expirers| expirers.read_everything(world))).await;
     let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;
     let others = ambush.map(|name| (name, 1)).into_iter().chain([("LayoutChange".into(), changes.made())]);
-    let mut report = load.report();
-    let stays = |reference| (KnownFailure::ReferenceStaysUnderAFarPromise, format!("left behind: {reference:?}"));
-    report.known_failures.extend(left.into_iter().map(stays));
+    let report = load.report();
     Report {
         runs: 1,
         simulated: world.elapsed(),

@@ -289,3 +289,29 @@ fn a_domain_is_removed_through_a_node_that_has_not_heard_of_it() {
         assert!(w.objects(a).bucket_at(host).await.is_none());
     });
 }
+
+#[test]
+fn a_name_is_used_again_although_the_cleared_shards_of_its_last_bucket_do_not_answer() {
+    needs_rule("cleared_bucket_holds_up_no_other", || {
+        Setup { sites: 9, partitions: 32, ..Setup::default() }.run(async |w| {
+            let old = w.create_bucket(w.nodes()[0], "photos").await.unwrap();
+            w.delete_bucket(w.nodes()[0], &old).await.unwrap();
+            for &shard in old.shards() {
+                let away = &w.layout().placement(shard).unwrap().replicas[..2].to_vec();
+                let node = w.nodes_except(away)[0];
+                w.isolate(away);
+                w.wait(30).await;
+                let new_name = w.create_bucket(node, &format!("other{}", shard.0)).await;
+                let has_its_record = w.as_member(node, |it| async move {
+                    Ok(matches!(it.current_bucket("photos").await, Err(Error::NoSuchBucket)))
+                });
+                if new_name.is_ok() && has_its_record.await.unwrap_or(false) {
+                    return assert_ne!(w.create_bucket(node, "photos").await.unwrap().id, old.id);
+                }
+                w.heal().await;
+                w.wait(30).await;
+            }
+            panic!("every shard shares two nodes with the bucket's record or its owner's");
+        })
+    });
+}

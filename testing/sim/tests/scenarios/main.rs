@@ -12,6 +12,7 @@ mod calendar;
 mod catch_up;
 mod clock_steps;
 mod clocks;
+mod closed_keys;
 mod copies;
 mod crowded_keys;
 mod damage;

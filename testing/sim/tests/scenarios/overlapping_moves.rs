@@ -3,13 +3,19 @@
 use std::time::Duration;
 
 use cobble_model::BLOCK_SIZE;
+use cobble_sim::{Shows, known_issue};
 use futures::future::join_all;
 use tokio::time::sleep;
 
 use crate::staging::{SEVERAL_COLLECTIONS, collecting};
 
+/// Known issue 730.
 #[test]
-fn moves_that_overlap_keep_a_dead_reference_until_they_pause() {
+fn room_is_freed_while_moves_overlap() {
+    known_issue(Shows::Always, "it was freed only once the moves had paused", overlapping_moves);
+}
+
+fn overlapping_moves() {
     collecting().run(async |w| {
         let node = w.replicas("")[0];
         let keep_moving = async |number: u64| {
@@ -28,7 +34,8 @@ fn moves_that_overlap_keep_a_dead_reference_until_they_pause() {
             w.objects(node).delete(&bucket, "k").await.unwrap();
         };
         futures::join!(join_all((0..3).map(keep_moving)), put_and_delete);
-        assert!(!w.disk(node).image().blocks.is_empty());
+        let was_freed = w.disk(node).image().blocks.is_empty();
         w.until("the blocks are freed", async || w.disk(node).image().blocks.is_empty()).await;
+        assert!(was_freed, "it was freed only once the moves had paused");
     });
 }

@@ -2,10 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_cluster::Error::MovedMeanwhile;
 use cobble_model::{mutation, shard_move::Stage};
-use cobble_objects::{Bucket, Error::Cluster};
-use cobble_sim::{Calls, Failure, Setup, Shows, fake::Trap, known_issue, known_issue_among, needs_rule};
+use cobble_objects::Bucket;
+use cobble_sim::{Calls, Failure, Setup, Shows, fake::Trap, known_issue, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -20,11 +19,11 @@ fn moving(setup: Setup, scenario: impl AsyncFnOnce(&Scene)) {
 }
 
 /// The first replica moves the bucket.
-fn record(s: &Scene) -> Arc<Bucket> {
+pub fn record(s: &Scene) -> Arc<Bucket> {
     s.w.known_record(s.replicas[0], &s.bucket)
 }
 
-async fn reach(s: &Scene<'_>, stage: Stage) -> Arc<Bucket> {
+pub async fn reach(s: &Scene<'_>, stage: Stage) -> Arc<Bucket> {
     if record(s).moving_to().is_none() {
         s.w.move_bucket(s.replicas[0], &s.bucket, 1).await.unwrap();
     }
@@ -43,16 +42,9 @@ async fn draining(s: &Scene<'_>) -> (Arc<Bucket>, Trap) {
     (new, stalled)
 }
 
-/// A known issue: a swap whose bucket moves between its attempts may get 503, although every node is well.
-const LOST_IN_A_MOVE: &str = "a swap could not tell its fate after a move";
-
-/// Every swap must have had an answer. Any other failure comes before [`LOST_IN_A_MOVE`].
+/// Every swap must have had an answer.
 fn answers<T>(outcomes: Vec<Result<T, Failure>>) -> Vec<T> {
-    let is_lost = |outcome: &_| matches!(outcome, Err(Failure::Objects(Cluster(MovedMeanwhile(_)))));
-    let (lost, others): (Vec<_>, Vec<_>) = outcomes.into_iter().partition(is_lost);
-    let answers = others.into_iter().map(Result::unwrap).collect();
-    assert!(lost.is_empty(), "{LOST_IN_A_MOVE}");
-    answers
+    outcomes.into_iter().map(Result::unwrap).collect()
 }
 
 #[test]
@@ -85,7 +77,7 @@ fn a_gateway_that_has_not_heard_of_the_move_finds_the_object_in_the_new_shards()
 #[test]
 fn of_racing_creators_exactly_one_wins_in_every_stage_with_any_record_and_a_site_cut_off() {
     let cases = (0..16).zip([Stage::Preparing, Stage::Draining, Stage::Freezing, Stage::Copying].into_iter().cycle());
-    known_issue_among(Shows::Rarely, LOST_IN_A_MOVE, cases, |(seed, stage)| {
+    cases.for_each(|(seed, stage)| {
         moving(Setup { seed, ..collecting() }, async |s| {
             let (new, away) = (reach(s, stage).await, &s.replicas[2..2 + seed as usize / 8]);
             s.w.isolate(away);
@@ -152,24 +144,59 @@ fn a_swap_that_stalled_until_the_old_shards_were_cleared_starts_again_in_the_new
 fn a_bucket_moves_under_fifty_creations_a_second() {
     for rule in ["freezing_waits_for_repair", "swap_in_a_move_reaches_every_replica"] {
         needs_rule(rule, || {
-            known_issue(Shows::Rarely, LOST_IN_A_MOVE, || {
-                scene(Setup::default(), async |s| {
-                    reach(s, Stage::Preparing).await;
-                    let mut creations = Vec::new();
-                    while record(s).moving_to().is_some_and(|(stage, _)| stage < Stage::Copying) {
-                        assert!(creations.len() < 50 * 45, "the move is held up");
-                        let node = s.w.dice().pick(&s.w.nodes());
-                        creations.push(s.w.swap(
-                            node,
-                            &s.w.known_record(node, &s.bucket),
-                            &creations.len().to_string(),
-                            None,
-                        ));
-                        sleep(Duration::from_millis(20)).await;
-                    }
-                    assert!(answers(join_all(creations).await).iter().all(Option::is_some));
-                });
-            })
+            scene(Setup::default(), async |s| {
+                reach(s, Stage::Preparing).await;
+                let mut creations = Vec::new();
+                while record(s).moving_to().is_some_and(|(stage, _)| stage < Stage::Copying) {
+                    assert!(creations.len() < 50 * 45, "the move is held up");
+                    let node = s.w.dice().pick(&s.w.nodes());
+                    creations.push(s.w.swap(
+                        node,
+                        &s.w.known_record(node, &s.bucket),
+                        &creations.len().to_string(),
+                        None,
+                    ));
+                    sleep(Duration::from_millis(20)).await;
+                }
+                assert!(answers(join_all(creations).await).iter().all(Option::is_some));
+            });
         });
     }
+}
+
+/// Known issue 60.
+#[test]
+fn a_swap_is_answered_although_its_gateway_stood_still_after_an_attempt_until_the_move_had_ended() {
+    known_issue(Shows::Always, "MovedMeanwhile", || {
+        moving(Setup::default(), async |s| {
+            let (x, from) = (s.gateways[0], s.put(s.gateways[0]).await.ok());
+            let (new, stalled_move) = draining(s).await;
+            let (stalled, swap) = (s.hold("AcceptSwap", x, &[]), s.w.swap(x, &new, "k", from));
+            stalled.catches(3).await;
+            s.w.pause(x);
+            drop(stalled_move);
+            s.w.until("the bucket has moved", async || record(s).moving_to().is_none()).await;
+            stalled.release();
+            s.w.resume(x);
+            swap.await.unwrap().unwrap();
+        })
+    });
+}
+
+/// Known issue 60.
+#[test]
+fn a_swap_does_not_wait_for_a_freeze_that_a_silent_replica_holds_up() {
+    known_issue(Shows::Always, "it waited for the freeze", || {
+        scene(Setup::default(), async |s| {
+            let freezing = reach(s, Stage::Freezing).await;
+            let silent = s.w.net().hold(Calls::named("Count").to(s.replicas[2]));
+            silent.catches(1).await;
+            s.w.swap(s.gateways[0], &freezing, "k", None).await.unwrap().unwrap();
+            assert_eq!(
+                s.w.known_record(s.gateways[0], &s.bucket).moving_to(),
+                freezing.moving_to(),
+                "it waited for the freeze"
+            );
+        })
+    });
 }

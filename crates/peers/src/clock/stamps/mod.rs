@@ -239,6 +239,11 @@ impl StampClock {
         state.reading().map(|reading| reading.time)
     }
 
+    /// This long after a stamp was covered, every node with a lease has passed it.
+    pub fn term(&self) -> Duration {
+        self.0.read().term
+    }
+
     /// How far it has jumped within the last term. Other gateways may still be that far behind.
     pub fn recent_jump(&self) -> Duration {
         let state = self.0.read();

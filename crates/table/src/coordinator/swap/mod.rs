@@ -91,12 +91,20 @@ enum Purpose {
     Explain,
     /// To settle a key unless its stamp has passed [`Swap::least`] already.
     Restamp(Rank),
+    /// To settle a key in any case, on replicas that know of its bucket's move.
+    Close(Rank),
 }
 
 /// How far one request has come. It outlives a call that has failed because the bucket is moving.
 #[derive(Default)]
 pub struct Progress {
     pub shard: ShardIs,
+    /// No entry up to this time has [closed](Table::close_key) the key.
+    pub open_until: Watermark,
+    /// Set with [`Error::Moved`] if a later one may have. Whoever closes the key from now on passes this time.
+    pub may_be_closed: Option<Watermark>,
+    /// While it is set the request makes no new attempt, as if its test had failed.
+    pub is_leaving: bool,
     purpose: Purpose,
     /// The stamps under which the content may be out already.
     attempts: Vec<Stamp>,
@@ -196,6 +204,13 @@ impl Table {
     /// Stores whatever the key holds, or its absence, under a stamp that passes `least`.
     pub async fn restamp(self: &Arc<Self>, key: &Key, least: Watermark, rank: Rank) -> Result<()> {
         let mut progress = Progress { purpose: Purpose::Restamp(rank), ..Progress::default() };
+        self.swap(key, &Swap { least, ..Swap::idle() }, &mut progress).await.map(drop)
+    }
+
+    /// **Closes** a key in a shard that its bucket is leaving: settles it under a stamp that passes `least`. Every other swap
+    /// has then taken effect, or never will, or is told by [`Progress::may_be_closed`] before its next attempt.
+    pub async fn close_key(self: &Arc<Self>, key: &Key, least: Watermark, rank: Rank) -> Result<()> {
+        let mut progress = Progress { shard: ShardIs::Owner, purpose: Purpose::Close(rank), ..Progress::default() };
         self.swap(key, &Swap { least, ..Swap::idle() }, &mut progress).await.map(drop)
     }
 

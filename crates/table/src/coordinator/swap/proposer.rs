@@ -82,7 +82,7 @@ impl<'a, C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> P
     ) -> Self {
         let wants_body = swap.remake.is_some() || progress.purpose == Purpose::Read;
         let ticket = progress.ticket.get_or_insert_with(|| match progress.purpose {
-            Purpose::Change | Purpose::Explain | Purpose::Restamp(_) => table.ticket_for(key),
+            Purpose::Change | Purpose::Explain | Purpose::Restamp(_) | Purpose::Close(_) => table.ticket_for(key),
             Purpose::Finish => table.new_ticket(Precedence::Urgent),
             Purpose::Read => table.new_ticket(Precedence::Reader),
         });
@@ -150,7 +150,7 @@ impl<C> Proposer<'_, C> {
     /// How much of a full replica's reserve its promise may take.
     fn rank(&self) -> Rank {
         match self.progress.purpose {
-            Purpose::Restamp(rank) => rank,
+            Purpose::Restamp(rank) | Purpose::Close(rank) => rank,
             Purpose::Read => Rank::Read,
             _ if !rule("deletion_insists") => Rank::New,
             _ if self.swap.frees_room => Rank::Deletion,
@@ -301,14 +301,16 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         }
         let outcome = self.outcome(&base);
         self.progress.has_met_fence |= !self.swap.passes_fence && refuses_plain_writes(base.seal, key.kind());
-        let outcome = outcome.or(self.progress.has_met_fence.then_some(Swapped::Refused));
+        let outcome = outcome.or((self.progress.has_met_fence || self.progress.is_leaving).then_some(Swapped::Refused));
         let is_sure = match self.progress.purpose == Purpose::Explain {
             true => base.sure_lineage == base.lineage,
             false => self.fate(&base.sure_lineage) == self.fate(&base.lineage) || !rule("bridged_lineage_is_accepted"),
         };
         let is_settled = is_final || (base.is_chosen && is_sure && base.lineage.has_passed(&self.progress.attempts));
-        let is_too_early = matches!(self.progress.purpose, Purpose::Restamp(_))
-            && base.stamp().is_none_or(|stamp| stamp <= self.swap.least);
+        let is_too_early = match self.progress.purpose {
+            Purpose::Restamp(_) => base.stamp().is_none_or(|stamp| stamp <= self.swap.least),
+            purpose => matches!(purpose, Purpose::Close(_)),
+        };
         match outcome {
             Some(outcome) if is_settled && !is_too_early && !(self.wants_body && base.lacks_body()) => {
                 let tries_again = self.tries_again(outcome);
@@ -324,6 +326,13 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
                 reached("swap_loses_a_ballot");
                 self.progress.is_outbid = true;
                 return Err(self.outbid(&votes));
+            }
+            None if turns_writes_away(base.seal)
+                && base.may_be_closed(self.progress.open_until)
+                && rule("swap_heeds_a_closed_key") =>
+            {
+                self.progress.may_be_closed = Some(Watermark::at(time));
+                return Err(Error::Moved.into());
             }
             _ => {}
         }
@@ -378,7 +387,11 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         if Access::of(base.seal) != Access::Open && rule("swap_in_a_move_reaches_every_replica") {
             self.spread(entry.stamp, &seals);
         }
+        let hides_the_move = || !seals.is_quorum_of(|vote| turns_writes_away(vote.answer));
         match accepted {
+            Ok(()) if matches!(self.progress.purpose, Purpose::Close(_)) && hides_the_move() => {
+                return Err(Stop::Outbid(ballot));
+            }
             Ok(()) => self.seal = seals.answers().copied().fold(base.seal, u64::max),
             // The next prepare shows why.
             Err(Error::Undecided | Error::Expired) => {

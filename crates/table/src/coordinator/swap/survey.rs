@@ -105,6 +105,13 @@ impl Survey {
         chosen.is_some_and(|it| it.has_passed(&[swap]) && it.fate(&[swap], FirstAttempt::Unexplored) == Fate::NotMade)
     }
 
+    /// Whether the base may be the entry that has [closed](crate::Table::close_key) its key, under a stamp above `floor`.
+    pub(super) fn may_be_closed(&self, floor: Watermark) -> bool {
+        let may_be_settled = self.unexplained.is_some() || self.sure_lineage.ends_settled();
+        let may_be_purged = self.resolved > floor && self.stamp().is_none_or(|stamp| stamp <= self.resolved);
+        may_be_purged || self.stamp().is_some_and(|stamp| stamp > floor && stamp.is_swapped() && may_be_settled)
+    }
+
     pub(super) fn stamp(&self) -> Option<Stamp> {
         self.version.map(|version| version.stamp)
     }

@@ -214,9 +214,10 @@ fn a_failed_plain_write_on_one_replica_replaces_no_version() {
 }
 
 #[test]
-fn versioning_begins_only_with_all_three_replicas_and_then_needs_two() {
+fn before_format_9_versioning_begins_only_with_all_three_replicas_and_then_needs_two() {
     needs_rule("fence_needs_all_three", || {
-        unversioned(calm(), async |s| {
+        let tuning = Tuning { newest_format: Format::RELEASE_0_4, ..Tuning::default() };
+        unversioned(Setup { tuning, ..calm() }, async |s| {
             s.begin_upload().await.unwrap();
             let (third, repair) = (s.w.replicas("")[2], s.w.stop_repair());
             s.stray_delete(third).await;

@@ -78,7 +78,7 @@ fn race(in_parts: bool) {
             });
             written.unwrap_or_else(|error| panic!("after {delay} ms: {error:?}"));
             assert_eq!(count.await.unwrap(), 1, "after {delay} ms");
-            outcomes.push(set.is_ok());
+            outcomes.push(set.unwrap().has_prefix(s.bucket.id));
         });
     }
     assert!(outcomes.contains(&true) && outcomes.contains(&false));

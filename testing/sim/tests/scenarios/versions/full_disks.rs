@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use cobble_cluster::Error::DiskFull;
 use cobble_model::shard_move::Stage;
-use cobble_sim::Calls;
+use cobble_sim::{Calls, Shows, known_issue};
 
 use super::*;
-use crate::staging::{missing_writes, write_in_bulk};
+use crate::staging::{missing_writes, needs_rule_without, write_in_bulk};
 
 impl Scene<'_> {
     /// Leaves every disk this much, which is half of its reserve.
@@ -82,7 +82,7 @@ fn changes_of_tags_on_full_disks_end_before_they_could_have_used_up_the_reserve(
 
 #[test]
 fn a_move_ends_although_its_copies_pass_the_capacity() {
-    needs_rule("move_passes_the_capacity", || {
+    needs_rule_without("stalled_move_erases_what_is_copied", "move_passes_the_capacity", || {
         unversioned(collecting(), async |s| {
             s.store_many("small", 40, 4000).await;
             s.w.wait(5).await;
@@ -98,6 +98,7 @@ fn a_move_ends_although_its_copies_pass_the_capacity() {
 
 #[test]
 fn deletions_make_room_for_a_move_that_has_filled_the_disks() {
+    let _as_before_format_9 = mutation::without("stalled_move_erases_what_is_copied");
     needs_rule("stalled_move_erases_what_is_deleted", || {
         unversioned(collecting(), async |s| {
             s.store_many("small", 200, 4000).await;
@@ -126,6 +127,7 @@ fn deletions_make_room_for_a_move_that_has_filled_the_disks() {
 
 #[test]
 fn full_disks_let_versions_be_deleted_while_a_move_is_stalled() {
+    let _as_before_format_9 = mutation::without("stalled_move_erases_what_is_copied");
     needs_rule("deletion_copies_without_room", || {
         scene(async |s| {
             // These come first, and take all that the move may have.
@@ -273,7 +275,7 @@ fn erasing_tiny_objects_stops_while_members_can_still_delete_theirs() {
 
 #[test]
 fn a_move_ends_although_the_replica_that_missed_its_copies_has_no_capacity_for_them() {
-    needs_rule("full_replica_is_sent_its_copies", || {
+    needs_rule_without("stalled_move_erases_what_is_copied", "full_replica_is_sent_its_copies", || {
         unversioned(collecting(), async |s| {
             let third = s.w.replicas("")[2];
             s.store_many("small", 40, 4000).await;
@@ -289,6 +291,54 @@ fn a_move_ends_although_the_replica_that_missed_its_copies_has_no_capacity_for_t
             s.w.wait(60).await;
             s.w.restart(third).await;
             s.w.buckets_have_moved().await;
+        })
+    });
+}
+
+#[test]
+fn a_move_ends_although_disks_hold_its_bucket_only_once() {
+    for small in 1..=3 {
+        needs_rule("stalled_move_erases_what_is_copied", || {
+            unversioned(collecting(), async |s| {
+                s.store_many("small", 200, 8000).await;
+                s.w.converge().await;
+                s.begin_move().await;
+                s.w.replicas("")[3 - small..].iter().for_each(|&node| s.w.disk(node).leave_only(1_300_000, 400_000));
+                s.until_stage_is(Stage::Copying).await;
+                let copying = s.w.known_record(s.near, &s.bucket);
+                let has_moved = async || {
+                    let (bucket, key) = (copying.clone(), format!("small{}", s.w.dice().within(0..=199)));
+                    assert!(
+                        s.w.as_member(s.near, |it| async move { it.get(&bucket, &key).await }).await.unwrap().is_some()
+                    );
+                    s.w.known_record(s.near, &s.bucket).moving_to().is_none()
+                };
+                s.w.until("the bucket has moved", has_moved).await;
+                s.w.converge().await;
+                assert_eq!(s.objects_counted().await, 200);
+            })
+        });
+    }
+}
+
+/// Known issue 675.
+#[test]
+fn a_move_ends_although_another_program_has_filled_one_replicas_disk() {
+    known_issue(Shows::Always, "it still waits", || {
+        unversioned(collecting(), async |s| {
+            s.store_many("small", 100, 8000).await;
+            s.begin_move().await;
+            s.until_stage_is(Stage::Freezing).await;
+            let no_copies_yet = s.w.net().hold(Calls::named("Read").from(s.far));
+            s.until_stage_is(Stage::Copying).await;
+            s.w.disk(s.w.replicas("")[2]).leave_only(20_000, 2_000_000);
+            no_copies_yet.release();
+            s.w.wait(200).await;
+            let record = s.w.known_record(s.near, &s.bucket);
+            if record.moving_to().is_some() {
+                assert_eq!(s.w.objects(s.near).obstacle_of_move(&record).await, Some("room on a full node"));
+                panic!("it still waits");
+            }
         })
     });
 }

@@ -2,6 +2,7 @@
 
 mod accepted_losses;
 mod aftermath;
+mod by_quorum;
 mod enabling;
 mod fresh_start;
 mod full_disks;
