@@ -24,6 +24,9 @@ A bucket whose clearing has not ended still needs its shards, or its uploads wou
 **The fix** (`objects/src/upkeep/third_copies.rs`). A move that has run out of room erases the old entries that have their three copies, and goes on. A reader may have missed such a copy, and be about to find the old set empty.
 So the mover first takes a step in the record and seals all three old replicas with it, and that reader starts again. Swaps take the set for cleared from then on. `status` and `bucket show` say whether a move waits for room or for a replica.
 
+**Bug 731** showed in that fix's scenario, with three small disks and `COBBLE_SEED_SHIFT=5000`. A read met a copy that only one replica had taken, found no room to write it back, and got 507.
+It now asks for the highest stamp, and if that is the copy's, answers from the old set. Listings were not examined.
+
 | Rejected, on paper | Why |
 |---|---|
 | Do not wait for a full replica | That is bug 651 again |
@@ -33,5 +36,6 @@ So the mover first takes a step in the record and seals all three old replicas w
 **The cost.** None while there is room. Each round checks the old entries again, and takes at least 8 s. It needs format 9.
 
 **What stays** as known issue 675: a node that is full, and holds nothing of the old shards that could be erased, still holds the move up.
+If the copies fill all three disks, it stalled in one draw of eleven (`COBBLE_SEED_SHIFT=5000`). That was not traced.
 
-**Tests.** The last two scenarios of `versions/full_disks.rs`, of which one is marked, and `test_moves_that_fill_a_replica.py`. The model `third_copies.rs` has the wait of bug 651 and the reader's race. No scenario stages that race.
+**Tests.** The last three scenarios of `versions/full_disks.rs`, of which two are marked, and `test_moves_that_fill_a_replica.py`. The model `third_copies.rs` has the wait of bug 651 and the reader's race. No scenario stages that race.

@@ -174,6 +174,11 @@ impl Cluster {
         Ok(self.table.ask(key).await?.announced)
     }
 
+    /// The highest stamp that a quorum holds for the key, and its seal. Unlike a read, it stores nothing.
+    pub async fn highest_stamp(&self, key: &Key) -> Result<(Option<Stamp>, u64)> {
+        self.table.ask(key).await.map(|heard| (heard.held, heard.seal))
+    }
+
     /// How long a new stamp can be expected to stay above the closed watermarks.
     pub fn stamp_lifetime(&self) -> Duration {
         self.settings.tuning.collection_delay / 2

@@ -17,7 +17,7 @@ pub(crate) mod swap;
 use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 
 use cobble_cluster::{
-    Error::{Fenced, Late, Moved, MovedMeanwhile},
+    Error::{DiskFull, Fenced, Late, Moved, MovedMeanwhile},
     Found, Upload, Written, outlasting_its_stamps,
 };
 use cobble_model::{
@@ -165,10 +165,22 @@ impl Objects {
         self.end_freezing(bucket, &old).await
     }
 
+    /// A copy that full replicas cannot take counts as absent, since the old set shows the same.
+    async fn read_new_set(&self, moving: &Move, key: &Key) -> cobble_cluster::Result<Found> {
+        match self.cluster.read(key).await {
+            Err(DiskFull) => {
+                let (held, seal) = Box::pin(self.cluster.highest_stamp(key)).await?;
+                let is_a_copy = held == Some(shard_move::copy_stamp(moving.base, key));
+                is_a_copy.then(|| Found { seal, ..Found::default() }).ok_or(DiskFull)
+            }
+            found => found,
+        }
+    }
+
     async fn read_both(&self, bucket: &Bucket, moving: &Move, key: Key) -> Result<(Key, Option<Entry>, Signs)> {
         let old_key = bucket.place(&moving.other, &key.name);
         let read = async {
-            let new = self.cluster.read(&key);
+            let new = self.read_new_set(moving, &key);
             let old = match bucket.has_frozen(&old_key) {
                 true => self.cluster.read_final(&old_key).left_future(),
                 false => self.cluster.read(&old_key).right_future(),
