@@ -9,4 +9,6 @@ Models found these on real nodes.
 | 754 | On a node of 2 GB, newcomers to a website broke off 10 of 39 downloads that were being read briskly | The share that a stranger may keep shrank with the memory, to under two transfers | It is always six. Idle requests, for which it shrank, give way since [665](bug-662-663-664-links.md) | `a_small_node_spares_the_browsers_that_are_reading`, `test_busy_websites.py` |
 | 756 | The page signed a member out amid publishing or deleting, and did not say so | The notice of an unfinished step went with the view | The notice of the end says it | The last of `test_page_sessions.py` |
 
+The first fix of 757 also ended a token that an emptied node had made before it learned of its age. A scenario showed that, and tokens of the present run are now kept in memory too.
+
 **Costs.** A node whose folder is only moved also loses its tokens. On a small node, a few strangers who read six downloads each briskly can keep the room for large downloads until those end.

@@ -13,5 +13,6 @@ These were noted in release 0.4 without a number.
 | J7 | While buckets move, the simulator does not wait for a referenced block that no node has, if no node holds its version. | No bug of its own. No object names such a block, and the run still demands that its reference is gone after the moves. The delay is 730 |
 | D53 | Room is not freed while a move lasts, while one of three sites is away, or for some blocks after `accept-loss`. | The move is 730. The wait for an absent replica is meant: an accepted loss would bring back its versions, which need their blocks. What stays after `accept-loss` was not examined |
 | D54 | After wrong clocks, a promise far ahead kept a block's reference, and the simulator excused that. | No longer a bug, by reading: promises come from the stamp clock, which never goes back. The excuse is deleted, so every random run now checks it |
+| D56 | A bucket that everybody uses stays behind its home's line. | Only slow. An operator can move it |
 
 **Does a move wait for the third copies of block references?** It does not, and by reading need not. A partition that has lost two replicas frees no block until every node has read its entries and claimed their blocks again. That was not staged.

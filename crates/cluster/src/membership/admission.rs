@@ -62,7 +62,7 @@ impl FromStr for Token {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Invitation {
     uses: u32,
     expires: Date,
@@ -77,6 +77,8 @@ pub(crate) struct Invited {
     at: Instant,
     lifetime: Duration,
     key: Bytes,
+    /// It outlasts its row, which a disk erases when it learns that it was old at this start.
+    invitation: Invitation,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -121,11 +123,11 @@ impl Cluster {
         // The calendar may be far ahead, and be taken back. So it judges only those whose age nothing else tells.
         let expires = self.times().by_the_clocks() + valid_for;
         let key = self.invitation_key(&secret);
-        self.admitting
-            .lock()
-            .await
-            .insert(secret, Invited { at: Instant::now(), lifetime: valid_for, key: key.clone() });
-        self.save_invitation(key, Invitation { uses, expires, admitted: BTreeSet::new() }).await?;
+        let invitation = Invitation { uses, expires, admitted: BTreeSet::new() };
+        let invited =
+            Invited { at: Instant::now(), lifetime: valid_for, key: key.clone(), invitation: invitation.clone() };
+        self.admitting.lock().await.insert(secret, invited);
+        self.save_invitation(key, invitation).await?;
         let inviter = Contact { id: self.id(), addresses: self.host.net.addresses() };
         Ok(Token {
             cluster: self.settings.origin.cluster,
@@ -141,33 +143,41 @@ impl Cluster {
         let denied = |why: &str| {
             Refusal::Denied(format!("{why}; run `cobble invite` on a node of the cluster, and {NEW_TOKEN}"))
         };
-        let invited = self.admitting.lock().await;
+        let mut invited = self.admitting.lock().await;
         // Before the key, so that a time which was confirmed in between judges no earlier invitation.
-        let (invited, times) = (invited.get(secret), self.times());
-        let key = invited.map_or_else(|| self.invitation_key(secret), |invited| invited.key.clone());
-        let invitation = rows::get(&*self.host.store, key.clone(), INVITATION).await?;
+        let (invited, times) = (invited.get_mut(secret), self.times());
+        let key = invited.as_ref().map_or_else(|| self.invitation_key(secret), |invited| invited.key.clone());
+        let invitation = match &invited {
+            Some(invited) => Some(invited.invitation.clone()),
+            None => rows::get(&*self.host.store, key.clone(), INVITATION).await?,
+        };
         let mut invitation = invitation.ok_or_else(|| denied("the inviting node does not know this token"))?;
         if !invitation.admitted.insert(node) {
             return Ok(());
         }
-        let has_expired = match invited {
+        let has_expired = match &invited {
             Some(Invited { at, lifetime, .. }) => {
                 at.elapsed() > *lifetime || times.by_the_clocks() > invitation.expires
             }
             None => times.later() > invitation.expires,
         };
+        let save = async |invitation: Invitation| {
+            self.save_invitation(key, invitation.clone()).await?;
+            invited.into_iter().for_each(|invited| invited.invitation = invitation.clone());
+            Ok(())
+        };
         if has_expired {
             // So that no clock has a say again.
             if std::mem::replace(&mut invitation.expires, Date::UNIX_EPOCH) > Date::UNIX_EPOCH {
                 invitation.admitted.remove(&node);
-                self.save_invitation(key, invitation).await?;
+                save(invitation).await?;
             }
             return Err(denied("the token has expired"));
         }
         if invitation.admitted.len() > invitation.uses as usize {
             return Err(denied("the token is used up"));
         }
-        self.save_invitation(key, invitation).await
+        save(invitation).await
     }
 
     async fn save_invitation(&self, key: Bytes, invitation: Invitation) -> Result<(), Refusal> {
