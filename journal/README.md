@@ -234,6 +234,10 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-idle-dead-disk.md](bug-idle-dead-disk.md): an idle node did not notice a dead disk
 - [bug-72-lying-disk.md](bug-72-lying-disk.md): a disk that lies about its syncs, and why no program can tell
 - [bug-82-date-of-an-upload.md](bug-82-date-of-an-upload.md): an upload in parts was dated by its end
+- [bug-63-versions-waited-for-their-bytes.md](bug-63-versions-waited-for-their-bytes.md): with a site away, replacing a large version waited for its bytes
+- [bug-83-retries-began-from-nothing.md](bug-83-retries-began-from-nothing.md): a long completion or copy began from nothing at each retry
+- [bug-710-parts-without-entries.md](bug-710-parts-without-entries.md): beside full nodes, the blocks of a failed part stayed
+- [remainders-blocks.md](remainders-blocks.md): what became of 0.4's known faults of blocks and large requests
 - [bug-84-block-tied-to-its-partition.md](bug-84-block-tied-to-its-partition.md): a long upload failed with a site lost and a node full
 - [bug-secret-never-shown.md](bug-secret-never-shown.md): a rotation took effect and kept its secret, and an expired key's successor never expired
 - [bug-85-failed-writes-that-surface.md](bug-85-failed-writes-that-surface.md): a write that had failed undid a later change of tags

@@ -22,5 +22,5 @@ A lost quorum also hid blocks at risk from the headline. It now says both. Hung 
 **Cost.** One more call to each site in a survey. While surveys go on, each site sends each other one echo in 30 s: by arithmetic 12 kB/s among 12 sites. So a path that has just turned narrow shows up to 30 s late.
 Only one pair of nodes is tried for two other sites, and a node of 0.4 tries none. A full node that lacks blocks now makes its partners needed, however few partitions it has.
 
-**What stays open.** A second model showed three remainders on real nodes, and no fix was tried. A site that gives no paths counts as needing no relay (347, `test_removed_relays.py`). Only one pair of nodes is tried between two sites, and a replica
-that merely lacks blocks counts as taking claims, which wait for their bytes (333, `test_spare_sites_beside_narrow_paths.py` and `test_spare_sites_beside_a_backlog.py`).
+**What stays open.** A second model showed three remainders on real nodes, and no fix was tried. A site that gives no paths counts as needing no relay (347, `test_removed_relays.py`). Only one pair of nodes is tried between two sites (333, `test_spare_sites_beside_narrow_paths.py`).
+The third was that claims waited for their bytes, which [is mended](bug-63-versions-waited-for-their-bytes.md).

@@ -16,6 +16,6 @@ The search counts only if it finds the pages' own references. It was not timed o
 
 **The cost.** None for other objects. The search is a call of format 8.
 
-**What is left.** While one of a lost block's holders is away, the request gets 503.
+While one of a lost block's holders was away, the request still got 503. [That is mended](bug-63-versions-waited-for-their-bytes.md).
 
 **Tests.** The scenarios in `versions/lost_blocks.rs`, and two in `aftermath.rs`. On real nodes, and slow: `test_a_version_whose_block_is_lost_can_be_deleted_and_its_bucket_then_moves_on`.

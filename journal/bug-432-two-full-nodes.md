@@ -18,7 +18,7 @@ A part cannot be swapped, but its tombstone is final, so it gets a second one.
 | Go by the closed watermarks of all three, and write nothing | Those stand still too in a move or a join, as in bugs 561 and 562 |
 | Restamp in every partition, as our first draft did | **It loses data.** While a bucket moves, a claim precedes its copy. A tombstone in the new shard would beat that copy. So partitions with a hold are left alone |
 
-**Cost.** A swap for each such key, and in each sweep a question about each live object that is newer than the watermark. The blocks of a part that never got its entry stay until the watermarks rise.
+**Cost.** A swap for each such key, and in each sweep a question about each live object that is newer than the watermark. A part that never got its entry is [bug 710](bug-710-parts-without-entries.md).
 
 ## A new node
 

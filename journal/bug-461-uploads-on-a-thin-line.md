@@ -41,6 +41,8 @@ Making the own copy last only behind other blocks left three blocks of each aban
 Two options were rejected by arithmetic. "Oldest first" without signs of life fails once the queue outlasts five attempts of 60 s, which nine copies of the CLI fill. An early 503 uses those attempts up in about 15 s.
 
 rclone limits the time from its last byte to the end of the answer's head, which no sign of life renews. The kernel's buffers can hold more than 15 s of such a line, so the guide now advises 60 s on a site's own network.
+We also tried a receive buffer of 256 kB for clients within 2 ms. rclone with 15 s still sent too much, in both cases of its test. In the same run a node went on sending for a client that had left, probably because
+the end of a connection waits behind its unsent bytes. So that was undone.
 
 ## Costs
 

@@ -17,6 +17,7 @@ the entry again from the new places. One lock decides between a move and the ent
 
 **The cost.** Nothing without a fault. With one, the old place keeps its reference for as long as the object lives, so a moved block takes room twice. That is so already for a block that changes its partition while it is first placed.
 
-**What is left.** A copy, a completion and an object of one block claim their blocks just before the entry, and do not move them afterwards. They fail as before only if over 3 s pass between those two steps and the site is lost in them.
+**Later,** copies, completions and objects of one block got the same. They had failed if over 3 s passed between their claims and their entry, and the site was lost in them.
+Only a block whose entry has [left with it](../crates/blocks/src/write/one_trip.rs) cannot move, and all three of its replicas were fit at that moment.
 
 **Tests.** `blocks/long_uploads.rs` in the simulator, and `tests/faults/test_long_uploads.py`.

@@ -85,7 +85,7 @@ At `149164c` we ran the simulator's 1,085 tests under the shifts 41001 to 41010.
 | A catch-up showed no backlog halfway | 1 | It had just finished one of two partitions. We suppose that it had not surveyed the other | Known issue 210 |
 | A read was refused although one disk had time | 1 | Not traced. We suspect the budget for retries | Known issue 66 |
 | 500 reads took 527 seeks, against a bound of 525 | 1 | Not traced | It still fails under 41010 |
-| An heir found no block, or did not get every partition whose blocks it had found | 1 | Not traced | It still fails under 41009 |
+| An heir found no block, or did not get every partition whose blocks it had found | 1 | Steering had given the dead node no blocks | The scenario kills a node that has some |
 
 **The far change.** Its promise makes some plain writes late. Those go first, and their accepts set back the count of vain turns, after which plain writes would have waited for it.
 So we counted vain turns for each request, on the branch `vain-turns-of-each-request`. With limits of 4, 2 and 1, it still took over 6 s in 11, 6 and 3 of 40 draws. That count is not the whole cause, and we left it as it was.

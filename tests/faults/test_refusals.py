@@ -207,7 +207,6 @@ def test_a_member_who_keeps_rewriting_a_tenth_of_the_quota_is_not_refused(new_cl
     assert not codes["QuotaExceeded"], f"with under 0.5 of 5 MB stored, {codes['QuotaExceeded']} of 30 writers were refused"
 
 
-@known_issue(63, "the DELETE got (503|no answer)")
 @with_control
 def test_a_large_version_is_deleted_promptly_with_one_site_away(new_cluster, control):
     """porto missed a backup of 150 MB, and is fetching it over a line of 20 Mbit/s when gent goes away.

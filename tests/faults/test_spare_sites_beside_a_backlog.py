@@ -2,7 +2,7 @@
 
 import time
 
-from harness import each, eventually, finish, known_issue, need, slow, with_control
+from harness import each, eventually, finish, need, slow, with_control
 from layouts import await_absence
 from steps import MB, enable_versioning, failures, kill, run
 
@@ -25,7 +25,6 @@ def within_a_minute(node, method, path):
 
 
 @slow
-@known_issue(333, "an empty PUT and a DELETE got")
 @with_control
 def test_a_spare_site_is_not_needed_to_change_a_version_while_another_fetches_blocks(new_cluster, control):
     """Porto has missed two uploads, except in the control, and is back behind 8 Mbit/s."""
@@ -49,3 +48,18 @@ def test_a_spare_site_is_not_needed_to_change_a_version_while_another_fetches_bl
     need(eventually(lambda: lyon.s3("PUT", "/photos/new", b"x" * 50_000).status == 200, 20), "new keys to work")
     replies = each(lambda request: within_a_minute(lyon, *request), zip(["PUT", "DELETE"], paths))
     assert not failures(replies), f"after {said!r}, an empty PUT and a DELETE got {replies}"
+
+
+def test_a_copy_whose_blocks_must_cross_a_thin_line_keeps_its_client_waiting(new_cluster):
+    """Porto has missed the source, and gent is away. The line needs 40 s, and the client waits 20."""
+    lyon, gent, porto = new_cluster().nodes
+    porto.stop()
+    [(source, body)] = lyon.store("film", 1, 40 * MB).items()
+    thin_downlink(porto)
+    gent.stop()
+    porto.start()
+    need(eventually(lambda: not lyon.failed_writes(), 30), "other writes to work")
+    headers = {"x-amz-copy-source": source, "amz-sdk-request": "attempt=1"}
+    reply = finish(lyon.begin("PUT", "/photos/copy", 0, headers), b"")
+    assert reply.status == 200, f"the copy got {reply}"
+    assert porto.s3("GET", "/photos/copy") == (200, body)

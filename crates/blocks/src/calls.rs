@@ -6,7 +6,10 @@ use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{BlockHash, BlockRef, NodeId, mutation::Limit, reference::Claim};
 use cobble_peers::rpc::Call;
-use cobble_table::replica::calls::{At, FastWrite, FastWriteVote, PartitionEpoch, QuorumRequest, Voted};
+use cobble_table::replica::{
+    Rank,
+    calls::{At, FastWrite, FastWriteVote, PartitionEpoch, QuorumRequest, Voted},
+};
 use serde::{Deserialize, Serialize};
 
 /// The most blocks or claims that one call names: 12 to 20 kB.
@@ -102,6 +105,19 @@ pub(super) struct AdoptBlocks {
 
 impl Call for AdoptBlocks {
     const ID: u8 = 83;
+    type Reply = Vec<Option<Voted<()>>>;
+}
+
+/// The same for blocks that another reference keeps meanwhile, so that the replica votes without their bytes too. Since
+/// `Format::RELEASE_0_5`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct InheritBlocks {
+    pub references: AdoptBlocks,
+    pub rank: Rank,
+}
+
+impl Call for InheritBlocks {
+    const ID: u8 = 201;
     type Reply = Vec<Option<Voted<()>>>;
 }
 

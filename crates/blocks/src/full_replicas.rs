@@ -12,18 +12,38 @@ use std::{
 };
 
 use cobble_model::{
-    Kind, NodeId, PartitionId, Watermark,
+    Key, Kind, NodeId, PartitionId, Watermark,
     mutation::rule,
     reference::{Claim, Reference},
 };
 use cobble_peers::Result;
 use cobble_table::replica::{AskIfFull, Rank};
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 use crate::Blocks;
 
 /// Keys that are restamped at once.
 const AT_ONCE: usize = 16;
+/// The next sweep finds any others again.
+const MAX_UNWRITTEN_PARTS: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct UnwrittenParts {
+    keys: Mutex<BTreeSet<Key>>,
+    found: Notify,
+}
+
+impl UnwrittenParts {
+    fn note(&self, key: &Key) {
+        let mut keys = self.keys.lock();
+        if keys.len() < MAX_UNWRITTEN_PARTS {
+            keys.insert(key.clone());
+        }
+        self.found.notify_one();
+    }
+}
 
 /// Which nodes are full. Each is asked once in a sweep.
 #[derive(Default)]
@@ -87,8 +107,21 @@ impl Blocks {
             return table.restamp(key, Watermark::at(claim.deadline), rank).await.map(|()| true);
         }
         // A part cannot be swapped. But once it is deleted, no write that a second tombstone could replace matters.
-        let is_deleted_part =
-            key.kind() == Kind::PART && table.read(key).await?.entry.is_some_and(|entry| entry.content.is_none());
-        if is_deleted_part { table.erase(key).await.map(|()| true) } else { Ok(false) }
+        if key.kind() != Kind::PART {
+            return Ok(false);
+        }
+        match table.read(key).await?.entry {
+            Some(entry) if entry.content.is_none() => return table.erase(key).await.map(|()| true),
+            Some(_) => {}
+            None => self.unwritten_parts.note(key),
+        }
+        Ok(false)
+    }
+
+    /// Waits for parts that have no entry, and whose blocks stay until they get a tombstone. Only the caller can tell
+    /// whether their uploads have ended, so that a tombstone replaces nothing.
+    pub async fn unwritten_parts(&self) -> BTreeSet<Key> {
+        self.unwritten_parts.found.notified().await;
+        std::mem::take(&mut self.unwritten_parts.keys.lock())
     }
 }

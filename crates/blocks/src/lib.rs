@@ -72,6 +72,8 @@ pub struct Blocks {
     uncollected: gc::Uncollected,
     rebuilding: resync::rebuilding::Rebuilding,
     searching: tokio::sync::Mutex<()>,
+    unfinished: write::unfinished::Unfinished,
+    unwritten_parts: full_replicas::UnwrittenParts,
 }
 
 impl Blocks {
@@ -93,6 +95,8 @@ impl Blocks {
             uncollected: Default::default(),
             rebuilding: Default::default(),
             searching: Default::default(),
+            unfinished: Default::default(),
+            unwritten_parts: Default::default(),
         })
     }
 
@@ -108,5 +112,6 @@ impl Blocks {
         self.peers.spawn(gc::follow_hints(self.clone()));
         self.peers.spawn(resync::scrub::run(self.clone()));
         self.peers.spawn(resync::last_copies::run(self.clone()));
+        self.peers.spawn(write::unfinished::run(self.clone()));
     }
 }

@@ -1,6 +1,7 @@
 //! Answering calls about blocks.
 //!
-//! Invariant: a replica votes for a reference only with the block's bytes synced.
+//! Invariant: a replica votes for a reference only with the block's bytes synced, unless it is for a version that only
+//! changes places.
 
 use std::{sync::Arc, time::Duration};
 
@@ -23,7 +24,7 @@ use crate::{
     Blocks,
     calls::{
         AdoptBlocks, CheckCondition, Condition, FetchBlock, Forward, Forwarded, HasBlocks, HintBlock, HoldBlock,
-        Holding, MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
+        Holding, InheritBlocks, MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
     },
     store::{format::Verified, references::record},
     transfer::steering::SLOW_DISK,
@@ -33,7 +34,8 @@ pub fn routes(router: &mut Router<Blocks>) {
     router.on(|blocks, _, CheckCondition| async move { Ok(blocks.condition()) });
     router.on(hold);
     router.on(hint);
-    router.on(adopt);
+    router.on(|blocks, gateway, call| adopt(blocks, gateway, call, None));
+    router.on(|blocks, gateway, InheritBlocks { references, rank }| adopt(blocks, gateway, references, Some(rank)));
     router.on(|blocks, _, ReadBlock(block)| async move { Ok(stored(blocks.serve_block(block).await?)) });
     router.on(|blocks, _, call| blocks.serve_piece(call));
     router.on(fetch);
@@ -133,13 +135,19 @@ async fn hint(blocks: Arc<Blocks>, gateway: NodeId, at: At<HintBlock>) -> Result
     Ok(vote)
 }
 
-async fn adopt(blocks: Arc<Blocks>, gateway: NodeId, call: AdoptBlocks) -> Result<Vec<Option<Voted<()>>>, Refusal> {
+/// References that are `inherited` have that rank, and need no disk of blocks.
+async fn adopt(
+    blocks: Arc<Blocks>,
+    gateway: NodeId,
+    call: AdoptBlocks,
+    inherited: Option<Rank>,
+) -> Result<Vec<Option<Voted<()>>>, Refusal> {
     let AdoptBlocks { blocks: refs, claim, time } = call;
     require(
         refs.len() <= MAX_BATCH.get()
             && refs.iter().all(|(partition_epoch, block)| partition_epoch.partition == block.partition),
     )?;
-    let _turn = blocks.holdings.take_permit(size_of_val(&refs[..]))?;
+    let _turn = inherited.is_none().then(|| blocks.holdings.take_permit(size_of_val(&refs[..]))).transpose()?;
     blocks
         .table
         .reach_epoch(gateway, refs.iter().map(|(partition_epoch, _)| partition_epoch.since).max().unwrap_or_default())
@@ -148,12 +156,15 @@ async fn adopt(blocks: Arc<Blocks>, gateway: NodeId, call: AdoptBlocks) -> Resul
     for (_, block) in &refs {
         pins.push(blocks.holdings.pin(block.hash).await);
     }
-    let mut held = join_all(refs.iter().map(|(_, block)| blocks.holds(block))).await;
+    let mut held = match inherited {
+        Some(_) => vec![true; refs.len()],
+        None => join_all(refs.iter().map(|(_, block)| blocks.holds(block))).await,
+    };
     let reference = |block| Reference { block, claim: claim.clone() };
     let references: Vec<_> =
         refs.into_iter().map(|(partition_epoch, block)| (partition_epoch, reference(block))).collect();
     for ((_, reference), held) in references.iter().zip(&mut held) {
-        *held = *held && blocks.admit_reference(reference, Rank::Successor).await.is_ok();
+        *held = *held && blocks.admit_reference(reference, inherited.unwrap_or(Rank::Successor)).await.is_ok();
     }
     let keys = references.iter().map(|(_, reference)| reference.key()).collect();
     let change = move |txn: &mut Txn| {

@@ -376,6 +376,10 @@ impl Cluster {
         self.blocks.claimed_by(upload).await
     }
 
+    pub async fn unwritten_parts(&self) -> BTreeSet<Key> {
+        self.blocks.unwritten_parts().await
+    }
+
     pub async fn was_freed(&self, block: BlockRef) -> Result<bool> {
         self.blocks.was_freed(block).await
     }

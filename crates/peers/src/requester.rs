@@ -6,16 +6,18 @@
 //! A refusal ends the request between two steps of a protocol, which is as safe as the gateway dying there. Work that no
 //! client has asked for has no requester, and neither has a task that a request spawns.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use cobble_model::mutation::rule;
 use futures::{
     FutureExt,
     future::{BoxFuture, Shared},
 };
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::timeout};
 
-use crate::Result;
+use crate::{Error, Result};
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub trait Requester: Send + Sync {
     /// Whether [`Self::look`] would pass without a wait, however lately the key was written.
@@ -36,6 +38,11 @@ pub trait Requester: Send + Sync {
 
     /// The request is slow, and has not stood still.
     fn note_progress(&self);
+
+    /// Fails if the client is known to have left, and otherwise gives it a sign of life if one is due.
+    fn keep_waiting(&self) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// Why a change is not made after all.
@@ -134,4 +141,21 @@ pub async fn passes_a_probe() -> Result<bool> {
 
 pub fn note_progress() {
     current().inspect(|requester| requester.note_progress());
+}
+
+/// Fails if the client is known to have left. It is no last look.
+pub fn check_wanted() -> Result<()> {
+    current().map_or(Ok(()), |requester| requester.keep_waiting())
+}
+
+/// Runs a step that may take long, and may be dropped at any point. It is dropped once the client has left.
+pub async fn while_wanted<T, E: From<Error>>(step: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+    let mut step = pin!(step);
+    let Some(requester) = current() else { return step.await };
+    loop {
+        match timeout(LOOK_EVERY, &mut step).await {
+            Ok(done) => return done,
+            Err(_) => requester.keep_waiting()?,
+        }
+    }
 }

@@ -215,4 +215,10 @@ impl Requester for Pending {
     fn note_progress(&self) {
         self.presence.note_progress();
     }
+
+    fn keep_waiting(&self) -> cobble_cluster::Result<()> {
+        self.presence.check_connected()?;
+        self.presence.keep_waiting_for_the_answer();
+        Ok(())
+    }
 }

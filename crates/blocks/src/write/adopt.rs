@@ -3,7 +3,9 @@
 //!
 //! Each node gets one call for all the blocks that it should hold. A block for which that makes no quorum, because a
 //! holder is away and the third has no copy yet, or because its partition has just moved, is read and placed again.
-//! One that no holder has, or that there is no room for, gets its reference all the same, if its entry only changes places.
+//!
+//! A version that only changes places **inherits** its blocks. They keep the copies that they have, and a quorum takes the
+//! new references with or without the bytes. A holder that misses them asks a quorum before it frees anything.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -16,43 +18,52 @@ use cobble_model::{
 use cobble_peers::{
     Direction, Error, Result,
     quorum::{CallState, Calls, Event, Plan, Round, gather},
-    requester::note_progress,
+    requester::{note_progress, while_wanted},
     rpc::{Failure, Refusal},
 };
 use cobble_table::{
     coordinator::Votes,
-    replica::calls::{At, Voted},
+    replica::{
+        Rank,
+        calls::{At, Voted},
+    },
 };
 use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
 use tokio::time::Instant;
 
 use crate::{
     Blocks,
-    calls::{AdoptBlocks, HintBlock, MAX_BATCH},
+    calls::{AdoptBlocks, HintBlock, InheritBlocks, MAX_BATCH},
     transfer::hedged::HedgedRequest,
 };
 
 /// Blocks that are adopted in one trip: 4 GiB of body.
-const MAX_IN_TRIP: Limit = Limit::new(4096, 8);
+pub(super) const MAX_IN_TRIP: Limit = Limit::new(4096, 8);
 /// Blocks that are read and placed again at once.
 const MAX_MOVING: usize = 8;
 
 /// Where a block that has to be placed again may go.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) enum BlockHome {
     /// The upload's entry will name the partition that it has now.
     Same,
     /// The same, for a version that exists already. One of its blocks that is lost does not stop it from moving.
     SameEvenIfLost,
+    /// The same, where the references of its former place keep the blocks until it has the new ones.
+    Inherited,
     /// The partition that it has now, unless that has no quorum for it.
     AnyCandidate,
 }
 
+/// One block whose reference a quorum has taken.
+#[derive(Clone, Copy)]
 pub(super) struct Adopted {
-    /// As the claim now keeps them, in the same order.
-    pub blocks: Vec<BlockRef>,
-    /// When they were all known to be in two sites. Every trip asks about blocks on all disks, so if none was missing
-    /// then no disk has been lost since the first.
+    /// Where it was asked for, and where the claim now keeps it.
+    pub from: BlockRef,
+    pub to: BlockRef,
+    /// How many replicas voted for it. `None` if its bytes had to be sent.
+    pub votes: Option<u8>,
+    /// When it was known to be in two sites.
     pub seen: Instant,
 }
 
@@ -60,29 +71,66 @@ pub(super) struct Adopted {
 type NodeVotes = Vec<(usize, Option<Voted<()>>)>;
 
 impl Blocks {
+    /// Tells `note` of each block as soon as it is done, in order. It stops once the client has left.
     pub(super) async fn adopt(
         self: &Arc<Self>,
         blocks: &[BlockRef],
         claim: &Claim,
         home: BlockHome,
-    ) -> Result<Adopted> {
-        let (mut adopted, began, mut were_all_kept) = (Vec::with_capacity(blocks.len()), Instant::now(), true);
-        for blocks in blocks.chunks(MAX_IN_TRIP.get()) {
-            let kept = self.refer_to(blocks, claim).await?;
-            were_all_kept &= !kept.contains(&false);
-            let settle = |(block, kept): (BlockRef, bool)| async move {
-                if kept { Ok(block) } else { self.place_again(block, claim, home).boxed().await }
-            };
-            let settled = stream::iter(blocks.iter().copied().zip(kept).collect::<Vec<_>>()).map(settle);
-            adopted.extend(settled.buffered(MAX_MOVING).inspect_ok(|_| note_progress()).try_collect::<Vec<_>>().await?);
+        note: &mut (dyn FnMut(Adopted) + Send),
+    ) -> Result<()> {
+        let inherits = matches!(home, BlockHome::Inherited)
+            && self.asks_before_freeing()
+            && mutation::rule("version_inherits_its_blocks")
+            && mutation::rule("lost_block_is_claimed")
+            && mutation::rule("promotion_needs_no_room");
+        let trips = async {
+            for blocks in blocks.chunks(MAX_IN_TRIP.get()) {
+                let began = Instant::now();
+                if inherits {
+                    self.inherit(blocks, claim).boxed().await?;
+                    note_progress();
+                    blocks.iter().for_each(|&to| note(Adopted { from: to, to, votes: None, seen: began }));
+                    continue;
+                }
+                let votes = self.refer_to(blocks, claim, None).await?;
+                let seen = if votes.contains(&None) { began } else { Instant::now() };
+                let settle = |(from, votes): (BlockRef, Option<u8>)| async move {
+                    let to = if votes.is_some() { from } else { self.place_again(from, claim, home).boxed().await? };
+                    Ok::<_, Error>(Adopted { from, to, votes, seen })
+                };
+                let blocks: Vec<_> = blocks.iter().copied().zip(votes).collect();
+                let mut settled = stream::iter(blocks).map(settle).buffered(MAX_MOVING);
+                while let Some(adopted) = settled.try_next().await? {
+                    note_progress();
+                    note(adopted);
+                }
+            }
+            Ok(())
+        };
+        while_wanted(trips).await
+    }
+
+    /// Gives a quorum each reference. Only those that have no quorum otherwise go deep into a full node's reserve.
+    async fn inherit(self: &Arc<Self>, blocks: &[BlockRef], claim: &Claim) -> Result<()> {
+        let (mut left, mut is_retry) = (blocks.to_vec(), false);
+        while !left.is_empty() {
+            let rank = if is_retry { Rank::Deletion } else { Rank::Successor };
+            let mut votes = self.refer_to(&left, claim, Some(rank)).await?.into_iter();
+            left.retain(|_| votes.next().flatten().is_none());
+            // Placing one block waits out a restart or learns a new layout, or else finds the right error.
+            if let Some(block) = left.pop_if(|_| is_retry) {
+                self.place_again(block, claim, BlockHome::Inherited).await?;
+            }
+            is_retry = true;
         }
-        Ok(Adopted { blocks: adopted, seen: if were_all_kept { Instant::now() } else { began } })
+        Ok(())
     }
 
     async fn place_again(self: &Arc<Self>, block: BlockRef, claim: &Claim, home: BlockHome) -> Result<BlockRef> {
         mutation::reached("adoption_moved_bytes");
         let candidates = match home {
-            BlockHome::Same | BlockHome::SameEvenIfLost => vec![block.partition],
+            BlockHome::Same | BlockHome::SameEvenIfLost | BlockHome::Inherited => vec![block.partition],
             BlockHome::AnyCandidate => {
                 let votes = self.table.no_votes::<()>(block.partition)?;
                 let may_stay = votes.would_save(|node| self.fitness(node) != Fitness::Unfit);
@@ -90,7 +138,7 @@ impl Blocks {
                 may_stay.then_some(block.partition).into_iter().chain(others).collect()
             }
         };
-        let exists_already = matches!(home, BlockHome::SameEvenIfLost);
+        let exists_already = matches!(home, BlockHome::SameEvenIfLost | BlockHome::Inherited);
         let read = match self.read_verified(block).await {
             Err(Error::MissingBlock) if exists_already && mutation::rule("lost_block_is_claimed") => {
                 return self.refer_without_bytes(block, claim, false).await.map(|()| block);
@@ -131,8 +179,14 @@ impl Blocks {
         }
     }
 
-    /// For each block, whether a quorum holds both it and the new reference.
-    async fn refer_to(self: &Arc<Self>, blocks: &[BlockRef], claim: &Claim) -> Result<Vec<bool>> {
+    /// For each block, how many replicas hold both it and the new reference, if they are a quorum. With a rank for
+    /// `inherited` references, they need not hold the block.
+    async fn refer_to(
+        self: &Arc<Self>,
+        blocks: &[BlockRef],
+        claim: &Claim,
+        inherited: Option<Rank>,
+    ) -> Result<Vec<Option<u8>>> {
         let votes: Vec<Votes<()>> =
             blocks.iter().map(|block| self.table.no_votes(block.partition)).collect::<Result<_>>()?;
         let mut by_node = BTreeMap::<NodeId, Vec<usize>>::new();
@@ -147,7 +201,11 @@ impl Blocks {
         for (&node, indexes) in &by_node {
             let call = |indexes: &[usize]| {
                 let blocks = indexes.iter().map(|&index| (votes[index].partition_epoch(), blocks[index])).collect();
-                self.peers.call(node, &AdoptBlocks { blocks, claim: claim.clone(), time })
+                let references = AdoptBlocks { blocks, claim: claim.clone(), time };
+                match inherited {
+                    Some(rank) => self.peers.call(node, &InheritBlocks { references, rank }).left_future(),
+                    None => self.peers.call(node, &references).right_future(),
+                }
             };
             let (calls, indexes): (Vec<_>, _) = (indexes.chunks(MAX_BATCH.get()).map(call).collect(), indexes.clone());
             let size = indexes.len() * size_of::<BlockRef>();
@@ -163,7 +221,7 @@ impl Blocks {
         let mut adoption = Adoption { blocks: self, votes, hedged };
         gather(&mut adoption).await?;
         adoption.hedged.leave_running(());
-        Ok(adoption.votes.iter().map(|votes| votes.is_saved_by(|_| true)).collect())
+        Ok(adoption.votes.iter().map(|votes| votes.is_saved_by(|_| true).then_some(votes.votes.len() as u8)).collect())
     }
 }
 

@@ -4,7 +4,9 @@
 //! are there already. The entry of an object of one block may travel with it, in [`one_trip`].
 
 pub(crate) mod adopt;
+mod claims;
 mod moves;
 mod one_trip;
 pub(crate) mod place;
+pub(crate) mod unfinished;
 pub(crate) mod upload;

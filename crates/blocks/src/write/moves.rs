@@ -2,11 +2,13 @@
 //!
 //! Invariant: no entry leaves that names a block's old place, and no block moves once an entry may have left.
 
+use std::collections::BTreeMap;
+
 use cobble_model::BlockRef;
 
 /// Where blocks were and where they went, in order, since the caller last [followed](Self::follow) them. It is `None` if
 /// blocks must stay where they are.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Moves(Option<Vec<(BlockRef, BlockRef)>>);
 
 impl Moves {
@@ -26,8 +28,12 @@ impl Moves {
     /// Returns whether anything had moved, which shows that no entry has left.
     pub(super) fn follow(&mut self, blocks: &mut [BlockRef]) -> bool {
         let moves = self.0.as_mut().map(std::mem::take).unwrap_or_default();
-        for (from, to) in &moves {
-            blocks.iter_mut().filter(|block| *block == from).for_each(|block| *block = *to);
+        let mut last_places = BTreeMap::new();
+        for (from, to) in moves.iter().rev() {
+            last_places.insert(*from, *last_places.get(to).unwrap_or(to));
+        }
+        for block in blocks {
+            *block = *last_places.get(block).unwrap_or(block);
         }
         !moves.is_empty()
     }

@@ -4,7 +4,6 @@
 //! at or after the entry's stamp. A disk may be lost while an upload runs, so that must have been seen just before.
 
 use std::{
-    collections::BTreeMap,
     ops::{ControlFlow, RangeInclusive},
     pin::pin,
     sync::Arc,
@@ -25,24 +24,18 @@ use futures::{
     FutureExt,
     future::{BoxFuture, OptionFuture, Shared},
 };
-use parking_lot::Mutex;
-use tokio::{
-    sync::oneshot,
-    time::{Instant, sleep},
-};
+use tokio::{sync::oneshot, time::Instant};
 
 use super::{
-    adopt::{Adopted, BlockHome},
+    adopt::BlockHome,
+    claims::{UploadClaims, keep_renewing},
     moves::Moves,
     one_trip::Piggyback,
+    unfinished::Job,
 };
 use crate::{Blocks, store::format::Verified, transfer::steering::Near};
 
 const MIN_LEASE: Duration = Duration::from_secs(20);
-/// A block whose copies were counted longer ago than this is asked for again before its entry is sent.
-const FRESH: Duration = Duration::from_secs(3);
-/// Making up for lost copies takes time, after which they are counted once more. An upload fails after this many counts.
-const MAX_COUNTS: usize = 4;
 
 /// Dropping an upload abandons it. Its blocks are freed once its references have run out.
 pub struct Upload {
@@ -53,29 +46,12 @@ pub struct Upload {
     /// Held by the one block that waits for a turn on the line, so that uploads share the turns equally.
     queueing: tokio::sync::Mutex<()>,
     _stops_renewing: oneshot::Sender<()>,
+    /// Keeps other requests from [resuming](Self::resuming) the claims.
+    job: Option<Job>,
 }
 
-struct UploadClaims {
-    blocks: Arc<Blocks>,
-    key: Key,
-    id: UploadId,
-    began: Instant,
-    /// The deadline that new references get.
-    deadline: Mutex<u64>,
-    placed: Mutex<BTreeMap<BlockRef, Placed>>,
-    /// What becomes of a block that is claimed again.
-    home: BlockHome,
-    /// Held while blocks are adopted that an entry names already.
-    adopting: tokio::sync::Mutex<()>,
-    moves: Mutex<Moves>,
-}
-
-#[derive(Clone, Copy)]
-struct Placed {
-    /// The latest that a quorum holds.
-    deadline: u64,
-    /// When a quorum was last known to hold the bytes.
-    seen: Instant,
+fn claim_of(key: &Key, stamp: Stamp) -> Claim {
+    Claim { object: key.clone(), upload: stamp.upload(), deadline: stamp.time }
 }
 
 impl Blocks {
@@ -91,23 +67,13 @@ impl Blocks {
 
     /// For a version that exists already, and only takes another place. It [keeps](Upload::keep) lost blocks too.
     pub fn begin_promotion(self: &Arc<Self>, key: Key, salt: Salt) -> Upload {
-        self.begin(key, salt, false, BlockHome::SameEvenIfLost)
+        self.begin(key, salt, false, BlockHome::Inherited)
     }
 
     fn begin(self: &Arc<Self>, key: Key, salt: Salt, asks_at_once: bool, home: BlockHome) -> Upload {
         let (asker, asked) = (self.clone(), key.clone());
         let first_trip = async move { asker.table.ask(&asked).await }.boxed().shared();
-        let claims = Arc::new(UploadClaims {
-            blocks: self.clone(),
-            key,
-            id: UploadId::new(self.peers.random()),
-            began: Instant::now(),
-            deadline: Mutex::new(0),
-            placed: Mutex::default(),
-            home,
-            adopting: Default::default(),
-            moves: Mutex::default(),
-        });
+        let claims = Arc::new(UploadClaims::new(self.clone(), key, home));
         let (stops_renewing, stopped) = oneshot::channel();
         let background = futures::future::join(
             OptionFuture::from(asks_at_once.then(|| first_trip.clone())),
@@ -121,10 +87,11 @@ impl Blocks {
             first_trip,
             queueing: Default::default(),
             _stops_renewing: stops_renewing,
+            job: None,
         }
     }
 
-    /// Stores an entry under a stamp that is fixed already, and keeps for it `blocks` that are stored already, or lost.
+    /// Stores an entry under a stamp that is fixed already. It inherits `blocks` from the entry that it copies.
     pub async fn store_copy(
         self: &Arc<Self>,
         key: &Key,
@@ -132,14 +99,18 @@ impl Blocks {
         blocks: &[BlockRef],
         rank: Rank,
     ) -> Result<Written> {
-        self.claim_for(key, entry.stamp, blocks).await?;
+        if !blocks.is_empty() {
+            let (claim, mut job) = (claim_of(key, entry.stamp), self.unfinished.take(key, entry.stamp, blocks).await);
+            let left = &blocks[job.as_ref().map_or(0, |job| job.inherited)..];
+            let mut note = |_| job.iter_mut().for_each(|job| job.inherited += 1);
+            Box::pin(self.adopt(left, &claim, BlockHome::Inherited, &mut note)).await?;
+        }
         self.table.store_ranked(key, entry, rank).await
     }
 
     /// Keeps blocks that are stored already, or lost, for the version with this stamp.
     pub async fn claim_for(self: &Arc<Self>, key: &Key, stamp: Stamp, blocks: &[BlockRef]) -> Result<()> {
-        let claim = Claim { object: key.clone(), upload: stamp.upload(), deadline: stamp.time };
-        self.adopt(blocks, &claim, BlockHome::SameEvenIfLost).await.map(drop)
+        self.adopt(blocks, &claim_of(key, stamp), BlockHome::SameEvenIfLost, &mut drop).await
     }
 
     /// About how long the blocks of a failed upload stay. Its lease, the closed watermark, the sweep of references and
@@ -148,7 +119,7 @@ impl Blocks {
         self.shortest_lease().saturating_mul(4)
     }
 
-    fn shortest_lease(&self) -> Duration {
+    pub(super) fn shortest_lease(&self) -> Duration {
         self.settings.collection_delay.max(MIN_LEASE)
     }
 
@@ -180,6 +151,22 @@ impl Upload {
         if mutation::rule("long_upload_moves_its_blocks") {
             *self.claims.moves.lock() = Moves::allowed();
         }
+        self
+    }
+
+    /// For an upload that is about to adopt or keep `blocks`, and has done nothing yet. It goes on from where an
+    /// [unfinished](super::unfinished) one with the same key and blocks has stopped.
+    pub async fn resuming(mut self, blocks: &[BlockRef]) -> Self {
+        let (owner, key) = (self.claims.blocks.clone(), self.key().clone());
+        self.job = owner.unfinished.take(&key, Stamp::default(), blocks).await;
+        let Some(job) = &mut self.job else { return self };
+        if let Some(earlier) = job.claims.take().filter(|earlier| earlier.take_the_place_of(&self.claims)) {
+            let (stops_renewing, stopped) = oneshot::channel();
+            let background = futures::future::join(self.first_trip.clone(), keep_renewing(earlier.clone()));
+            owner.peers.spawn(futures::future::select(stopped, background.boxed()).map(drop));
+            (self.claims, self._stops_renewing) = (earlier, stops_renewing);
+        }
+        job.claims = Some(self.claims.clone());
         self
     }
 
@@ -230,7 +217,8 @@ impl Upload {
             .await?;
         let write = match piggyback.and_then(|piggyback| piggyback.write) {
             None => blocks.table.begin_fast_write(key, Some(content(block)), id.writer()).await?,
-            write => write,
+            // Its entry has left with the block.
+            write => write.inspect(|_| *claims.moves.lock() = Moves::default()),
         };
         let Some(write) = write else {
             return self.commit(content(block)).await;
@@ -250,6 +238,9 @@ impl Upload {
     ) -> Result<BlockRef> {
         assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
         let block = self.claims.blocks.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)?;
+        if let Some(placed) = self.job.as_ref().and_then(|_| self.claims.place_of(block.hash)) {
+            return Ok(placed);
+        }
         tokio::select! {
             biased;
             placed = self.place_in_turn(&block, piggyback) => placed,
@@ -267,7 +258,7 @@ impl Upload {
         let placed = blocks
             .place_with(block, &claim, &blocks.rank_candidates(block.hash, block.stored.len(), &self.near), piggyback)
             .await?;
-        self.claims.note(&Adopted { blocks: vec![placed], seen }, &claim);
+        self.claims.note_sent(placed, seen, &claim);
         Ok(placed)
     }
 
@@ -278,10 +269,7 @@ impl Upload {
 
     /// Keeps blocks that are stored already. The entry must name them as they are returned, since one may have moved.
     pub async fn adopt(&self, blocks: &[BlockRef]) -> Result<Vec<BlockRef>> {
-        let claim = self.claim().await?;
-        let adopted = self.claims.blocks.adopt(blocks, &claim, BlockHome::AnyCandidate).await?;
-        self.claims.note(&adopted, &claim);
-        Ok(adopted.blocks)
+        self.claims.adopt(blocks, &self.claim().await?, BlockHome::AnyCandidate).await
     }
 
     /// Adopts blocks beside a `commit` whose entry names them where they are, and which sends that only afterwards. If one
@@ -316,16 +304,13 @@ impl Upload {
             self.claims.cover(0).await?;
         }
         let upload = self.claims.blocks.begin(key, self.salt, true, self.claims.home);
-        let placed: Vec<BlockRef> = self.claims.placed.lock().keys().copied().collect();
-        upload.keep(&placed).await?;
+        upload.keep(&self.claims.all_placed()).await?;
         Ok(upload)
     }
 
     /// Keeps blocks that are stored already, each where it is.
     pub async fn keep(&self, blocks: &[BlockRef]) -> Result<()> {
-        let claim = self.claim().await?;
-        self.claims.note(&self.claims.blocks.adopt(blocks, &claim, self.claims.home).await?, &claim);
-        Ok(())
+        self.claims.adopt(blocks, &self.claim().await?, self.claims.home).await.map(drop)
     }
 
     /// Writes the entry, which may name any block that [`Self::put`] or [`Self::adopt`] has returned.
@@ -363,107 +348,11 @@ impl Upload {
         }
         let stamp = stamp(heard);
         self.claims.cover(stamp.time).await?;
-        let is_covered = self.claims.placed.lock().values().all(|placed| stamp.time <= placed.deadline);
+        let is_covered = self.claims.ending_before(stamp.time).is_empty();
         assert!(
             is_covered || !mutation::rule("commit_within_deadline"),
             "an entry outlasts the references to its blocks"
         );
         blocks.table.store_after(&heard, key, Entry { stamp, content: Some(content) }).await
-    }
-}
-
-impl UploadClaims {
-    /// How long new references run. It grows with the upload's age, so that even a very long upload renews only a few
-    /// times.
-    fn lease(&self) -> Duration {
-        self.blocks.shortest_lease().max(self.began.elapsed())
-    }
-
-    /// A claim that runs for at least half a lease after `time`.
-    fn claim(&self, time: u64) -> Claim {
-        let (lease, mut deadline) = (self.lease().as_micros() as u64, self.deadline.lock());
-        if *deadline < time.saturating_add(lease / 2) {
-            *deadline = time.saturating_add(lease);
-        }
-        Claim { object: self.key.clone(), upload: self.id, deadline: *deadline }
-    }
-
-    fn note(&self, &Adopted { ref blocks, seen }: &Adopted, &Claim { deadline, .. }: &Claim) {
-        let mut placed = self.placed.lock();
-        for &block in blocks {
-            let known = placed.entry(block).or_insert(Placed { deadline, seen });
-            *known = Placed { deadline: deadline.max(known.deadline), seen: seen.max(known.seen) };
-        }
-    }
-
-    fn placed_that(&self, test: impl Fn(&Placed) -> bool) -> Vec<BlockRef> {
-        self.placed.lock().iter().filter(|(_, placed)| test(placed)).map(|(block, _)| *block).collect()
-    }
-
-    /// Sees to it that an entry which is stamped at `time` may be sent now.
-    async fn cover(&self, time: u64) -> Result<()> {
-        if mutation::rule("entry_waits_for_its_adoption") {
-            drop(self.adopting.lock().await);
-        }
-        self.renew_through(time).await?;
-        self.count_copies().await?;
-        if self.moves.lock().end() { Ok(()) } else { Err(Error::Overloaded) }
-    }
-
-    /// Resolves once every block has just been seen in two sites. One that has lost a copy gets another.
-    async fn count_copies(&self) -> Result<()> {
-        let is_new_data = matches!(self.home, BlockHome::Same) && mutation::rule("copies_are_counted_again");
-        for counts in 0.. {
-            if !is_new_data
-                || !mutation::rule("commit_within_deadline")
-                || self.placed_that(|placed| placed.seen.elapsed() > FRESH).is_empty()
-            {
-                break;
-            } else if counts == MAX_COUNTS {
-                return Err(Error::Overloaded);
-            }
-            // The others would grow stale meanwhile.
-            Box::pin(self.claim_again(&self.placed_that(|_| true), 0)).await?;
-        }
-        Ok(())
-    }
-
-    /// Takes a new reference to each block whose last one ends before `time`.
-    async fn renew_through(&self, time: u64) -> Result<()> {
-        let ending = self.placed_that(|placed| placed.deadline < time);
-        if ending.is_empty() || !mutation::rule("commit_within_deadline") {
-            return Ok(());
-        }
-        mutation::reached("references_renewed");
-        self.claim_again(&ending, time.max(self.blocks.peers.now().micros())).await
-    }
-
-    async fn claim_again(&self, blocks: &[BlockRef], time: u64) -> Result<()> {
-        let claim = self.claim(time);
-        let home = if self.moves.lock().are_allowed() { BlockHome::AnyCandidate } else { self.home };
-        let renewed = match self.blocks.adopt(blocks, &claim, home).await {
-            Err(Error::MissingBlock) => return Err(Error::Expired),
-            renewed => renewed?,
-        };
-        let mut moves = self.moves.lock();
-        self.note(&renewed, &claim);
-        for (&from, &to) in blocks.iter().zip(&renewed.blocks) {
-            // A body may have the same block twice, and one of the two may have gone where the other was.
-            if from != to && moves.add(from, to) && !renewed.blocks.contains(&from) {
-                self.placed.lock().remove(&from);
-            }
-        }
-        Ok(())
-    }
-}
-
-/// A renewal that fails is tried again here, and last of all by the commit.
-async fn keep_renewing(claims: Arc<UploadClaims>) {
-    loop {
-        sleep(claims.lease() / 8).await;
-        let soon = claims.blocks.peers.now().micros().saturating_add(claims.lease().as_micros() as u64 / 4);
-        if let Err(error) = claims.renew_through(soon).await {
-            tracing::debug!("an upload could not renew its references: {error}");
-        }
     }
 }

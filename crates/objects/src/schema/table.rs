@@ -4,9 +4,12 @@
 //! each page's reference and the number of the object's bytes that it covers. So the entry of the largest object stays
 //! under 6 KiB, and a ranged read fetches just the pages that it needs.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
-use cobble_cluster::{Upload, requester::note_progress};
+use cobble_cluster::{
+    Upload,
+    requester::{note_progress, while_wanted},
+};
 use cobble_model::{
     BlockRef, UploadId,
     format::Record,
@@ -16,10 +19,7 @@ use cobble_model::{
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{
-    Error, Objects, Result, Segment,
-    schema::object::{Data, Manifest},
-};
+use crate::{Error, Objects, Result, Segment};
 
 /// About 2.5 KiB of block references, for objects of up to 64 MiB.
 const ROWS_IN_ENTRY: Limit = Limit::new(64, 1);
@@ -109,17 +109,23 @@ pub(crate) async fn store<T: Paged>(upload: &Upload, rows: Vec<T>) -> Result<Tab
     }
     let put = |rows: Vec<T>| async move {
         Result::<_>::Ok(Page {
-            block: upload.put(T::PAGE.encode(&rows)).await?,
+            block: upload.put(T::PAGE.encode(&rows)).await.inspect(|_| note_progress())?,
             span: rows.iter().map(Row::span).sum(),
         })
     };
     let pages: Vec<_> = rows.chunks(ROWS_IN_PAGE.get()).map(<[T]>::to_vec).collect();
-    stream::iter(pages).map(put).buffered(PAGES_AT_ONCE).try_collect().await.map(Table::Pages)
+    while_wanted(stream::iter(pages).map(put).buffered(PAGES_AT_ONCE).try_collect()).await.map(Table::Pages)
+}
+
+/// Whether a block could not be read although at most one site has not answered.
+fn is_lacked_by_most(error: &cobble_cluster::Error) -> bool {
+    use cobble_cluster::Error::{MissingBlock, NoQuorum};
+    matches!(error, MissingBlock) || matches!(error, NoQuorum { unreachable } if unreachable.len() == 1)
 }
 
 impl Objects {
     pub(crate) async fn load_page<T: Paged>(&self, page: Page) -> Result<Vec<T>> {
-        Ok(T::PAGE.decode(&self.cluster.read_block(&page.block).await.inspect(|_| note_progress())?)?)
+        Ok(T::PAGE.decode(&while_wanted(self.cluster.read_block(&page.block)).await.inspect(|_| note_progress())?)?)
     }
 
     pub(crate) async fn load<T: Paged>(&self, table: &Table<T>) -> Result<Vec<T>> {
@@ -140,24 +146,14 @@ impl Objects {
             Result::<_>::Ok([self.load_page(page).await?, vec![block]].concat())
         };
         match stream::iter(pages.clone()).map(with_rows).buffered(PAGES_AT_ONCE).try_concat().await {
-            Err(Error::Cluster(cobble_cluster::Error::MissingBlock)) if rule("references_stand_in_for_a_lost_list") => {
+            Err(Error::Cluster(error)) if is_lacked_by_most(&error) && rule("references_stand_in_for_a_lost_list") => {
                 let claimed = Box::pin(self.cluster.claimed_by(upload)).await?;
                 // Otherwise the references are being released, or have been lost too.
                 let is_kept = pages.iter().all(|page| claimed.contains(&page.block));
-                if is_kept { Ok(claimed) } else { Err(cobble_cluster::Error::MissingBlock.into()) }
+                if is_kept { Ok(claimed) } else { Err(error.into()) }
             }
             blocks => blocks,
         }
-    }
-
-    /// The same body, with all its blocks now referenced by `upload` as well.
-    pub(crate) async fn adopt(&self, upload: &Upload, manifest: &Manifest) -> Result<Data> {
-        let blocks = store(upload, upload.adopt(&self.load(&manifest.blocks).await?).await?).await?;
-        let assembly = match &manifest.assembly {
-            Some((id, segments)) => Some((*id, store(upload, self.load(segments).await?).await?)),
-            None => None,
-        };
-        Ok(Data::Blocks(Arc::new(Manifest { blocks, assembly })))
     }
 }
 

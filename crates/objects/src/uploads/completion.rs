@@ -32,6 +32,7 @@ use crate::{
         review::{CONTENTION_TIMEOUT, MAX_LEAD, MIN_TURNS, Outcome, or_next_turn},
     },
     versions::archive::Seen,
+    writes::draft::following_moves,
 };
 
 /// One request to complete an upload.
@@ -69,20 +70,22 @@ impl Objects {
         etag: Etag,
         condition: &Condition,
     ) -> Result<Receipt> {
-        let references =
-            Arc::new(self.cluster.begin_upload(upload.bucket.object_key(&upload.key), upload.bucket.salt()));
+        let references = self.cluster.begin_upload(upload.bucket.object_key(&upload.key), upload.bucket.salt());
         let head = Head::new(parts.iter().map(|part| part.segment.size).sum(), etag, &upload.attributes);
         let complete = async {
             let (blocks, segments) = self.lay_out(parts).await?;
-            let commit = |blocks| {
-                let assembly =
-                    Completion::assemble(self, (&upload, condition), &head, (blocks, &segments), &references);
+            let references = &Arc::new(references.movable().resuming(&blocks).await);
+            let commit = &|blocks| {
+                let assembly = Completion::assemble(self, (&upload, condition), &head, (blocks, &segments), references);
                 Box::pin(assembly.and_then(Completion::run))
             };
-            match references.adopt_beside(&blocks, commit(blocks.clone())).await? {
-                ControlFlow::Break(outcome) => outcome,
-                ControlFlow::Continue(moved) => commit(moved).await,
-            }
+            let adopt_and_commit = |blocks: Vec<BlockRef>| async move {
+                match references.adopt_beside(&blocks, commit(blocks.clone())).await? {
+                    ControlFlow::Break(outcome) => outcome,
+                    ControlFlow::Continue(moved) => commit(moved).await,
+                }
+            };
+            following_moves(references, blocks, adopt_and_commit).await
         };
         let outcome = complete.await;
         if let Err(Error::Cluster(MissingBlock)) = outcome {

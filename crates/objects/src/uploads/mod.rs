@@ -7,3 +7,4 @@ pub(crate) mod parts;
 pub(crate) mod receipt;
 pub(crate) mod review;
 pub(crate) mod stored_attempts;
+pub(crate) mod unwritten_parts;

@@ -342,15 +342,19 @@ impl Objects {
         reached("version_promoted");
         let Some(version) = self.version_under(seen, history.current).await? else { return Ok(false) };
         let upload = self.cluster.begin_promotion(seen.bucket.object_key(seen.key), seen.bucket.salt());
-        let claim = async { Ok(upload.keep(&self.blocks_of_object(&version.body, version.upload).await?).await?) };
-        match if rule("promoted_version_claims_its_blocks") { claim.await } else { Ok(()) } {
+        let claim = async |upload: cobble_cluster::Upload| {
+            let blocks = self.blocks_of_object(&version.body, version.upload).await?;
+            let upload = upload.resuming(&blocks).await;
+            Ok(upload.keep(&blocks).await.map(|()| upload)?)
+        };
+        match if rule("promoted_version_claims_its_blocks") { claim(upload).await } else { Ok(upload) } {
             Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
                 if self.read_head(&seen.bucket, seen.key).await?.head != seen.head =>
             {
                 Ok(false)
             }
             Err(error) => Err(error),
-            Ok(()) => self.step(seen, Some((&version, history)), Claims::Promoted(&upload)).await,
+            Ok(upload) => self.step(seen, Some((&version, history)), Claims::Promoted(&upload)).await,
         }
     }
 }

@@ -199,27 +199,27 @@ impl Objects {
     pub(crate) async fn commit_one_block(
         self: &Arc<Self>,
         bucket: &Bucket,
-        mut upload: Upload,
+        upload: Upload,
         bytes: Bytes,
         content: impl Fn(BlockRef) -> Content + Sync,
         condition: &Condition,
     ) -> Result<Replaced> {
-        let latest = self.latest(bucket);
+        let (latest, mut upload) = (self.latest(bucket), upload.movable());
         let is_moving = bucket.overlay().is_some() || latest.route() != bucket.route();
         if !condition.is_none() || latest.fence.is_some() || is_moving || self.expects_seal(&latest, upload.key()) {
-            let upload = &upload.movable();
-            let commit = |stored: Vec<BlockRef>| {
-                self.replace(bucket, upload.key(), (Some(content(stored[0])), Some(upload)), condition)
-            };
-            return super::draft::following_moves(upload, vec![upload.put(bytes).await?], commit).await;
+            return self.commit_stored_block(bucket, &upload, upload.put(bytes).await?, &content, condition).await;
         }
-        let (made, key) = (Mutex::new(None), &upload.key().clone());
-        let remember = |block| made.lock().insert(content(block)).clone();
+        let (named, key) = (Mutex::new(None), &upload.key().clone());
+        let remember = |block| content(*named.lock().insert(block));
         let outcome = self.heeding_the_record(bucket, key, upload.put_and_commit(bytes.clone(), remember)).await;
-        let content = match (made.into_inner(), &outcome) {
+        let mut named = named.into_inner();
+        if let (true, Some(block)) = (outcome.is_err() && upload.follow_moves(named.as_mut_slice()), named) {
+            return Box::pin(self.commit_stored_block(bucket, &upload, block, &content, condition)).await;
+        }
+        let content = match (named, &outcome) {
             // The last look may come before the block.
             (None, Err(Moved | Fenced)) => Some(content(Box::pin(upload.put(bytes)).await?)),
-            (made, _) => made,
+            (named, _) => named.map(content),
         };
         let written = match outcome {
             Err(MovedMeanwhile(stamp)) => {
@@ -235,6 +235,20 @@ impl Objects {
             }
             written => self.conclude(bucket, key, true, written?).await.map(Replaced::Plain),
         }
+    }
+
+    async fn commit_stored_block(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        upload: &Upload,
+        block: BlockRef,
+        content: &(impl Fn(BlockRef) -> Content + Sync),
+        condition: &Condition,
+    ) -> Result<Replaced> {
+        let commit = |stored: Vec<BlockRef>| {
+            self.replace(bucket, upload.key(), (Some(content(stored[0])), Some(upload)), condition)
+        };
+        super::draft::following_moves(upload, vec![block], commit).await
     }
 
     /// In a bucket that has a [fence](crate::schema::versioning::Fence), which `bucket` may be too old to show.

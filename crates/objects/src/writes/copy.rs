@@ -3,15 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{Stamp, mutation::rule};
+use cobble_cluster::Upload;
+use cobble_model::{BlockRef, Stamp, mutation::rule};
 
 use crate::{
     Attributes, Bucket, Condition, Error, Object, Objects, Result, Summary, Usage,
     schema::{
         body,
-        object::{Data, Head},
+        object::{Data, Head, Manifest},
+        table,
     },
     versions::archive::Seen,
+    writes::draft::following_moves,
 };
 
 /// The version that an expiry or a copy onto itself has read. Its date tells it from another write of the same bytes, and
@@ -69,11 +72,26 @@ impl Objects {
             }
             Data::Blocks(manifest) => {
                 let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
-                let data = self.adopt(&upload, manifest).await?;
-                let content = data.content(&head, attributes);
-                room.spend(self.replace(bucket, &key, (Some(content), Some(&upload)), condition)).await?
+                let blocks = self.load(&manifest.blocks).await?;
+                let (upload, key, head) = (&upload.movable().resuming(&blocks).await, &key, &head);
+                let commit = |blocks: Vec<BlockRef>| async move {
+                    let data = self.adopt(upload, &blocks, manifest).await?;
+                    let content = data.content(head, attributes);
+                    self.replace(bucket, key, (Some(content), Some(upload)), condition).await
+                };
+                room.spend(following_moves(upload, blocks, commit)).await?
             }
         };
         Ok(replaced.summary(&head))
+    }
+
+    /// The same body, with all its `blocks` now referenced by `upload` as well.
+    async fn adopt(&self, upload: &Upload, blocks: &[BlockRef], manifest: &Manifest) -> Result<Data> {
+        let blocks = table::store(upload, upload.adopt(blocks).await?).await?;
+        let assembly = match &manifest.assembly {
+            Some((id, segments)) => Some((*id, table::store(upload, self.load(segments).await?).await?)),
+            None => None,
+        };
+        Ok(Data::Blocks(Arc::new(Manifest { blocks, assembly })))
     }
 }

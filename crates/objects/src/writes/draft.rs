@@ -22,7 +22,7 @@ use crate::{
 const MAX_COMMITS: usize = 4;
 
 /// Has `commit` write the entry that names the `stored` blocks of a [movable](Upload::movable) upload, where they are now.
-pub(super) async fn following_moves<T, F: Future<Output = Result<T>>>(
+pub(crate) async fn following_moves<T, F: Future<Output = Result<T>>>(
     upload: &Upload,
     mut stored: Vec<BlockRef>,
     commit: impl Fn(Vec<BlockRef>) -> F,

@@ -149,6 +149,7 @@ impl Line {
             came_late: held_up.max(waited) > SILENT_AFTER,
             mark: Mutex::new((Age::of(Duration::ZERO), 0)),
             last_piece: Mutex::new(Instant::now()),
+            last_sign: Mutex::new(Instant::now()),
             last_probe: Default::default(),
             unanswered_probe: Mutex::new(None),
             has_passed: AtomicBool::new(false),
@@ -230,6 +231,7 @@ pub(crate) struct Presence {
     /// A moment, and how many bytes have been read since.
     mark: Mutex<(Age, usize)>,
     last_piece: Mutex<Instant>,
+    last_sign: Mutex<Instant>,
     /// When it began, and whether the client took it. The keys of a batch share one.
     last_probe: tokio::sync::Mutex<Option<(Age, bool)>>,
     unanswered_probe: Mutex<Option<Age>>,

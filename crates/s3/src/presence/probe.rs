@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     sync::oneshot,
+    time::Instant,
 };
 
 use super::{Presence, proxy};
@@ -82,8 +83,15 @@ impl Presence {
         };
         if is_due {
             self.line.probes.ask(|state| state.sign = Some(self.sender.manner));
+            *self.last_sign.lock() = Instant::now();
         }
         is_due
+    }
+
+    /// The same for a request that has been read to its end.
+    pub(crate) fn keep_waiting_for_the_answer(&self) {
+        let silence = self.last_piece.lock().elapsed().min(self.last_sign.lock().elapsed());
+        self.keep_waiting(silence, Some(silence));
     }
 }
 

@@ -13,7 +13,7 @@ const COPY: usize = 1;
 
 /// A reference's entry at one replica. Merging takes the greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Row {
+pub(super) enum Row {
     #[default]
     Absent,
     Live,

@@ -1,8 +1,10 @@
 //! A block is freed only on proof that no version which can still win needs it.
 //!
 //! The argument has two halves. [`release`] shows that a reference is released only once its version can never be
-//! read again. [`keeping`] takes that as given, and shows that the block stays on two disks until then.
+//! read again. [`keeping`] takes that as given, and shows that the block stays on two disks until then. [`handover`] shows
+//! the same for a version that changes places.
 
+mod handover;
 mod keeping;
 mod release;
 
@@ -10,7 +12,7 @@ use std::{fmt::Debug, hash::Hash};
 
 use stateright::{Checker, HasDiscoveries, Model};
 
-use self::{keeping::Keeping, release::Release};
+use self::{handover::Handover, keeping::Keeping, release::Release};
 
 /// Checks the model's first property, which must fail, and prints the shortest way there.
 fn assert_broken<M>(model: M)
@@ -49,4 +51,11 @@ fn every_rule_of_keeping_is_needed() {
     for rule in ["block_lock", "reference_needs_bytes", "joiner_frees_nothing", "draining_keeps_blocks"] {
         assert_broken(Keeping { without: Some(rule) });
     }
+}
+
+#[test]
+fn a_version_that_changes_places_keeps_every_copy() {
+    Handover { votes_needed: 2, without: None }.checker().spawn_bfs().join().assert_properties();
+    assert_broken(Handover { votes_needed: 2, without: Some("freeing_asks_a_quorum") });
+    assert_broken(Handover { votes_needed: 1, without: None });
 }

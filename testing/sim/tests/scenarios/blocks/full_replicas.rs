@@ -147,6 +147,32 @@ fn two_full_replicas_free_what_is_deleted_within_its_lease_and_keep_what_is_not(
 }
 
 #[test]
+fn two_full_replicas_free_a_part_that_never_got_its_entry_once_its_upload_has_ended() {
+    needs_rule("unwritten_part_gets_a_tombstone", || {
+        one_partition().run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            let (bucket, body) = (w.create_bucket(a, "films").await.unwrap(), noise(w, 6, LARGE).concat());
+            let given_up = w.as_member(a, |objects| async move {
+                let id = objects.begin_multipart(&bucket, "k", None, None, &Default::default()).await?;
+                let upload = objects.multipart(&bucket, "k", id).await?;
+                let mut part = objects.draft_part(&upload, 1);
+                part.body.write(&body).await?;
+                part.body.drain().await.map(|()| upload)
+            });
+            let (upload, held) = (given_up.await.unwrap(), || [a, b, c].map(|node| blocks_on(w, node)));
+            w.until("each block has three copies", async || held() == [2; 3]).await;
+            [b, c].into_iter().for_each(|node| w.disk(node).leave_only(RESERVE, 100 * RESERVE));
+            w.put(a, "refused").await.unwrap_err();
+            w.wait(120).await;
+            assert_eq!(held(), [2; 3], "a part that may yet be sent again got a tombstone");
+
+            w.as_member(a, |objects| async move { objects.end_multipart(upload).await }).await.unwrap();
+            w.until("the blocks are freed", async || held() == [0; 3]).await;
+        })
+    });
+}
+
+#[test]
 fn a_full_node_that_has_stand_ins_frees_what_was_deleted_and_returns() {
     needs_rule("full_node_frees_spares", || {
         let tuning = Tuning { stand_in_after: Duration::from_secs(30), ..collecting().tuning };

@@ -1,7 +1,7 @@
 //! An upload outlasts the loss of a site, although the third replica of some of its blocks cannot take them.
 
 use cobble_model::BLOCK_SIZE;
-use cobble_objects::{Attributes, Etag, Versioning};
+use cobble_objects::{Attributes, Bucket, Etag, MultipartId, Objects, Versioning};
 use cobble_sim::needs_rule;
 use futures::TryStreamExt;
 use tokio::sync::oneshot;
@@ -97,5 +97,126 @@ fn a_versioned_put_of_one_block_outlasts_a_site_beside_a_node_without_room() {
             futures::future::try_join_all(puts).await.unwrap();
             drop((no_resyncing, no_room));
         })
+    });
+}
+
+/// With small limits, the count before the entry asks about 8 of the 60 blocks at first.
+#[test]
+fn a_long_copy_is_in_two_sites_although_a_disk_was_lost_after_its_blocks_were_counted() {
+    needs_rule("lost_copy_voids_all_counts", || {
+        for with_third_copy in [0, 57] {
+            Setup { small_limits: true, ..Setup::default() }.run(async |w| {
+                let [gateway, second, third] = w.replicas("k");
+                let old = store(w, gateway, "old", noise(w, with_third_copy, SMALL)).await;
+                old.settles(w).await;
+                w.crash(third);
+                w.wait(10).await;
+                let _no_resyncing = w.net().lose(cobble_sim::Calls::named("FetchBlock"));
+                let new = store(w, gateway, "new", noise(w, 60 - with_third_copy, SMALL)).await;
+                crate::staging::recover(w, third).await;
+
+                let copy = Draft::begin(w, gateway, "copy");
+                copy.adopt(&[new.blocks.clone(), old.blocks].concat()).await.unwrap();
+                w.wait(4).await;
+                w.disk(second).tamper(|image| image.blocks.clear());
+                copy.commit().await.unwrap();
+                new.assert_copies(w, 2);
+            })
+        }
+    });
+}
+
+#[test]
+fn claims_are_resumed_only_until_an_entry_may_have_left() {
+    needs_rule("sent_entry_spends_its_claims", || {
+        Setup::default().run(async |w| {
+            let (gateway, key) = (w.nodes()[0], w.key("copy"));
+            let blocks = store(w, gateway, "k", noise(w, 70, SMALL)).await.blocks;
+            let ids = w.on(gateway, |cluster| async move {
+                let mut ids = Vec::new();
+                for commits in [false, true, true] {
+                    let upload = cluster.begin_upload(key.clone(), SALT).resuming(&blocks).await;
+                    upload.adopt(&blocks).await?;
+                    if commits {
+                        upload.commit(Content::default()).await?;
+                    }
+                    ids.push(upload.id());
+                }
+                Ok::<_, Error>(ids)
+            });
+            let ids = ids.await.unwrap();
+            assert!(ids[0] == ids[1] && ids[1] != ids[2]);
+        })
+    });
+}
+
+/// The blocks lie in the first two sites. The second fails, and a node of the third, while the `call` before the entry
+/// takes 3.5 s.
+fn lose_a_site_just_before_the_entry<
+    F: Future<Output = cobble_objects::Result<cobble_objects::Summary>> + Send + 'static,
+>(
+    call: &'static str,
+    write: impl Fn(Arc<Objects>, Arc<Bucket>, MultipartId) -> F,
+) {
+    needs_rule("long_upload_moves_its_blocks", || {
+        Setup { sites: 3, nodes_per_site: 2, partitions: 16, fast_writes: false, ..Setup::default() }.run(async |w| {
+            for (a, b, millis) in [(0, 1, 20), (0, 2, 200), (1, 2, 200)] {
+                w.net().set_round_trip(&w.site_name(a), &w.site_name(b), Duration::from_millis(millis));
+            }
+            w.wait(30).await;
+            let (gateway, _no_resyncing) = (w.site(0)[0], w.net().lose(cobble_sim::Calls::named("FetchBlock")));
+            let bucket = w.create_bucket(gateway, "backups").await.unwrap();
+            let (to, body) = (bucket.clone(), noise(w, 4, BLOCK_SIZE).concat());
+            let prepared = w.as_member(gateway, |objects| async move {
+                objects.put(&to, "source", body.clone().into()).await?;
+                let id = objects.begin_multipart(&to, "k", None, None, &Attributes::default()).await?;
+                let mut part = objects.draft_part(&objects.multipart(&to, "k", id).await?, 1);
+                part.body.write(&body).await?;
+                part.commit(Etag::default(), None, None).await.map(|_| id)
+            });
+            let id = prepared.await.unwrap();
+            let [(key, _), _] = bucket.make_up("k", Bytes::new(), Default::default(), 1).entries;
+            let of_entry = w.layout().placement(key.partition).unwrap().replicas;
+
+            let slow = w.net().hold(cobble_sim::Calls::named(call).from(gateway));
+            let written = w.as_member(gateway, |objects| write(objects, bucket.clone(), id));
+            slow.catches(1).await;
+            w.wait(3).await;
+            let spoilt = w.site(2).into_iter().find(|node| !of_entry.contains(node));
+            w.site(1).into_iter().chain(spoilt).for_each(|node| w.crash(node));
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            slow.release();
+            let size = written.await.unwrap().size;
+
+            w.site(0).into_iter().for_each(|node| w.disk(node).tamper(|image| image.blocks.clear()));
+            let read = w.as_member(w.site(0)[1], |objects| async move {
+                let object = objects.get(&bucket, "k").await?.unwrap();
+                objects.body(&object, 0..size).map_ok(Vec::from).try_concat().await
+            });
+            assert_eq!(read.await.unwrap().len() as u64, size);
+        })
+    });
+}
+
+#[test]
+fn a_slow_copy_outlasts_a_site_beside_a_dead_node() {
+    lose_a_site_just_before_the_entry("Ask", |objects, bucket, _| async move {
+        let source = objects.get(&bucket, "source").await?.unwrap();
+        objects.copy(&source, &bucket, "k", &Attributes::default(), &Default::default()).await
+    });
+}
+
+#[test]
+fn so_does_a_slow_completion() {
+    lose_a_site_just_before_the_entry("PrepareSwap", |objects, bucket, id| async move {
+        let (upload, parts) = objects.multipart_to_complete(&bucket, ("k", id), &[1]).await?;
+        objects.complete(upload, parts.into_iter().flatten().collect(), Etag::default()).await
+    });
+}
+
+#[test]
+fn so_does_a_slow_upload_of_one_block() {
+    lose_a_site_just_before_the_entry("Ask", |objects, bucket, _| async move {
+        objects.put(&bucket, "k", vec![1; 50_000].into()).await
     });
 }

@@ -306,3 +306,26 @@ fn a_node_that_returns_with_damaged_rows_takes_its_place_back_too() {
         })
     });
 }
+
+#[test]
+fn what_an_inspection_finds_missing_on_a_stand_in_is_on_both_other_replicas() {
+    Setup { partitions: 1, ..prompt(3) }.run(async |w| {
+        let [dead, b, c] = w.replicas("k");
+        let bucket = w.create_bucket(b, "photos").await.unwrap();
+        w.as_member(b, |it| async move { it.put(&bucket, "k", vec![1; 50_000].into()).await }).await.unwrap();
+        w.wait(30).await;
+        w.crash(dead);
+        is_relieved(w, dead).await;
+        w.wait(4 * DELAY).await;
+        let missing = async |node| {
+            let page = w
+                .as_member(node, |it| async move { it.inspect(cobble_model::PartitionId(0), Bytes::new(), 100).await });
+            page.await.unwrap().entries.iter().map(|entry| entry.blocks_missing).sum::<usize>()
+        };
+        let on_replicas = async || join_all(w.replicas("k").map(&missing)).await.into_iter().sum::<usize>();
+        assert_eq!((missing(b).await, missing(c).await, on_replicas().await), (0, 0, 1));
+        w.remove(b, &[dead]).await.unwrap();
+        w.settle().await;
+        w.until("nothing is missing", async || on_replicas().await == 0).await;
+    })
+}

@@ -6,7 +6,10 @@ use super::*;
 
 /// Kills the node, and starts a new one in its site with its blocks.
 async fn heir_of(w: &World, site: usize) -> (NodeId, NodeId) {
-    let dead = w.site(site)[0];
+    heir_of_node(w, site, w.site(site)[0]).await
+}
+
+async fn heir_of_node(w: &World, site: usize, dead: NodeId) -> (NodeId, NodeId) {
     w.crash(dead);
     let (blocks, heir) = (w.disk(dead).image().blocks, w.add_node(site).await);
     w.disk(dead).tamper(|image| image.blocks.clear());
@@ -92,12 +95,14 @@ fn an_heir_in_a_large_cluster_keeps_all_that_it_found_even_if_the_dead_node_was_
                 let gateway = w.site(0)[0];
                 let kept = store(w, w.site(2)[0], "k", noise(w, 60, SMALL)).await;
                 kept.settles(w).await;
+                // Steering may have given all of the site's blocks to one of its nodes.
+                let dead = w.site(2).into_iter().find(|&node| blocks_on(w, node) > 0).unwrap();
                 if was_replaced {
-                    w.crash(w.site(2)[0]);
-                    w.remove(gateway, &w.site(2)[..1]).await.unwrap();
+                    w.crash(dead);
+                    w.remove(gateway, &[dead]).await.unwrap();
                     w.settle().await;
                 }
-                let (dead, heir) = heir_of(w, 2).await;
+                let (dead, heir) = heir_of_node(w, 2, dead).await;
                 let found = Vec::from_iter(kept.blocks.iter().filter(|block| copies(w, block).contains(&heir)));
                 w.wait(10).await;
                 w.remove(gateway, &[dead]).await.unwrap();
@@ -152,5 +157,31 @@ fn strays_are_freed_while_another_node_is_absent() {
         w.disk(outsider).tamper(|image| image.blocks = w.disk(b).image().blocks);
         w.restart(outsider).await;
         w.until("they are freed", async || blocks_on(w, outsider) == 0).await;
+    })
+}
+
+#[test]
+fn two_full_nodes_with_each_others_disks_lose_nothing_and_sort_them_out_with_a_little_room() {
+    Setup { nodes_per_site: 2, partitions: 16, ..collecting() }.run(async |w| {
+        let (gateway, pair) = (w.site(0)[0], w.site(2));
+        let kept = store(w, gateway, "k", noise(w, 60, LARGE)).await;
+        kept.settles(w).await;
+        pair.iter().for_each(|&node| w.crash(node));
+        let disks = Vec::from_iter(pair.iter().rev().map(|&node| w.disk(node).image().blocks));
+        let bytes_on = |node| (blocks_on(w, node) * LARGE) as u64;
+        for (&node, disk) in pair.iter().zip(disks) {
+            w.disk(node).tamper(|image| image.blocks = disk);
+            w.set_capacity(node, bytes_on(node)).await;
+        }
+        w.wait(120).await;
+        kept.assert_copies(w, 3);
+        kept.assert_readable(w, pair[0]).await;
+
+        // Either disk fits with 2 MB to spare, and both together are far from it.
+        let room = bytes_on(pair[0]).max(bytes_on(pair[1])) + (2 << 20);
+        for &node in &pair {
+            w.set_capacity(node, room).await;
+        }
+        kept.settles(w).await;
     })
 }

@@ -3,6 +3,7 @@
 mod copies;
 mod deaths;
 mod inherited;
+mod long_jobs;
 mod races;
 mod sightings;
 mod trips;

@@ -1,23 +1,22 @@
 //! What a completion costs, and that its overlapping steps keep their order.
 
 use cobble_objects::MAX_PARTS;
-use cobble_sim::{Calls, Shows, known_issue};
+use cobble_sim::Calls;
 use futures::{StreamExt, stream};
-use tokio::time::timeout;
 
 use super::*;
 
-const TRIP: Duration = Duration::from_millis(300);
+pub(super) const TRIP: Duration = Duration::from_millis(300);
 
 impl Scene<'_> {
-    async fn move_apart(&self) {
+    pub(super) async fn move_apart(&self) {
         for replica in self.w.replicas("") {
             self.w.net().set_round_trip(&self.w.site_of(self.far), &self.w.site_of(replica), TRIP);
         }
         self.w.wait(60).await;
     }
 
-    async fn upload_of(&self, parts: u16) -> Upload {
+    pub(super) async fn upload_of(&self, parts: u16) -> Upload {
         let begun = self.uploads("k", 1).await.remove(0);
         let upload = self.w.objects(self.near).multipart(&self.bucket, &begun.key, begun.id).await.unwrap();
         let store = |number: u16| {
@@ -87,33 +86,6 @@ fn the_most_parts_take_no_call_each() {
         });
         assert_eq!(tail.await.unwrap().concat(), [8191u16, 8192, 8193, 8194].map(u16::to_be_bytes).concat());
     });
-}
-
-/// Known issue 83. With small limits a trip claims 8 blocks in place of 4,096, so these 160 stand for 80 GiB.
-#[test]
-fn a_completion_that_outlasts_its_clients_patience_ends_in_some_retry() {
-    const PARTS: u16 = 160;
-    let complete_with = |patience| {
-        scene(Setup { small_limits: true, ..calm() }, None, async |s| {
-            let upload = s.upload_of(PARTS).await;
-            s.move_apart().await;
-            for _ in 0..10 {
-                let (key, id) = (upload.key.clone(), upload.id);
-                let attempt = s.at(s.far, move |objects, bucket| async move {
-                    let numbers = Vec::from_iter(1..=PARTS);
-                    let (upload, parts) = objects.multipart_to_complete(&bucket, (&key, id), &numbers).await?;
-                    let completion = objects.complete(upload, parts.into_iter().flatten().collect(), UPLOADED);
-                    timeout(patience, completion).await.ok().transpose()
-                });
-                if attempt.await.unwrap().is_some() {
-                    return;
-                }
-            }
-            panic!("every retry began again");
-        })
-    };
-    complete_with(1000 * TRIP);
-    known_issue(Shows::Always, "every retry began again", || complete_with(15 * TRIP));
 }
 
 #[test]

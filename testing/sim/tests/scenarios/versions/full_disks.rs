@@ -233,7 +233,7 @@ fn large_objects_outlast_a_move_that_full_disks_have_stalled_between_their_claim
         unversioned(collecting(), async |s| {
             s.store_many("large", 1, 100_000).await;
             s.w.wait(30).await;
-            let claims = s.w.net().hold(Calls::named("AdoptBlocks"));
+            let claims = s.w.net().hold(Calls::named("InheritBlocks"));
             s.begin_move().await;
             claims.catches(1).await;
             s.fill_disks(100_000);

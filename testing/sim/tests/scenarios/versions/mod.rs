@@ -6,6 +6,7 @@ mod by_quorum;
 mod enabling;
 mod fresh_start;
 mod full_disks;
+mod lacking_replicas;
 mod late_disks;
 mod lifecycle;
 mod locks;
