@@ -1,5 +1,6 @@
 """Writes that have a quorum, and meet a move, a deletion or a full node."""
 
+import hashlib
 import json
 import os
 import shutil
@@ -8,10 +9,24 @@ import threading
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 from botocore.credentials import Credentials
 from harness import each, eventually, finish, known_issue, need, slow, with_control
-from steps import EVENLY_APART, FOUR_SITES, cut_off, done, kill, move, outcome, put, run, settle_versioning, stage
+from steps import (
+    EVENLY_APART,
+    FOUR_SITES,
+    cut_off,
+    done,
+    kill,
+    move,
+    outcome,
+    put,
+    run,
+    settle_versioning,
+    stage,
+    texts,
+)
 
 
 @slow
@@ -42,7 +57,6 @@ def test_conditional_writes_succeed_in_a_move_with_one_site_away(new_cluster, co
 
 
 @slow
-@known_issue(465, "a repeated upload of the same bytes got", by_chance=True)
 @with_control
 def test_an_add_only_put_is_answered_although_the_owner_deletes_its_key(new_cluster, control):
     """No node is away. The PUT comes before the deletion or after it, and either gives 200. In the control the owner
@@ -63,6 +77,42 @@ def test_an_add_only_put_is_answered_although_the_owner_deletes_its_key(new_clus
 
     outcomes = Counter(each(race, range(60), threads=20))
     assert set(outcomes) == {200}, f"a repeated upload of the same bytes got {dict(outcomes)}"
+
+
+def test_so_is_every_other_kind_of_add_only_write(new_cluster):
+    """If the key holds an object afterwards, that is whole."""
+    lyon, gent, _ = new_cluster(delays_ms=EVENLY_APART).nodes
+    made = json.loads(need(lyon.cli("key", "create", "laptop", "--account", "photos", "--add-only", "--json"), "a key"))
+    add = partial(lyon.s3, key=Credentials(made["access_key_id"], made["secret_access_key"]))
+
+    def whole(path, body):
+        return lambda: add("PUT", path, body)
+
+    def copy(path, body):
+        done(gent.s3("PUT", path + "-source", body))
+        return lambda: add("PUT", path, headers={"x-amz-copy-source": path + "-source"})
+
+    def in_parts(path, body):
+        upload = f"{path}?uploadId={texts(add('POST', path + '?uploads'), 'UploadId')[0]}"
+        done(add("PUT", upload + "&partNumber=1", body))
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{hashlib.md5(body).hexdigest()}</ETag></Part>"
+        return lambda: add("POST", upload, f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode())
+
+    kinds = [(whole, 10), (whole, 70_000), (whole, 1_100_000), (copy, 70_000), (in_parts, 70_000)]
+
+    def race(number):
+        (prepare, size), path = kinds[number % len(kinds)], f"/photos/k{number}"
+        done(gent.s3("PUT", path, body := os.urandom(size)))
+        write = prepare(path, body)
+        (deletion := threading.Timer(number / 100, gent.s3, ("DELETE", path))).start()
+        reply = write()
+        deletion.join()
+        left = gent.s3("GET", path)
+        assert left.status == 404 or left == (200, body), f"{path} reads as {left.status}"
+        return (prepare.__name__, size, reply.body) if reply.status != 200 or b"<Error>" in reply.body else None
+
+    failed = [it for it in each(race, range(60), threads=10) if it]
+    assert not failed, f"repeated writes of the same bytes got {failed}"
 
 
 @slow

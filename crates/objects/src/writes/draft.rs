@@ -6,9 +6,10 @@ use std::{mem, sync::Arc};
 use bytes::Bytes;
 use cobble_cluster::{Direction, Upload, outlasting_its_stamps, requester::note_progress};
 use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site};
+use parking_lot::Mutex;
 
 use crate::{
-    Attributes, Bucket, Condition, Etag, Objects, Result, Summary, Usage,
+    Attributes, Bucket, Condition, Error, Etag, Objects, Result, Summary, Usage,
     quota::Reservation,
     schema::{
         object::{Data, Head, INLINE_LIMIT, Manifest},
@@ -163,27 +164,49 @@ impl Draft {
         let mut transfer = self.transfer.take().unwrap_or_else(|| self.begin_transfer());
         self.room.in_blocks = self.size;
         transfer.drain(mem::take(&mut self.buffer)).await?;
-        let Transfer { upload, window, stored, .. } = transfer;
+        let Transfer { upload, window, stored, outflow, .. } = transfer;
         drop(window);
-        let (upload, commit) = (&upload, &commit);
-        let commit = |stored| async move { commit(upload.clone(), table::store(upload, stored).await?).await };
-        self.room.spend(following_moves(upload, stored, commit)).await
+        let (upload, commit, last_named) = (&upload, &commit, &Mutex::new(Vec::new()));
+        let commit = |stored| async move {
+            last_named.lock().clone_from(&stored);
+            commit(upload.clone(), table::store(upload, stored).await?).await
+        };
+        let committed = self.room.spend(following_moves(upload, stored, commit)).await;
+        if let Err(Error::PreconditionFailed) = committed {
+            let (window, stored) = (Window::new(self.objects.clone()), mem::take(&mut *last_named.lock()));
+            self.transfer = Some(Transfer { upload: upload.clone(), window, stored, outflow, unadmitted: None });
+        }
+        committed
     }
 
     /// Makes the body the key's newest version.
     pub async fn commit(mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
+        self.try_to_commit(etag, attributes).await
+    }
+
+    /// The same. After [`Error::PreconditionFailed`] the draft still has its body, and may try again. After anything else
+    /// it must be dropped.
+    pub async fn try_to_commit(&mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
+        assert!(self.transfer.is_some() || self.buffer.len() as u64 == self.size, "a draft has given up its body");
         let head = self.objects.new_head(self.size, etag, attributes).await?;
         self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
         let replaced = if self.size <= INLINE_LIMIT as u64 {
-            let content = Data::Inline(mem::take(&mut self.buffer).into()).content(&head, attributes);
+            let bytes = Bytes::from(mem::take(&mut self.buffer));
+            let kept = self.keep(&bytes);
+            let content = Data::Inline(bytes).content(&head, attributes);
             let write = self.objects.replace(&self.bucket, &self.key, (Some(content), None), &self.condition);
-            self.objects.admit(self.room.spend(write)).await?
+            self.objects.admit(self.room.spend(write)).await.inspect_err(|_| self.buffer = kept.into())?
         } else if self.transfer.is_none() {
             Box::pin(self.commit_one_block(&head, attributes)).await?
         } else {
             Box::pin(self.commit_blocks(&head, attributes)).await?
         };
         Ok(replaced.summary(&head))
+    }
+
+    /// What a commit has to put back if its condition does not hold.
+    fn keep(&self, body: &Bytes) -> Bytes {
+        if self.condition.is_none() { Bytes::new() } else { body.clone() }
     }
 
     async fn commit_one_block(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {
@@ -196,9 +219,11 @@ impl Draft {
         };
         self.room.in_blocks = self.size;
         let unsent = self.objects.outflow.add(self.buffer.len());
-        let bytes = mem::take(&mut self.buffer).into();
+        let bytes = Bytes::from(mem::take(&mut self.buffer));
+        let kept = self.keep(&bytes);
         let commit = self.objects.commit_one_block(&self.bucket, upload, bytes, content, &self.condition);
-        self.room.spend(outlasting_its_stamps(commit)).await.inspect(|_| unsent.note_stored())
+        let committed = self.room.spend(outlasting_its_stamps(commit)).await;
+        committed.inspect(|_| unsent.note_stored()).inspect_err(|_| self.buffer = kept.into())
     }
 
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {

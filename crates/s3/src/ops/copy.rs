@@ -141,10 +141,16 @@ async fn copy_to(
     } else {
         let _turn = call.hold(size / BYTES_PER_LISTED_BYTE)?;
         destination.attributes.checksum = object.attributes.checksum.clone();
-        let Destination { bucket, key, attributes, terms, .. } = &*destination;
-        match call.objects().copy(&object, bucket, key, attributes, &terms.condition).await {
-            copied if terms.have_stopped(&copied) => add_only::repeat(call, bucket, key, Sent::Stored(&object)).await?,
-            copied => copied?,
+        let Destination { bucket, key, attributes, terms, .. } = &mut *destination;
+        loop {
+            let copied = call.objects().copy(&object, bucket, key, attributes, &terms.condition).await;
+            if !terms.have_stopped(&copied) {
+                break copied?;
+            }
+            match add_only::repeat(call, bucket, key, Sent::Stored(&object)).await? {
+                Some(summary) => break summary,
+                None => terms.begin_again()?,
+            }
         }
     };
     let checksum = destination.attributes.checksum.take();

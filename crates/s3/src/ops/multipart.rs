@@ -253,13 +253,14 @@ fn numbers_of(listed: &[CompletedPart]) -> Result<Vec<u16>> {
     Ok(numbers)
 }
 
+/// `None` if it has to [begin again](add_only::repeat).
 async fn assemble(
     call: &Call<'_>,
     (bucket, key, id): (&Arc<Bucket>, &str, MultipartId),
     listed: &[CompletedPart],
     claimed_size: Option<i64>,
     terms: &Terms,
-) -> Result<(Summary, Attributes)> {
+) -> Result<Option<(Summary, Attributes)>> {
     let numbers = numbers_of(listed);
     let (upload, stored) =
         call.objects().multipart_to_complete(bucket, (key, id), numbers.as_deref().unwrap_or_default()).await?;
@@ -280,12 +281,14 @@ async fn assemble(
     let completed = call.objects().complete_if(upload.clone(), parts, etag, &terms.condition).await;
     let receipt = if terms.have_stopped(&completed) {
         let sent = call.objects().preview(&upload, kept, etag).await?;
-        let summary = add_only::repeat(call, &upload.bucket, &upload.key, Sent::Stored(&sent)).await?;
+        let Some(summary) = add_only::repeat(call, &upload.bucket, &upload.key, Sent::Stored(&sent)).await? else {
+            return Ok(None);
+        };
         call.objects().answer_multipart(upload, Receipt::new(summary, attributes.checksum.clone())).await?
     } else {
         completed?
     };
-    Ok((receipt.summary(), Attributes { checksum: receipt.checksum, ..attributes }))
+    Ok(Some((receipt.summary(), Attributes { checksum: receipt.checksum, ..attributes })))
 }
 
 /// Whether `listed` are the parts that an object with this ETag was made of.
@@ -322,14 +325,18 @@ pub(crate) async fn complete_multipart_upload(
     require!(!listed.is_empty(), MalformedXML, "An upload needs at least one part.");
     let id: MultipartId = input.upload_id.parse()?;
     let condition = call.condition(&bucket, key, crate::conditions::of_change(&call.headers)?)?;
-    let terms = Terms::new(call, &bucket, key, condition)?;
-    let assembled = assemble(call, (&bucket, key, id), &listed, input.mpu_object_size, &terms);
-    let (summary, attributes) = match assembled.await {
-        // If the answer to an earlier request was lost, this one gets it again, also if that was still under way.
-        Err(refusal) if [S3ErrorCode::NoSuchUpload, S3ErrorCode::PreconditionFailed].contains(refusal.0.code()) => {
-            earlier_answer(call, (&bucket, key), id, &listed).await?.ok_or(refusal)?
+    let mut terms = Terms::new(call, &bucket, key, condition)?;
+    let (summary, attributes) = loop {
+        let assembled = assemble(call, (&bucket, key, id), &listed, input.mpu_object_size, &terms);
+        match assembled.await {
+            // If the answer to an earlier request was lost, this one gets it again, also if that was still under way.
+            Err(refusal) if [S3ErrorCode::NoSuchUpload, S3ErrorCode::PreconditionFailed].contains(refusal.0.code()) => {
+                break earlier_answer(call, (&bucket, key), id, &listed).await?.ok_or(refusal)?;
+            }
+            Err(refusal) => return Err(refusal),
+            Ok(Some(assembled)) => break assembled,
+            Ok(None) => terms.begin_again()?,
         }
-        assembled => assembled?,
     };
 
     let mut headers = HeaderMap::new();

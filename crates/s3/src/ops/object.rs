@@ -75,12 +75,15 @@ impl<'a> Destination<'a> {
             Intake { claims, key, wants_hash: self.terms.is_imposed }.receive(call, body, &mut draft).await?;
         self.attributes.checksum = received.checksum;
         self.attributes.encryption = key.zip(received.nonce).map(|(key, nonce)| key.seal(nonce));
-        let stored = draft.commit(received.etag, &self.attributes).await;
-        if let Some(hash) = received.hash.filter(|_| self.terms.have_stopped(&stored)) {
+        loop {
+            let stored = draft.try_to_commit(received.etag, &self.attributes).await;
+            let Some(hash) = received.hash.filter(|_| self.terms.have_stopped(&stored)) else { return Ok(stored?) };
             let sent = Sent::Body { size: received.size, etag: received.etag, is_encrypted: key.is_some(), hash };
-            return Box::pin(add_only::repeat(call, &self.bucket, self.key, sent)).await;
+            match Box::pin(add_only::repeat(call, &self.bucket, self.key, sent)).await? {
+                Some(summary) => return Ok(summary),
+                None => self.terms.begin_again()?,
+            }
         }
-        Ok(stored?)
     }
 
     /// The headers of every response that reports a new object.
