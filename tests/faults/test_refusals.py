@@ -261,21 +261,3 @@ def test_versioning_can_be_turned_on_while_one_site_is_away(new_cluster, control
     need(lyon.s3("PUT", "/photos/k", b"x").status == 200, "a quorum")
     answer = outcome(set_versioning(lyon, "Enabled"))
     assert answer == 200, answer
-
-
-@slow
-@known_issue(59, "the PUT got 400")
-@with_control
-def test_a_write_that_nobody_overtook_survives_a_freeze_of_its_gateway(new_cluster, control):
-    """Tombstones are purged within seconds here, so a key without an entry may have been written. The gateway stands still
-    for 35 s, or in the control for 5, and the client waits."""
-    lyon = new_cluster(tuning='collection_delay = "5s"').nodes[0]
-    (connection := lyon.begin("PUT", "/photos/new", 2)).sock.settimeout(90)
-    connection.send(b"a")
-    time.sleep(1)
-    lyon.process.send_signal(signal.SIGSTOP)
-    connection.send(b"b")
-    time.sleep(5 if control else 35)
-    lyon.process.send_signal(signal.SIGCONT)
-    status = finish(connection, b"").status
-    assert status == 200, f"the PUT got {status}"

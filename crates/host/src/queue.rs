@@ -115,12 +115,18 @@ impl<T> Queue<T> {
     /// Adds `work`, and returns what is refused for it, which may be that work itself.
     #[must_use]
     pub fn push(&mut self, urgency: Urgency, work: T) -> Option<T> {
+        self.push_behind(Duration::ZERO, urgency, work)
+    }
+
+    /// The same where taking work in has kept all of it from beginning for this `time`, so that the backlog is at least as long.
+    #[must_use]
+    pub fn push_behind(&mut self, time: Duration, urgency: Urgency, work: T) -> Option<T> {
         let mut least = self.bounds.least / 4;
         if !self.is_overloaded() {
             (least, self.longest, self.unpaid_refusals) = (self.bounds.least, self.bounds.burst, 0);
         }
         let count = self.waiting.len() - self.excused;
-        let is_long = count >= least && self.pace() * count as u32 > self.longest;
+        let is_long = count >= least && time.max(self.pace() * count as u32) > self.longest;
         self.add(urgency, work, is_long && rule("long_queue_refuses"))
     }
 

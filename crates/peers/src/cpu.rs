@@ -50,6 +50,8 @@ struct Turns {
     free: usize,
     last_activity: Instant,
     burst_ends: Instant,
+    /// How much of this pass has gone on taking work in. Unlike a stall, that leaves no long gap between arrivals.
+    intake: Duration,
 }
 
 /// How many requests each payer has sent in this second, and in the one before.
@@ -70,10 +72,9 @@ fn new_queue<T>() -> Queue<T> {
 impl Cpu {
     pub fn start(runtime: Arc<dyn Runtime>) -> Arc<Self> {
         let now = Instant::now();
-        let turns = Turns { queue: new_queue(), free: STARTS_PER_PASS.get(), last_activity: now, burst_ends: now };
         let cpu = Arc::new(Self {
             runtime,
-            turns: turns.into(),
+            turns: Turns::new(now).into(),
             pass_is_needed: Notify::new(),
             rates: Rates { second_began: now, counts: Default::default() }.into(),
             refused_repair: Default::default(),
@@ -131,7 +132,7 @@ impl Cpu {
     /// `None` if the work may begin at once.
     fn join(&self, urgency: Urgency) -> Option<oneshot::Receiver<()>> {
         let mut turns = self.turns.lock();
-        let is_burst = turns.note_activity();
+        let (before, is_burst) = (turns.last_activity, turns.note_activity());
         if turns.free > 0 || !rule("work_queues_for_the_cpu") {
             turns.free = turns.free.saturating_sub(1);
             if turns.free == STARTS_PER_PASS.get() / 2 {
@@ -141,7 +142,7 @@ impl Cpu {
         }
         let (tell, told) = oneshot::channel();
         let refused =
-            if is_burst { turns.queue.push_after_a_pause(urgency, tell) } else { turns.queue.push(urgency, tell) };
+            if is_burst { turns.queue.push_after_a_pause(urgency, tell) } else { turns.take_in(before, urgency, tell) };
         drop((turns, refused));
         self.pass_is_needed.notify_one();
         Some(told)
@@ -167,6 +168,24 @@ impl Cpu {
 }
 
 impl Turns {
+    fn new(now: Instant) -> Self {
+        Self {
+            queue: new_queue(),
+            free: STARTS_PER_PASS.get(),
+            last_activity: now,
+            burst_ends: now,
+            intake: Duration::ZERO,
+        }
+    }
+
+    /// Queues work, and returns what is refused for it. `before` is when the node was last active.
+    fn take_in(&mut self, before: Instant, urgency: Urgency, work: oneshot::Sender<()>) -> Option<oneshot::Sender<()>> {
+        if rule("flood_is_no_stall") {
+            self.intake += PASS.min(self.last_activity - before);
+        }
+        self.queue.push_behind(self.intake, urgency, work)
+    }
+
     /// Takes how much began in the pass before, and when. Returns what may begin now, and whether that is all there is.
     fn begin_pass(
         &mut self,
@@ -174,6 +193,7 @@ impl Turns {
         starts: Option<usize>,
     ) -> (Vec<oneshot::Sender<()>>, bool) {
         self.note_activity();
+        self.intake = Duration::ZERO;
         last.inspect(|(begun, since)| self.queue.note_work(*begun, since.elapsed()));
         let in_time = (PASS.div_duration_f64(self.queue.pace()) as usize).max(FEWEST_STARTS);
         let starts = starts.unwrap_or(in_time.min(STARTS_PER_PASS.get()));
@@ -202,4 +222,19 @@ async fn a_stall_in_the_first_passes_of_a_backlog_refuses_nothing() {
     let mut queue = new_queue();
     (0..3).for_each(|_| queue.note_work(FEWEST_STARTS, Duration::from_millis(900)));
     assert!((0..2000).all(|_| queue.push(Urgency::new(Priority::draw(100, u64::MAX)), ()).is_none()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pass_that_goes_on_taking_work_in_refuses_some_and_one_that_has_stalled_does_not() {
+    for (stall, gap, refuses) in [(0, 1, true), (900, 0, false)] {
+        let (mut turns, mut has_refused) = (Turns::new(Instant::now()), false);
+        sleep(Duration::from_millis(stall)).await;
+        for _ in 0..900 {
+            tokio::time::advance(Duration::from_millis(gap)).await;
+            let (before, urgency) = (turns.last_activity, Urgency::new(Priority::draw(100, u64::MAX)));
+            turns.note_activity();
+            has_refused |= turns.take_in(before, urgency, oneshot::channel().0).is_some();
+        }
+        assert_eq!(has_refused, refuses);
+    }
 }

@@ -219,6 +219,7 @@ impl Peers {
                 // It makes no suspect. Nor does it clear one, since a node whose disk hangs refuses too.
                 Err(Refusal::Busy) => {
                     peers.health.abandoned(peer);
+                    peers.health.heard_refusal(peer);
                     Err(Refusal::Busy.into())
                 }
                 reply => Ok(reply?),

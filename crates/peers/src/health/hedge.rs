@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use cobble_model::NodeId;
-use tokio::time::Instant;
 
 use super::{Health, PeerTrack, SLACK, SiteHealth, Status, Tracks};
 
@@ -55,7 +54,7 @@ impl Health {
     /// Whether a round that relies on `chosen` should ask `third` as well: because it may well answer before one of
     /// them, or because it is time to find out whether it has recovered.
     pub fn is_worth_asking(&self, third: NodeId, chosen: impl Iterator<Item = NodeId>) -> bool {
-        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let (mut tracks, now) = self.tracks();
         let (mut slowest, mut is_risky) = (Duration::ZERO, false);
         for node in chosen {
             if let Some(peer) = tracks.peer(node, now) {

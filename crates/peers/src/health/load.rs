@@ -48,6 +48,8 @@ impl Budget {
 #[derive(Default)]
 pub(super) struct Refusals {
     last: Option<Instant>,
+    /// The last that came from the node itself, and not from this node's queue for it.
+    heard: Option<Instant>,
     /// From which priority on its processor or its writer has refused calls, and when it last did.
     cut_off: Option<(Priority, Instant)>,
 }
@@ -64,7 +66,11 @@ impl PeerTrack<'_> {
         self.node.refusals.last.is_some_and(|at| self.now - at < REFUSAL_LIFE)
     }
 
-    /// Whether it has, or else a seek takes it longer than this.
+    fn says_it_is_busy(&self) -> bool {
+        self.node.refusals.heard.is_some_and(|at| self.now - at < REFUSAL_LIFE) && rule("late_refusal_is_believed")
+    }
+
+    /// Whether it has lately refused, or else a seek takes it longer than this.
     fn is_overloaded(&self, work: Option<DiskWork>, seek: Duration) -> bool {
         self.has_lately_refused() || self.disk(work.filter(|&work| work == DiskWork::Seek)).smooth > seek
     }
@@ -84,12 +90,17 @@ impl Health {
         budget.0 = Budget::FULL.0.min(budget.0 + 1);
     }
 
+    /// Notes that the node itself has said that it has no time.
+    pub(crate) fn heard_refusal(&self, node: NodeId) {
+        self.with(node, |peer| peer.node.refusals.heard = Some(peer.now));
+    }
+
     /// Notes that a node had no time for a call. `priority` is given if any other such call would be refused too, which
     /// does not hold for a disk, since most reads need none.
     pub fn refused(&self, node: NodeId, priority: Option<Priority>) {
         self.with(node, |peer| {
             // It may have been this node's own queue for a peer that has fallen silent.
-            if peer.status().is_suspect() {
+            if peer.status().is_suspect() && !peer.says_it_is_busy() {
                 return;
             }
             let refusals = &mut peer.node.refusals;
@@ -103,7 +114,7 @@ impl Health {
 
     /// Those of the nodes that would refuse a call with this priority, so that it need not be sent.
     pub fn would_refuse(&self, nodes: impl Iterator<Item = NodeId>, priority: Priority) -> Vec<NodeId> {
-        let (tracks, now) = (self.0.lock(), Instant::now());
+        let (tracks, now) = self.tracks();
         let cut_off = |node: &NodeId| tracks.nodes.get(node)?.0.refusals.cut_off(now);
         nodes.filter(|node| cut_off(node).is_some_and(|it| it <= priority) && rule("gateway_heeds_a_cut_off")).collect()
     }
@@ -115,7 +126,7 @@ impl Health {
 
     /// Whether to ask `other` as well, since the call that left for `late` at `asked` is late.
     pub fn may_hedge(&self, late: NodeId, asked: Instant, other: NodeId, work: Option<DiskWork>) -> bool {
-        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let (mut tracks, now) = self.tracks();
         let is_slow_everywhere = tracks.is_slow_everywhere();
         let is_only_busy = tracks.peer(late, now).is_some_and(|peer| peer.is_only_busy(asked, work));
         let cost = match tracks.peer(other, now) {
@@ -129,7 +140,7 @@ impl Health {
 
     /// Whether to ask `other` for what another replica had no time for.
     pub fn may_retry(&self, other: NodeId, work: Option<DiskWork>, urgency: Urgency) -> bool {
-        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let (mut tracks, now) = self.tracks();
         let Some(peer) = tracks.peer(other, now) else { return true };
         let is_in_time = now + peer.link_round_trip() < urgency.due + LONGEST_TRIP;
         !(peer.is_overloaded(work, TIME_BUDGET) && rule("extra_calls_have_a_budget"))

@@ -280,7 +280,8 @@ impl Health {
     }
 
     fn with<R>(&self, node: NodeId, look: impl FnOnce(PeerTrack<'_>) -> R) -> Option<R> {
-        self.0.lock().peer(node, Instant::now()).map(look)
+        let (mut tracks, now) = self.tracks();
+        tracks.peer(node, now).map(look)
     }
 
     /// Takes the latest estimates of the links, and whether this site's own line is full.
@@ -305,7 +306,7 @@ impl Health {
 
     /// The same for a call that waits for their disks.
     pub fn rank_for(&self, nodes: impl Iterator<Item = NodeId>, work: Option<DiskWork>) -> Vec<(NodeId, Status)> {
-        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let (mut tracks, now) = self.tracks();
         let standing = |peer: PeerTrack<'_>| (peer.status(), peer.likely() + peer.disk(work).likely());
         let mut ranked: Vec<_> = nodes
             .map(|node| (tracks.peer(node, now).map_or((Status::Unheard, Duration::MAX), standing), node))
@@ -327,7 +328,7 @@ impl Health {
 
     /// `took` is given if the call should have taken the node next to no time.
     pub fn answered(&self, node: NodeId, took: Option<Duration>) {
-        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let (mut tracks, now) = self.tracks();
         tracks.note_return_of_site(node, now);
         if let Some(peer) = tracks.peer(node, now) {
             if let Some((took, base)) = took.zip(peer.site.link.round_trip()) {
@@ -410,20 +411,21 @@ impl Health {
     /// Whether to refuse a request without even asking, because every other site is silent. The first request after a
     /// lull asks all the same, in case the link has just returned.
     pub fn refuses_at_once(&self) -> bool {
-        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let (mut tracks, now) = self.tracks();
         tracks.hears_no_site_for(CUT_OFF_AFTER, now)
             && tracks.last_refusal.replace(now).is_some_and(|last| now - last < AWAY_AFTER)
     }
 
     /// Whether to give up a transfer because every other site is silent. One that is under way waits for longer.
     pub fn is_cut_off(&self, is_under_way: bool) -> bool {
-        self.0.lock().hears_no_site_for(if is_under_way { AWAY_AFTER } else { CUT_OFF_AFTER }, Instant::now())
+        let (tracks, now) = self.tracks();
+        tracks.hears_no_site_for(if is_under_way { AWAY_AFTER } else { CUT_OFF_AFTER }, now)
     }
 
     /// Notes a call from `node`, which shows that the link works one way. Returns whether to check that it works both
     /// ways.
     pub(super) fn called_by(&self, node: NodeId) -> bool {
-        let (mut tracks, now) = (self.0.lock(), Instant::now());
+        let (mut tracks, now) = self.tracks();
         let Some(peer) = tracks.peer(node, now).filter(|peer| peer.is_remote) else { return false };
         let is_worth_a_probe = peer.status() == Status::Away && peer.site.track.take_second_chance(now);
         tracks.last_refusal = None;
@@ -438,10 +440,10 @@ impl Health {
     }
 
     pub(super) fn link(&self, site: Site) -> Link {
-        let mut tracks = self.0.lock();
+        let (mut tracks, now) = self.tracks();
         let index = tracks.site_index(&site);
         let track = &tracks.sites[index].track;
-        let up = index == OWN_SITE || (track.heard.is_some() && !track.is_away(Instant::now()));
+        let up = index == OWN_SITE || (track.heard.is_some() && !track.is_away(now));
         Link { site, up, round_trip: tracks.sites[index].link.round_trip() }
     }
 

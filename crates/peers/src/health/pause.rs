@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use cobble_model::mutation::rule;
+use parking_lot::MutexGuard;
 use tokio::time::Instant;
 
 use super::{Health, Tracks};
@@ -40,16 +41,21 @@ impl Tracks {
 }
 
 impl Health {
-    pub fn note_running(&self) {
+    /// The tracks and the time. Whatever judges a silence takes them from here, so that it never counts a pause.
+    pub(super) fn tracks(&self) -> (MutexGuard<'_, Tracks>, Instant) {
         let (mut tracks, now) = (self.0.lock(), Instant::now());
         tracks.notice_pause(now);
+        (tracks, now)
+    }
+
+    pub fn note_running(&self) {
+        let (mut tracks, now) = self.tracks();
         tracks.pauses.last_tick = Some(now);
     }
 
     /// The time from which to reckon the timeouts of a call that was made at `asked`.
     pub fn running_since(&self, asked: Instant) -> Instant {
-        let mut tracks = self.0.lock();
-        tracks.notice_pause(Instant::now());
+        let (tracks, _) = self.tracks();
         let [newest, .., one_too_many] = tracks.pauses.ends;
         let is_excused = one_too_many < Some(asked) && rule("own_pause_is_no_silence");
         newest.filter(|_| is_excused).map_or(asked, |end| end.max(asked))
@@ -69,4 +75,29 @@ async fn a_call_is_excused_two_pauses_and_no_ordinary_tick() {
     assert_eq!(excused_after(minute).await, asked.elapsed());
     assert_eq!(excused_after(minute).await, asked.elapsed());
     assert_eq!(excused_after(minute).await, Duration::ZERO);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_site_looks_away_to_a_task_that_wakes_before_the_tick() {
+    let nodes @ [first, _] = [1, 2].map(|number| cobble_model::NodeId([number; 32]));
+    let site = |node: cobble_model::NodeId| cobble_model::Site(node.to_string().into());
+    let looks: [&dyn Fn(&Health) -> bool; 5] = [
+        &|health| !health.status(first).is_up(),
+        &|health| !health.link(site(first)).up,
+        &|health| health.is_silent(&site(first)),
+        &|health| health.is_cut_off(true),
+        &|health| (0..2).any(|_| health.refuses_at_once()),
+    ];
+    for (index, looks_away) in looks.into_iter().enumerate() {
+        let health = Health::new("own".into());
+        health.note_running();
+        for node in nodes {
+            health.place(node, &site(node));
+            health.answered(node, None);
+            health.asking(node, Instant::now());
+        }
+        tokio::time::advance(Duration::from_secs(40)).await;
+        nodes.into_iter().for_each(|node| _ = health.missed(node));
+        assert!(!looks_away(&health), "look {index}");
+    }
 }

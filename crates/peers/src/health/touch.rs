@@ -36,9 +36,9 @@ impl Health {
 
     /// Whether no node of a site has answered for some seconds, although one was asked.
     pub fn is_silent(&self, site: &Site) -> bool {
-        let mut tracks = self.0.lock();
+        let (mut tracks, now) = self.tracks();
         let index = tracks.site_index(site);
-        tracks.sites[index].track.is_silent_for(CUT_OFF_AFTER, Instant::now())
+        tracks.sites[index].track.is_silent_for(CUT_OFF_AFTER, now)
     }
 
     pub fn has_answered_since(&self, site: &Site, time: Instant) -> bool {

@@ -17,7 +17,7 @@ use hyper::{
 };
 use parking_lot::Mutex;
 use s3s::StdError;
-use tokio::time::{Instant, Sleep, sleep_until};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::{
     admission::{BodyWait, Permit, Slot},
@@ -30,6 +30,9 @@ const TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Each byte earns back this much patience, so a body must average 1 kB a second.
 const TIMEOUT_PER_BYTE: Duration = Duration::from_millis(1);
+
+/// A wait is counted in steps, each for no more than its planned length. So a freeze of this node costs a client only one.
+const STEP: Duration = Duration::from_secs(1);
 
 const LONG_RESPONSE: usize = 32 << 10;
 
@@ -101,13 +104,41 @@ impl Exchange {
     }
 }
 
+/// How much longer a body is waited for. Only time spent waiting for the client counts, not time in which the cluster held
+/// the body up.
+struct Patience {
+    left: Duration,
+    /// Runs while the client is being waited for. It has been taken off what is `left` already.
+    step: Option<Pin<Box<Sleep>>>,
+}
+
+impl Patience {
+    const FULL: Self = Self { left: TIMEOUT, step: None };
+
+    fn poll_end(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        loop {
+            if let Some(step) = &mut self.step {
+                ready!(step.as_mut().poll(cx));
+            }
+            let next = self.left.min(STEP);
+            if next.is_zero() {
+                return Poll::Ready(());
+            }
+            (self.left, self.step) = (self.left - next, Some(Box::pin(sleep(next))));
+        }
+    }
+
+    fn note_piece(&mut self, bytes: usize) {
+        let unused = self.step.take().map(|step| step.deadline().saturating_duration_since(Instant::now()));
+        let earned = TIMEOUT_PER_BYTE * bytes.try_into().unwrap_or(u32::MAX);
+        self.left = (self.left + unused.unwrap_or_default() + earned).min(TIMEOUT);
+    }
+}
+
 pub(super) struct RequestBody {
     incoming: Incoming,
     exchange: Arc<Exchange>,
-    /// Only time spent waiting for the client counts, not time in which the cluster held the body up.
-    timeout: Duration,
-    /// Runs while the client is being waited for.
-    timer: Option<Pin<Box<Sleep>>>,
+    patience: Patience,
     wait: BodyWait,
 }
 
@@ -117,7 +148,7 @@ impl RequestBody {
             return s3s::Body::empty();
         }
         let wait = connection.body_wait();
-        s3s::Body::http_body(Self { incoming, exchange: exchange.clone(), timeout: TIMEOUT, timer: None, wait })
+        s3s::Body::http_body(Self { incoming, exchange: exchange.clone(), patience: Patience::FULL, wait })
     }
 
     fn fail(&self, fault: Fault) -> Poll<Option<Result<Frame<Bytes>, StdError>>> {
@@ -140,8 +171,7 @@ impl Body for RequestBody {
             }
             Poll::Pending => {
                 self.wait.begin();
-                let deadline = Instant::now() + self.timeout;
-                ready!(self.timer.get_or_insert_with(|| Box::pin(sleep_until(deadline))).as_mut().poll(cx));
+                ready!(self.patience.poll_end(cx));
                 return self.fail(Fault::TooSlow);
             }
         };
@@ -149,13 +179,7 @@ impl Body for RequestBody {
         let length = frame.data_ref().map_or(0, Bytes::len);
         self.exchange.note_piece(length);
         self.wait.end(length);
-        if let Some(timer) = self.timer.take() {
-            self.timeout = timer.deadline().saturating_duration_since(Instant::now());
-        }
-        if let Some(bytes) = frame.data_ref() {
-            let earned = TIMEOUT_PER_BYTE * bytes.len().try_into().unwrap_or(u32::MAX);
-            self.timeout = (self.timeout + earned).min(TIMEOUT);
-        }
+        self.patience.note_piece(length);
         Poll::Ready(Some(Ok(frame)))
     }
 
@@ -166,4 +190,18 @@ impl Body for RequestBody {
     fn size_hint(&self) -> SizeHint {
         self.incoming.size_hint()
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_freeze_of_this_node_costs_a_client_one_step_of_its_time() {
+    use std::future::poll_fn;
+
+    use futures::FutureExt;
+
+    let mut patience = Patience::FULL;
+    assert!(poll_fn(|cx| patience.poll_end(cx)).now_or_never().is_none());
+    tokio::time::advance(2 * TIMEOUT).await;
+    let woke = Instant::now();
+    poll_fn(|cx| patience.poll_end(cx)).await;
+    assert_eq!(woke.elapsed().as_secs(), (TIMEOUT - STEP).as_secs());
 }

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use cobble_cluster::Error;
 use cobble_model::NodeId;
-use cobble_sim::{Failure, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Failure, Setup, World, needs_rule};
 use futures::future::{join, join_all};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::staging::set_round_trip;
+use crate::staging::{needs_rule_without, set_round_trip};
 
 const STEP: Duration = Duration::from_micros(250);
 const TRIP: Duration = Duration::from_millis(60);
@@ -143,10 +143,11 @@ fn a_gateway_with_time_to_spare_stops_sending_what_busy_replicas_would_refuse() 
     });
 }
 
-/// Merely taking the calls in fills the replicas' processors, so they fall silent before they have refused any.
+/// Merely taking the calls in fills the replicas' processors.
 #[test]
 fn a_sudden_flood_of_six_times_what_replicas_carry_is_told_to_slow_down() {
-    known_issue(Shows::OnSomeDraws, "unreachable", || run(async |w| drop(offer_to_slow_replicas(w, 6).await)));
+    let flood = || run(async |w| drop(offer_to_slow_replicas(w, 6).await));
+    needs_rule_without("flood_is_no_stall", "late_refusal_is_believed", flood);
 }
 
 #[test]
