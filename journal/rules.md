@@ -287,6 +287,9 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Different damage on two replicas needs no command | `items_name_what_is_missing` | `two_replicas_that_have_lost_the_same_heads_and_different_versions_resync_themselves` |
 | Scattered gaps are fetched hundreds of entries at a time | `scattered_gaps_are_one_fetch` | `gaps_that_are_scattered_through_a_partition_take_few_calls` |
 | A bucket without rules or parts costs no scans | `bucket_without_rules_is_not_scanned` | `a_bucket_without_rules_is_scanned_only_if_it_has_parts` |
+| A flood is no stall | `flood_is_no_stall` | `a_pass_that_goes_on_taking_work_in_refuses_some_and_one_that_has_stalled_does_not` |
+| A suspect's own refusal is believed | `late_refusal_is_believed` | `a_sudden_flood_of_six_times_what_replicas_carry_is_told_to_slow_down` |
+| A read turns to a free disk at any attempt | `any_attempt_turns_to_a_free_disk` | `so_does_one_through_a_gateway_that_remembers_an_older_version` |
 | A read is refused only when no replica has time | `third_disk_is_tried` | `a_read_succeeds_while_any_one_disk_has_time` |
 | Also if two refuse before the third has answered | `third_disk_is_tried_unheard` | `a_read_succeeds_although_two_disks_refuse_it_before_the_third_replica_has_answered` |
 | Overloaded disks do no work twice, and refuse within a second | `extra_calls_have_a_budget` | `overloaded_disks_refuse_a_read_within_a_second_over_any_links` |

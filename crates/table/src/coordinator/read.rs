@@ -79,14 +79,16 @@ struct Reader<'a> {
     shunned: Vec<NodeId>,
     /// A fast write that a quorum was seen to hold. The next attempt confirms it.
     confirm: Option<Entry>,
-    /// The replica to ask for the content, once the disks of the others have turned the read away.
+    /// The replicas whose disks have turned the read away.
+    busy_disks: Vec<NodeId>,
+    /// The one that the next attempt asks for the content instead.
     last_resort: Option<NodeId>,
 }
 
 impl<'a> Reader<'a> {
     fn new(table: &'a Arc<Table>, key: &'a Key, met: mpsc::UnboundedSender<Found>) -> Self {
-        let (attempt, contradictions, doubted, shunned, confirm, last_resort) = Default::default();
-        Self { table, key, met, attempt, contradictions, doubted, shunned, confirm, last_resort }
+        let (attempt, contradictions, doubted, shunned, confirm, busy_disks, last_resort) = Default::default();
+        Self { table, key, met, attempt, contradictions, doubted, shunned, confirm, busy_disks, last_resort }
     }
 
     async fn run(mut self) -> Result<Found> {
@@ -153,13 +155,15 @@ impl<'a> Reader<'a> {
 
     /// Asks a quorum what it holds. For a busy key, the third replica's reply may be on its way too.
     async fn vote(&mut self, cached: Option<&Entry>) -> Result<Option<(Votes<Held>, Option<ThirdReply>)>> {
-        let Self { table, key, attempt, last_resort, .. } = *self;
+        let Self { table, key, attempt, .. } = *self;
+        let last_resort = self.last_resort.take();
         let confirm = self.confirm.as_ref().map(|entry| entry.stamp);
         let at_hand = self.confirm.as_ref().filter(|_| rule("confirmation_brings_no_body"));
         let mut votes = table.no_votes(key.partition)?;
         votes.shunned.clone_from(&self.shunned);
-        let spares_disks = attempt == usize::from(last_resort.is_some());
-        votes.content_of = (spares_disks && cached.is_none()).then(|| short_hash(&[&key.name]));
+        let spares_disks = attempt == 0 || last_resort.is_some();
+        votes.content_of =
+            (last_resort.is_some() || (attempt == 0 && cached.is_none())).then(|| short_hash(&[&key.name]));
         votes.last_resort = last_resort;
         // During a move, the nearest quorum may have a learner in it that does not count yet, or has yet to pull the key.
         let (fanout, nearest) = match votes.placement().old {
@@ -177,13 +181,21 @@ impl<'a> Reader<'a> {
         let third = cached.and_then(|cached| table.ask_third(&votes, cached, || request(1)));
         match table.complete_quorum(&mut votes, fanout, &self.doubted, request).await {
             // Those that have no time for the content still give a stamp, and the one that gave a stamp may have time.
-            Err(Error::Overloaded) if attempt == 0 && votes.content_of.is_some() && votes.were_disks_busy => {
+            Err(Error::Overloaded) if !votes.busy_disks.is_empty() && attempt < MAX_ATTEMPTS / 2 => {
+                let is_tried = votes.content_of.is_some() || rule("any_attempt_turns_to_a_free_disk");
+                self.busy_disks.append(&mut votes.busy_disks);
                 // Both refusals may have come before its answer.
-                let unheard = || votes.asked.get(1).copied().filter(|_| rule("third_disk_is_tried_unheard"));
-                let spared = votes.votes.first().map(|vote| vote.node).or_else(unheard);
+                let unheard = votes.asked.iter().copied().filter(|_| rule("third_disk_is_tried_unheard"));
+                let spared = votes
+                    .votes
+                    .iter()
+                    .map(|vote| vote.node)
+                    .chain(unheard)
+                    .find(|node| !self.busy_disks.contains(node));
                 let spared =
                     spared.filter(|&node| table.peers.health.may_retry(node, Some(DiskWork::Seek), Urgency::current()));
-                self.last_resort = Some(spared.filter(|_| rule("third_disk_is_tried")).ok_or(Error::Overloaded)?);
+                self.last_resort =
+                    Some(spared.filter(|_| is_tried && rule("third_disk_is_tried")).ok_or(Error::Overloaded)?);
                 Ok(None)
             }
             gathered => {

@@ -39,8 +39,8 @@ pub struct Votes<A> {
     pub shunned: Vec<NodeId>,
     /// The hash of the key, if one replica is to be [chosen](super::source) to send its content.
     pub content_of: Option<u64>,
-    /// Whether a replica's disk has turned the request away.
-    pub were_disks_busy: bool,
+    /// The replicas whose disks have turned the request away.
+    pub busy_disks: Vec<NodeId>,
     /// The replica to ask for the content instead, once the disks of others have turned the read away.
     pub last_resort: Option<NodeId>,
 }
@@ -56,7 +56,7 @@ impl<A> Votes<A> {
             asked,
             shunned,
             content_of: None,
-            were_disks_busy: false,
+            busy_disks: Vec::new(),
             last_resort: None,
         }
     }

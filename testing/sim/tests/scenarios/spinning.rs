@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::Error;
-use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -62,11 +62,6 @@ fn a_read_succeeds_while_any_one_disk_has_time() {
     needs_rule("third_disk_is_tried", read_with_one_free_disk);
 }
 
-#[test]
-fn no_draw_refuses_a_read_while_one_disk_has_time() {
-    known_issue(Shows::Rarely, "refused beside a free disk", read_with_one_free_disk);
-}
-
 fn read_with_one_free_disk() {
     for free in 0..3 {
         Setup::default().run(async |w| {
@@ -88,6 +83,22 @@ fn a_read_succeeds_although_two_disks_refuse_it_before_the_third_replica_has_ans
             let _late = w.net().hold(Calls::named("Read").to(free).replies().first(1));
             assert_eq!(read(w, 0..1, 1).await, []);
         })
+    });
+}
+
+#[test]
+fn so_does_one_through_a_gateway_that_remembers_an_older_version() {
+    needs_rule("any_attempt_turns_to_a_free_disk", || {
+        for free in 0..3 {
+            Setup::default().run(async |w| {
+                fill(w, 1).await;
+                assert_eq!(read(w, 0..1, 1).await, []);
+                w.put(w.nodes()[1], "0").await.unwrap();
+                w.wait(1).await;
+                w.nodes_except(&[w.nodes()[free]]).into_iter().for_each(|node| w.disk(node).refuse_seeks());
+                assert_eq!(read(w, 0..1, 1).await, []);
+            });
+        }
     });
 }
 

@@ -164,9 +164,9 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
                     self.calls.set(void, CallState::Failed(Refusal::NotCounting.into()));
                 }
             }
-            Event::Done(_, Err(failure)) => {
+            Event::Done(node, Err(failure)) => {
                 self.has_failed = true;
-                self.votes.were_disks_busy |= failure == Refusal::DiskBusy.into();
+                self.votes.busy_disks.extend((failure == Refusal::DiskBusy.into()).then_some(node));
                 if let Failure::Refused(refusal @ (Refusal::Busy | Refusal::DiskBusy)) = failure {
                     self.limit_retries(refusal);
                 }
