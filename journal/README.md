@@ -369,3 +369,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-621-622-631-disks-that-are-not-quite-dead.md](bug-621-622-631-disks-that-are-not-quite-dead.md): slow, read-only and full disks, after their first fixes
 - [bug-662-663-664-links.md](bug-662-663-664-links.md): links and their visitors, after their first fixes
 - [cost-of-the-fixes-of-0.5.md](cost-of-the-fixes-of-0.5.md): what the fixes cost small requests
+- [bug-465-add-only-beside-a-deletion.md](bug-465-add-only-beside-a-deletion.md): an add-only write failed if its object went
+- [bug-59-frozen-gateways.md](bug-59-frozen-gateways.md): a frozen node blamed its clients and its peers
+- [bug-66-floods-and-busy-disks.md](bug-66-floods-and-busy-disks.md): flooded replicas looked dead, and a free disk was not asked
+- [remainders-rivals.md](remainders-rivals.md): what became of 0.4's known faults under races and floods, and what is left of issues 56 and 57

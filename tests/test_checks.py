@@ -360,6 +360,12 @@ def test_a_conditional_write_may_be_left_in_doubt_only_by_a_plain_one_while_a_si
     assert any(wrong_outcomes([doubtful, put("c", 2, 3)], [], [], Counter()))
 
 
+def test_a_change_of_tags_may_be_told_to_slow_down_only_after_its_whole_wait():
+    for took, breaches in ((20, 0), (3, 1)):
+        edit = Request("PUT tags", "k", 0, took, status=503, error="SlowDown: others are changing this object too")
+        assert len(list(wrong_outcomes([edit], [], [], Counter()))) == breaches
+
+
 def step(verb, value, start, end, status=200):
     return Request(verb, "k", start, end, status == 200, value, status=status, error="" if status else "hung up")
 

@@ -15,6 +15,7 @@ from operator import attrgetter
 
 ABSENT = "absent"
 EDITS = ("PUT tags", "PUT acl")  # These take turns, and may be told to slow down.
+NO_TURN = 20  # seconds for which they wait before that
 STRAY = 30  # seconds for which a write that failed may still get in the way of a conditional one
 FIRST_SWITCH = "PUT first"
 # Known issue 67: what a bucket's first setting of versioning is told before format 9, or if the bucket is large.
@@ -190,17 +191,17 @@ def wrong_outcomes(requests, troubles, zones, tally, homes=None):
             elif request.status != 503 or not any(zone in request.error for zone in zones):
                 yield "no 503 that names a zone", str(request)
         elif len(away) <= 1 and request.zone not in away:
-            # Release 0.2 has bug 58, and so has a cluster until its upgrade has ended. For a busy key, see known issue 56.
-            if request.verb in EDITS and request.error.startswith("SlowDown"):
-                tally["edits that got no turn"] += 1
+            is_edit = request.verb in EDITS
+            if is_edit and request.error.startswith("SlowDown") and request.end - request.start >= NO_TURN:
+                tally["edits that got no turn (known issue 56)"] += 1
                 continue
-            if request.condition and request.error.startswith("SlowDown: others") and during:
+            if (request.condition or is_edit) and request.error.startswith("SlowDown: others") and during:
                 earlier = [rival for rival in plain_writes[request.key] if rival.start < request.end]
                 if any(request.start < rival.end for rival in earlier):
-                    tally["conditional writes left in doubt by plain ones"] += 1
+                    tally["conditional writes left in doubt by plain ones (known issue 57)"] += 1
                     continue
                 if any(not rival.ok and request.start < rival.end + STRAY for rival in earlier):
-                    tally["conditional writes left in doubt by failed plain ones"] += 1
+                    tally["conditional writes left in doubt by failed plain ones (known issue 57)"] += 1
                     continue
             is_known = request.verb.startswith(FIRST_SWITCH) and any(it in request.error for it in FIRST_SWITCH_ERRORS)
             if is_known and request.status == 503 and (away or homes is None):

@@ -23,15 +23,15 @@ pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(12);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum KnownFailure {
-    /// It came too late for a swap's promise, and the key's lineage cannot tell whether it took effect.
+    /// It came too late for a swap's promise, and the key's lineage cannot tell whether it took effect. Known issue 57.
     PlainWriteIsRefusedAmongSwaps,
     /// It came too late for a swap's promise, and then had to take its turn among the proposers, or had
-    /// already had to follow a move of its bucket.
+    /// already had to follow a move of its bucket. Known issues 56 and 57.
     PlainWriteWaitsAmongSwaps,
-    /// The same, and it was still losing ballots when its client gave up.
+    /// The same, and it was still losing ballots when its client gave up. Known issue 56.
     PlainWriteStarvesAmongSwaps,
     /// It found the key late at too many replicas. So it had to settle it among the same proposers, or to wait for the
-    /// freeze of a move, in which no key can be settled.
+    /// freeze of a move, in which no key can be settled. Known issues 56 and 60.
     ReadWaitsAmongSwaps,
     /// A conditional write or a change of tags can be decided only once the old shards of a move are final.
     ChangeWaitsForAFreeze,

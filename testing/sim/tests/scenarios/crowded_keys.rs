@@ -181,6 +181,15 @@ fn twelve_sites_that_keep_completing_uploads_of_one_key_all_succeed() {
     });
 }
 
+/// Known issue 56. Versions of one key are made one at a time, and a request waits for its turn for 20 s.
+#[test]
+fn so_do_thirty_clients_that_keep_making_versions_of_it() {
+    known_issue(Shows::Always, "versions failed", || {
+        let seen = Crowd { seconds: 30, round_trips: (300, 300), has_a_site_away: false }.run(&[(PutVersion, 30)]);
+        assert!(seen[0].failed == 0, "versions failed: {seen:?}");
+    });
+}
+
 #[test]
 #[ignore = "it prints the figures of docs/benchmarks.md"]
 fn count_the_trips() {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use cobble_judge::Value;
 use cobble_model::{NodeId, mutation};
+use cobble_objects::Condition;
 use cobble_sim::{Edits, Setup, Shows, Started, known_issue, needs_rule};
 use futures::future::{join, join_all};
 use tokio::time::sleep;
@@ -105,6 +106,50 @@ fn a_swap_whose_only_witness_is_cut_off_is_not_said_to_be_refused() {
 fn a_swap_whose_only_witness_is_cut_off_gets_a_verdict() {
     needs_rule("swap_travels_with_its_lineage", || {
         scene(Setup::default(), async |s| assert!(lose_the_only_witness(s).await, "no verdict"));
+    });
+}
+
+/// A lineage has its swap's stamp and a lower name, so no page of repair brings the swap first.
+#[test]
+fn so_does_one_whose_witness_is_cut_off_between_two_pages_of_repair() {
+    for seed in 0..4 {
+        scene(Setup { seed, ..Setup::default() }, async |s| {
+            let ([a, b, c], [x, y]) = (s.replicas, s.gateways);
+            s.set_round_trips(100).await;
+            // Its body fills the first page.
+            let (stalled, swap) = (s.hold("AcceptSwap", x, &[b, c]), s.store(x, 8000, Condition::absent()));
+            stalled.catches(2).await;
+            s.w.until("one replica has it", async || s.held(a).await.is_some()).await;
+            s.w.pause(x);
+            while s.held(b).await.or(s.held(c).await).is_none() {
+                sleep(Duration::from_millis(5)).await;
+            }
+            s.w.isolate(&[a]);
+            let _repair = s.w.stop_repair();
+            s.store(y, 1, Condition::default()).await.unwrap();
+            s.store(y, 2, Condition::absent()).await.unwrap_err();
+            stalled.release();
+            s.w.resume(x);
+            swap.await.expect("no verdict");
+        });
+    }
+}
+
+/// Known issue 57. The lineage no longer reaches back to it.
+#[test]
+fn so_does_one_whose_gateway_stands_still_during_forty_more() {
+    known_issue(Shows::Always, "no verdict", || {
+        scene(Setup::default(), async |s| {
+            let [x, y] = s.gateways;
+            s.set_round_trips(10).await;
+            let swap = s.overtaken(("AcceptSwap", || s.swap(x, None)), async || {
+                s.read_from_the_first().await;
+                for _ in 0..40 {
+                    s.swap(y, s.get(y).await.unwrap()).await.unwrap().unwrap();
+                }
+            });
+            swap.await.await.expect("no verdict");
+        });
     });
 }
 
@@ -277,18 +322,22 @@ fn a_read_ends_with_its_write_back_although_the_key_has_been_swapped_again() {
 
 #[test]
 fn a_far_change_of_tags_gets_its_turn_among_near_writers_who_never_pause() {
-    needs_rule("write_waits_for_an_earlier_promise", || {
-        known_issue(Shows::Rarely, "it has waited for", || {
-            let longest = longest_far_change_of_tags();
-            assert!(longest < Duration::from_secs(6), "it has waited for {longest:?}");
-        })
+    needs_rule("write_waits_for_an_earlier_promise", || _ = longest_far_change_of_tags(0));
+}
+
+/// Known issue 56.
+#[test]
+fn a_far_change_of_tags_gets_it_within_six_seconds() {
+    known_issue(Shows::OnSomeDraws, "it has waited for", || {
+        let longest = (0..3).map(longest_far_change_of_tags).max().unwrap();
+        assert!(longest < Duration::from_secs(6), "it has waited for {longest:?}");
     });
 }
 
 /// Of eight, which must all succeed.
-fn longest_far_change_of_tags() -> Duration {
+fn longest_far_change_of_tags(seed: u64) -> Duration {
     let longest = std::cell::Cell::new(Duration::ZERO);
-    scene(Setup::default(), async |s| {
+    scene(Setup { seed, ..Setup::default() }, async |s| {
         let (far, is_over) = (s.gateways[0], std::cell::Cell::new(false));
         s.set_round_trips(40).await;
         for replica in s.replicas {

@@ -96,7 +96,7 @@ impl Scene<'_> {
     }
 
     /// Stores a body that is not recorded.
-    fn store(&self, node: NodeId, size: usize, condition: Condition) -> impl Started<Summary> + use<> {
+    pub fn store(&self, node: NodeId, size: usize, condition: Condition) -> impl Started<Summary> + use<> {
         let bucket = self.bucket.clone();
         self.w.as_member(node, move |objects| async move {
             let mut draft = objects.draft(&bucket, "large");
