@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from botocore.credentials import Credentials
-from harness import each, eventually, finish, known_issue, need, slow, with_control
+from harness import each, eventually, finish, need, slow, with_control
 from steps import (
     EVENLY_APART,
     FOUR_SITES,
