@@ -10,7 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, NodeId, PartitionId, Placement, Site, layout::Sites, mutation::rule, quorum::is_quorum};
+use crate::{
+    Layout, NodeId, PartitionId, Placement, Site,
+    layout::{Grantors, Sites},
+    mutation::rule,
+    quorum::is_quorum,
+};
 
 /// What a node knows to be wrong with itself. The default is that nothing is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,22 +89,30 @@ pub struct Assessment {
     pub quorums_needing: BTreeMap<NodeId, usize>,
 }
 
-/// Changes of keys and of buckets' settings need most of each of the `counted` sets of sites.
-pub fn assess(layout: &Layout, counted: &[Sites], nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
-    let mut found = assess_one_view(layout, counted, nodes);
+/// Changes of keys and of buckets' settings need most of each of the `counted` sets of sites. They need a quorum of
+/// the layout's grantors too, and of any `proposed` ones.
+pub fn assess(layout: &Layout, counted: &[Sites], proposed: &[Grantors], nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
+    let own = (!layout.voters.is_empty()).then(|| Grantors::of(layout));
+    let grantors = &Vec::from_iter(proposed.iter().cloned().chain(own));
+    let mut found = assess_one_view(layout, counted, grantors, nodes);
     // Requests come in at every site, and to each the sites that it cannot reach are away.
     let hampered = nodes.values().filter(|node| node.up && !node.unreached.is_empty());
     for (site, unreached) in BTreeMap::from_iter(hampered.map(|node| (&node.site, &node.unreached))) {
         let mut view = nodes.clone();
         view.values_mut().for_each(|node| node.up &= !unreached.contains(&node.site));
-        let there = assess_one_view(layout, counted, &view);
+        let there = assess_one_view(layout, counted, grantors, &view);
         found.is_degraded |= there.is_degraded;
         found.needed.extend(there.needed.into_iter().filter(|needed| needed != site || there.is_degraded));
     }
     found
 }
 
-fn assess_one_view(layout: &Layout, counted: &[Sites], nodes: &BTreeMap<NodeId, Seen>) -> Assessment {
+fn assess_one_view(
+    layout: &Layout,
+    counted: &[Sites],
+    grantors: &[Grantors],
+    nodes: &BTreeMap<NodeId, Seen>,
+) -> Assessment {
     let blocks_endangered = nodes.values().map(|node| node.problems.blocks_endangered).sum();
     let mut found = Assessment { blocks_endangered, ..Assessment::default() };
     // The partitions that take no new blocks now, and those that would take none without each site.
@@ -140,11 +153,10 @@ fn assess_one_view(layout: &Layout, counted: &[Sites], nodes: &BTreeMap<NodeId, 
     found.needed.extend(vital.map(|(site, _)| site.clone()));
     found.needed.extend(nodes.values().filter(|node| node.is_only_relay).map(|node| node.site.clone()));
     // Changes of keys and of buckets' settings need an answer from most sites, and a quorum of any voters.
-    let voters = Sites::of_voters(layout);
     let are_most_without = |lost: Option<&Site>| {
         let answers = |id| nodes.get(&id).is_some_and(|it| it.up && Some(&it.site) != lost);
         counted.iter().all(|sites| sites.are_most(|_, ids| ids.iter().copied().any(answers)))
-            && (voters.nodes.is_empty() || voters.is_quorum(answers))
+            && grantors.iter().all(|set| set.is_quorum(answers))
     };
     if !layout.nodes.is_empty() {
         found.is_degraded |= !are_most_without(None);

@@ -1,17 +1,22 @@
 //! A right is taken away while one node, which no push may ever reach, keeps renewing its leases.
 //!
-//! One site has three grantors, and two have one each. The watched node judges by its own copy while it holds leases from a
-//! quorum: most grantors of most sites. The change is acknowledged once a quorum has it and has outlasted its earlier leases.
+//! There are five grantors, in each of the [`CLUSTERS`]. The watched node judges by its own copy while it holds leases from a
+//! quorum. The change is acknowledged once a quorum has it and has outlasted its earlier leases.
 //! Every message may take any time, so any nodes may be cut off from any others.
 //!
 //! Two things are assumed. A lease ends for its holder before it does for its grantor. And a grantor that restarts has its
 //! changes again before it grants. [`crate::grantors`] has a change of grantors.
 
+use cobble_model::layout::Grantors;
 use stateright::{Checker, Model, Property};
 
+use crate::votes;
+
 const GRANTORS: usize = 5;
-/// The grantors of each site. The watched node is in the first.
-const SITES: [u8; 3] = [0b00111, 0b01000, 0b10000];
+/// The sizes of the sites, and the nodes that were away when the grantors were appointed. The last has two pairs.
+const CLUSTERS: [(&[u8], u16); 3] = [(&[3, 1, 1], 0), (&[1; 5], 0), (&[2, 2, 1], 0b10000)];
+/// The watched node's site, in the first of those.
+const OWN_SITE: u8 = 0b00111;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Rule {
@@ -51,20 +56,26 @@ enum Action {
     Acknowledge,
 }
 
-struct Leases(Option<Rule>);
+/// The rule that is left out, and for each set of grantors whether it is a quorum.
+struct Leases(Option<Rule>, [bool; 1 << GRANTORS]);
 
 impl Leases {
+    fn new((sizes, away): (&[u8], u16), lacks: Option<Rule>) -> Self {
+        let grantors = Grantors::of(&votes::appointed(sizes, !away));
+        Self(lacks, std::array::from_fn(|set| grantors.is_quorum(votes::among(set as u16))))
+    }
+
     fn has(&self, rule: Rule) -> bool {
         self.0 != Some(rule)
     }
 
     fn is_quorum(&self, grantors: u8) -> bool {
-        let too_few = |site: u8| if self.has(Rule::SiteCountsByMostOfItsGrantors) { site.count_ones() / 2 } else { 0 };
-        SITES.into_iter().filter(|&site| (site & grantors).count_ones() > too_few(site)).count() * 2 > SITES.len()
+        let one_speaks_for_all = grantors & OWN_SITE != 0 && !self.has(Rule::SiteCountsByMostOfItsGrantors);
+        self.1[usize::from(if one_speaks_for_all { grantors | OWN_SITE } else { grantors })]
     }
 
     fn judges_by_its_copy(&self, state: &State) -> bool {
-        let on_trust = if self.has(Rule::OwnSiteGivesLeasesToo) { 0 } else { SITES[0] };
+        let on_trust = if self.has(Rule::OwnSiteGivesLeasesToo) { 0 } else { OWN_SITE };
         if self.has(Rule::LeasesOfMostSites) { self.is_quorum(state.held | on_trust) } else { state.held != 0 }
     }
 }
@@ -132,7 +143,9 @@ impl Model for Leases {
 
 #[test]
 fn no_node_that_holds_leases_lacks_an_acknowledged_change() {
-    Leases(None).checker().spawn_bfs().join().assert_properties();
+    for cluster in CLUSTERS {
+        Leases::new(cluster, None).checker().spawn_bfs().join().assert_properties();
+    }
 }
 
 #[test]
@@ -147,6 +160,6 @@ fn each_rule_is_needed() {
         OwnSiteGivesLeasesToo,
         SiteCountsByMostOfItsGrantors,
     ] {
-        Leases(Some(rule)).checker().spawn_bfs().join().assert_any_discovery("the right has ended");
+        Leases::new(CLUSTERS[0], Some(rule)).checker().spawn_bfs().join().assert_any_discovery("the right has ended");
     }
 }

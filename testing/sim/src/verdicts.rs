@@ -23,8 +23,9 @@ impl World {
     /// The sites that the verdict would not spare.
     pub fn needed_sites(&self) -> BTreeSet<Site> {
         let layout = self.layout();
-        let running = self.nodes().into_iter().filter(|&node| self.is_running(node));
-        let counted: Vec<_> = running.flat_map(|node| self.cluster(node).counted_sites(&layout)).collect();
-        assess(&layout, &counted, &self.survey()).needed
+        let running = || self.nodes().into_iter().filter(|&node| self.is_running(node));
+        let counted: Vec<_> = running().flat_map(|node| self.cluster(node).counted_sites(&layout)).collect();
+        let proposed: Vec<_> = running().flat_map(|node| self.cluster(node).proposed_grantors(&layout)).collect();
+        assess(&layout, &counted, &proposed, &self.survey()).needed
     }
 }

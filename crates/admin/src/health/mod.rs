@@ -173,7 +173,8 @@ impl Admin {
             (node.id, Seen { site: node.site, up, is_only_relay, unreached, problems })
         });
         let counted_sites = layout.map(|layout| self.cluster.counted_sites(layout)).unwrap_or_default();
-        safety::verdict(layout, &counted_sites, &seen.collect(), is_cut_off.then_some(here))
+        let proposed = layout.map(|layout| self.cluster.proposed_grantors(layout)).unwrap_or_default();
+        safety::verdict(layout, &counted_sites, &proposed, &seen.collect(), is_cut_off.then_some(here))
     }
 
     async fn status_given(&self, reports: &Reports) -> Status {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_model::{
     Layout, NodeId, Site,
-    layout::{Sites, site_pair},
+    layout::{Grantors, Sites, site_pair},
     safety::{Problems, Seen, assess},
 };
 
@@ -31,6 +31,7 @@ pub struct Verdict {
 pub fn verdict(
     layout: Option<&Layout>,
     counted_sites: &[Sites],
+    proposed: &[Grantors],
     nodes: &BTreeMap<NodeId, Seen>,
     cut_off: Option<&Site>,
 ) -> Verdict {
@@ -54,8 +55,8 @@ pub fn verdict(
             quorums_needing: BTreeMap::new(),
         };
     };
-    let found = assess(layout, counted_sites, nodes);
-    let why = || cause(layout, counted_sites, nodes);
+    let found = assess(layout, counted_sites, proposed, nodes);
+    let why = || cause(layout, counted_sites, proposed, nodes);
     let risk = (found.blocks_endangered > 0).then(|| {
         let have = agreeing(found.blocks_endangered, "has", "have");
         format!("{} {have} at most one reachable copy", counted(found.blocks_endangered, "block"))
@@ -116,8 +117,10 @@ fn gravest_problem(problems: &Problems) -> Option<&'static str> {
 }
 
 /// What is wrong with the replicas, such as "porto is away and 2 nodes in lyon are out of reach".
-fn cause(layout: &Layout, counted_sites: &[Sites], nodes: &BTreeMap<NodeId, Seen>) -> String {
-    let voters: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.voters()).collect();
+fn cause(layout: &Layout, counted_sites: &[Sites], proposed: &[Grantors], nodes: &BTreeMap<NodeId, Seen>) -> String {
+    let mut voters: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.voters()).collect();
+    // Changes of rights need these, even if they hold nothing.
+    voters.extend(layout.voters.iter().map(|voter| voter.node));
     let sites_up: BTreeSet<&Site> = nodes.values().filter(|node| node.up).map(|node| &node.site).collect();
     let known = || voters.iter().filter_map(|id| Some((id, nodes.get(id)?)));
     let verb = |number: usize| agreeing(number as u64, "is", "are");
@@ -147,9 +150,12 @@ fn cause(layout: &Layout, counted_sites: &[Sites], nodes: &BTreeMap<NodeId, Seen
         away.into_iter().chain(ailing.into_iter().map(describe)).chain(gone).chain(relays).collect();
     let broken = nodes.values().flat_map(|node| node.unreached.iter().map(|other| site_pair(&node.site, other)));
     causes.extend(BTreeSet::from_iter(broken).iter().map(|[a, b]| format!("no full packets pass between {a} and {b}")));
-    let own = Sites::of(layout);
+    let own = Sites::present_in(layout);
     if counted_sites.iter().any(|sites| !sites.counts_like(&own)) {
         causes.push("a change of sites is unfinished until `cobble layout apply` runs again".into());
+    }
+    if proposed.iter().flat_map(|set| set.voters.nodes()).any(|id| nodes.get(&id).is_none_or(|node| !node.up)) {
+        causes.push("a node is out of reach that an unfinished change of the layout would have made a voter".into());
     }
     if causes.is_empty() { "some replicas share a site until their move ends".into() } else { listed(causes) }
 }
@@ -178,7 +184,7 @@ mod tests {
         };
         let (nodes, here) = (BTreeMap::from([0, 10, 11, 20, 21, 30].map(record)), Site::from("lyon"));
         let is_cut_off = nodes.values().all(|node| !node.up || node.site == here);
-        verdict(Some(&layout), &[], &nodes, is_cut_off.then_some(&here))
+        verdict(Some(&layout), &[], &[], &nodes, is_cut_off.then_some(&here))
     }
 
     fn needed(found: &Verdict) -> Vec<&str> {
@@ -207,12 +213,37 @@ mod tests {
                 let (up, is_only_relay) = (*site.0 != *away, *site.0 == *relay);
                 (id, Seen { site, up, is_only_relay, unreached: [].into(), problems: Problems::default() })
             };
-            verdict(Some(&layout), &[Sites::of(&layout)], &nodes.clone().map(seen).into(), None)
+            verdict(Some(&layout), &[Sites::of(&layout)], &[], &nodes.clone().map(seen).into(), None)
         };
         assert_eq!(found("", "").safety, Safety::Safe);
         assert_eq!(needed(&found("", "a")), ["a"]);
         assert_eq!(needed(&found("a", "")), ["b", "c", "d"]);
         assert!(found("a", "").summary.ends_with("a is away."));
+    }
+
+    #[test]
+    fn a_silent_voter_is_counted_and_named_although_it_holds_nothing_or_is_only_proposed() {
+        let node = |index: u8| {
+            let site = ["a", "b", "c", "c"][usize::from(index)].into();
+            LayoutNode { id: NodeId([index; 32]), site, capacity: 1 }
+        };
+        let with_voters = |voters: [u8; 3]| Layout {
+            nodes: [0, 1, 2, 3].map(node).to_vec(),
+            placements: vec![Placement::settled(Epoch(1), [0, 1, 2].map(|index| node(index).id))],
+            voters: voters.map(|index| cobble_model::layout::LayoutVoter { node: node(index).id, life: 1 }).to_vec(),
+            ..Layout::default()
+        };
+        let seen = BTreeMap::from([0, 1, 2, 3].map(|index| {
+            let (LayoutNode { id, site, .. }, problems) = (node(index), Problems::default());
+            (id, Seen { site, up: index < 3, is_only_relay: false, unreached: [].into(), problems })
+        }));
+        let (well, silent) = (with_voters([0, 1, 2]), with_voters([0, 1, 3]));
+        assert_eq!(verdict(Some(&well), &[], &[], &seen, None).safety, Safety::Safe);
+        let found = verdict(Some(&silent), &[], &[], &seen, None);
+        assert!(found.summary.ends_with("1 node in c is out of reach."), "{}", found.summary);
+        let found = verdict(Some(&well), &[], &[Grantors::of(&silent)], &seen, None);
+        assert_eq!(needed(&found), ["a", "b"]);
+        assert!(found.summary.ends_with("would have made a voter."), "{}", found.summary);
     }
 
     #[test]

@@ -56,6 +56,8 @@ struct Presence {
     ticked: Option<Date>,
     /// The [`Cluster::present_since`] for which it has caught up.
     caught_up: Option<Instant>,
+    /// See [`Cluster::was_only_cut_off`].
+    has_its_memory: bool,
 }
 
 impl Presence {
@@ -115,6 +117,18 @@ impl Cluster {
         self.present_since().is_some_and(|since| self.gossip.catch_up.presence.lock().caught_up == Some(since))
     }
 
+    /// Whether this node was caught up while each grantor spoke for itself, and has since been neither stopped nor paused. So it
+    /// has every change that it has acknowledged, which is all that its leases need.
+    pub(super) fn was_only_cut_off(&self) -> bool {
+        let has_its_memory = self.gossip.catch_up.presence.lock().has_its_memory;
+        has_its_memory && self.present_since().is_some() && self.is_screened() && rule("cut_does_not_stop_a_grantor")
+    }
+
+    pub(super) fn note_whether_caught_up(&self) {
+        let is_caught_up = self.is_caught_up();
+        self.gossip.catch_up.presence.lock().has_its_memory |= is_caught_up;
+    }
+
     /// Call it at every tick.
     pub(crate) fn note_presence(&self) {
         let is_heard = |site: &Site| !self.peers.health.is_silent(site);
@@ -124,6 +138,8 @@ impl Cluster {
         if (is_in_minority && rule("minority_is_away")) || presence.has_slept(now) {
             presence.doubted = Some(Instant::now());
         }
+        // It may have been resumed from an old snapshot.
+        presence.has_its_memory &= !presence.has_slept(now);
         presence.ticked = Some(now);
     }
 
@@ -160,7 +176,7 @@ impl Cluster {
     fn gossip_is(&self) -> GossipIs {
         if self.is_caught_up() {
             GossipIs::CaughtUp
-        } else if self.is_ready() && self.not_counting().is_empty() {
+        } else if (self.is_ready() && self.not_counting().is_empty()) || self.was_only_cut_off() {
             GossipIs::Intact
         } else {
             GossipIs::InDoubt

@@ -2,7 +2,7 @@
 //!
 //! An absent node may be the only one of its site that has saved a change of rights, so the rest of the site cannot speak
 //! for it. But each change is in its register before it is spread. So a node that has compared its map with a quorum of every
-//! partition lacks none, whoever is silent.
+//! partition lacks none, whoever is silent. Nor does one that holds [leases](super::leases), even if some partitions have no quorum.
 //!
 //! [Announced sites](super::most_sites) have no register. Beside absent nodes, a quorum of the layout's voters has them.
 
@@ -38,7 +38,9 @@ impl Cluster {
             && rule("catching_up_does_without_absent_nodes")
             && learn_layout.await.is_ok()
             && self.table.epoch() == layout.epoch
-            && (!rule("registers_make_up_for_absent_nodes") || self.compare_with_registers(compared).await.is_ok())
+            && (self.judges_by_gossip()
+                || !rule("registers_make_up_for_absent_nodes")
+                || self.compare_with_registers(compared).await.is_ok())
     }
 
     async fn compare_with_registers(self: &Arc<Self>, compared: &mut BTreeSet<PartitionId>) -> Result<()> {

@@ -1,4 +1,4 @@
-//! The **grantors** of [leases](super::leases): the layout's voters, of which each site has one or three.
+//! The **grantors** of [leases](super::leases): the layout's voters.
 //!
 //! Invariant: the quorum whose leases a node holds shares a grantor with the quorum that has acknowledged a change of rights,
 //! or has been handed that change. So new voters are announced before they are proposed, and until they are in force both
@@ -6,20 +6,20 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Format, Layout, NodeId, layout::Sites, mutation::rule};
+use cobble_model::{
+    Format, Layout, NodeId,
+    layout::{Grantors, Voters},
+    mutation::rule,
+};
 use cobble_peers::rpc::{Call, Refusal, Router};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{
-    GLANCE, SPREAD_WAIT,
-    most_sites::{BaseVersion, proposed_in},
-    names::PROPOSED_VOTERS,
-    pull::pull_wholly,
-    to_all::until,
-};
+use super::{GLANCE, SPREAD_WAIT, most_sites::BaseVersion, names::PROPOSED_VOTERS, pull::pull_wholly, to_all::until};
 use crate::{Cluster, Result};
+
+cobble_model::record!(const PROPOSED: Grantors = "proposed voters");
 
 /// For each of the two halves of a handover.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
@@ -38,15 +38,20 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 /// The nodes of all these sets.
-pub(super) fn nodes_of(grantors: &[Sites]) -> BTreeSet<NodeId> {
-    grantors.iter().flat_map(|sites| sites.nodes.values().flatten().copied()).collect()
+pub(super) fn nodes_of(grantors: &[Grantors]) -> BTreeSet<NodeId> {
+    grantors.iter().flat_map(|set| set.voters.nodes()).collect()
 }
 
 impl Cluster {
     /// The layout's grantors, and any that may have taken their place.
-    pub(super) fn grantors(&self, layout: &Layout) -> Vec<Sites> {
-        let proposed = proposed_in(self.announcements(PROPOSED_VOTERS, BaseVersion::of(layout)));
-        proposed.chain([Sites::of_voters(layout)]).collect()
+    pub(crate) fn grantors(&self, layout: &Layout) -> Vec<Grantors> {
+        self.proposed_grantors(layout).into_iter().chain([Grantors::of(layout)]).collect()
+    }
+
+    /// Only the latter.
+    pub fn proposed_grantors(&self, layout: &Layout) -> Vec<Grantors> {
+        let announced = self.announcements(PROPOSED_VOTERS, BaseVersion::of(layout));
+        announced.iter().flat_map(|(_, record)| PROPOSED.decode(&record.value)).collect()
     }
 
     /// Whether a proposal with other voters has been begun from this very version.
@@ -56,25 +61,25 @@ impl Cluster {
 
     /// Whether the nodes that pass the test are a quorum of each set. Like [`Self::are_enough`], it makes do with all that
     /// are not expelled.
-    pub(super) fn are_enough_grantors(&self, grantors: &[Sites], test: impl Fn(NodeId) -> bool) -> bool {
+    pub(super) fn are_enough_grantors(&self, grantors: &[Grantors], test: impl Fn(NodeId) -> bool) -> bool {
         let is_covered = |nodes: &Vec<NodeId>| {
-            Sites::is_majority(nodes, &test) || nodes.iter().all(|&node| test(node) || self.is_expelled(node))
+            Voters::is_majority(nodes, &test) || nodes.iter().all(|&node| test(node) || self.is_expelled(node))
         };
-        grantors.iter().all(|sites| sites.is_quorum(&test) || sites.nodes.values().all(is_covered))
+        grantors.iter().all(|set| set.is_quorum(&test) || set.voters.by_site.values().all(is_covered))
     }
 
     /// Announces the grantors of `next` if they are new, and hands them the records of those of `base`.
     pub(super) async fn announce_grantors(self: &Arc<Self>, base: &Layout, next: &Layout) -> Result<()> {
-        let (old, new) = (Sites::of_voters(base), Sites::of_voters(next));
+        let (old, new) = (Grantors::of(base), Grantors::of(next));
         let are_announced = rule("new_grantors_are_announced") && rule("voters_hear_of_new_sites");
         if old == new || self.peers.formats.state().format < Format::RELEASE_0_5 || !are_announced {
             return Ok(());
         }
         // An announcement outlasts its proposal, so none is made for one that is bound to fail.
-        if !old.is_quorum(|node| self.is_up(node)) {
-            self.with_enough_of(old.clone(), |node| self.take_all_of(node)).await?;
+        if rule("hopeless_proposal_is_not_announced") {
+            self.election(Arc::new(base.clone()), &[]).require_a_quorum().await?;
         }
-        let announcement = &self.announce(PROPOSED_VOTERS, base, &new).await?;
+        let announcement = &self.announce(PROPOSED_VOTERS, base, PROPOSED.encode(&new)).await?;
         if !rule("new_grantors_take_over_all_records") {
             return Ok(());
         }
@@ -114,7 +119,7 @@ impl Cluster {
     }
 
     /// Keeps trying `step` with each of the grantors, until it has succeeded with enough of them.
-    async fn with_enough_of<F>(&self, grantors: Sites, step: impl Fn(NodeId) -> F) -> Result<()>
+    async fn with_enough_of<F>(&self, grantors: Grantors, step: impl Fn(NodeId) -> F) -> Result<()>
     where
         F: Future<Output = Option<()>>,
     {

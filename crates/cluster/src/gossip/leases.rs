@@ -6,7 +6,7 @@
 //! does not matter who reaches whom, or how long a message takes. `cobble-proofs` checks these rules, and says what they assume.
 //!
 //! A node that has just returned need not wait to be caught up, since the first lease from each grantor brings all that the
-//! grantor has. But it gives no lease until then, not even to itself.
+//! grantor has. But unless it was only cut off, it gives no lease until then, not even to itself.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,7 +18,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{Date, Layout, NodeId, id::short_hash, layout::Sites, mutation::rule};
+use cobble_model::{
+    Date, Format, Layout, NodeId,
+    id::short_hash,
+    layout::{Grantors, Voters},
+    mutation::rule,
+};
 use cobble_peers::{
     TICK,
     rpc::{Call, Router},
@@ -55,7 +60,7 @@ struct Cursor {
     changes: u64,
 }
 
-/// With the cursor of the last lease from this grantor. A node that is not caught up gives none.
+/// With the cursor of the last lease from this grantor.
 #[derive(Serialize, Deserialize)]
 struct AskLease(Option<Cursor>);
 
@@ -102,7 +107,7 @@ pub(super) struct Leases {
     /// When the oldest began of the leases that make up a quorum.
     of_quorum: Mutex<Option<Moment>>,
     /// The sets of grantors of which a quorum is needed, each with the last time at which it was in force or proposed.
-    needed: Mutex<Vec<(Sites, Instant)>>,
+    needed: Mutex<Vec<(Grantors, Instant)>>,
     /// When each node last got one from this node.
     granted: Mutex<BTreeMap<NodeId, Instant>>,
     /// Whether [`Cluster::recall_changes`] has ended.
@@ -131,7 +136,7 @@ impl Cluster {
     }
 
     fn may_grant(&self) -> bool {
-        self.is_caught_up() && self.has_recalled_changes()
+        (self.is_caught_up() || self.was_only_cut_off()) && self.has_recalled_changes()
     }
 
     pub(super) fn has_recalled_changes(&self) -> bool {
@@ -167,7 +172,7 @@ impl Cluster {
     }
 
     /// Former grantors are needed for one more term, since the new ones may have given leases before they took over.
-    fn needed_grantors(&self, layout: &Layout) -> Vec<Sites> {
+    fn needed_grantors(&self, layout: &Layout) -> Vec<Grantors> {
         let (current, now) = (self.grantors(layout), Instant::now());
         let mut needed = self.gossip.leases.needed.lock();
         needed.retain(|(sites, seen)| now - *seen < GRANTED_TERM && !current.contains(sites));
@@ -176,7 +181,7 @@ impl Cluster {
     }
 
     /// Has the nearest sites that make a quorum, and one to spare, renew their leases in time.
-    fn renew_leases(self: &Arc<Self>, needed: &[Sites], present_since: Instant) {
+    fn renew_leases(self: &Arc<Self>, needed: &[Grantors], present_since: Instant) {
         let all = nodes_of(needed);
         self.gossip.leases.of_grantors.lock().retain(|grantor, lease| {
             lease.held.take_if(|(began, _)| began.0 < present_since);
@@ -188,12 +193,13 @@ impl Cluster {
             site => links.iter().find(|it| it.site == site && it.up).map(|it| it.round_trip.unwrap_or(Duration::MAX)),
         };
         for grantors in needed {
-            let in_reach = grantors.nodes.values().filter_map(|nodes| Some((nodes.iter().find_map(distance)?, nodes)));
+            let in_reach =
+                grantors.voters.by_site.values().filter_map(|nodes| Some((nodes.iter().find_map(distance)?, nodes)));
             let mut relied_on = BTreeSet::new();
             for (_, nodes) in BTreeSet::from_iter(in_reach) {
                 let is_spare = grantors.is_quorum(|node| relied_on.contains(&node));
                 relied_on.extend(self.renew_in_site(nodes));
-                if is_spare && Sites::is_majority(nodes, |node| relied_on.contains(&node)) {
+                if is_spare && Voters::is_majority(nodes, |node| relied_on.contains(&node)) {
                     break;
                 }
             }
@@ -207,7 +213,7 @@ impl Cluster {
         order.sort_by_cached_key(|&node| (node != self.id(), short_hash(&[&node.0, &self.id().0])));
         let (mut timely, mut awaited) = (Vec::new(), Vec::new());
         for grantor in order {
-            if Sites::is_majority(grantors, |node| timely.contains(&node) || awaited.contains(&node)) {
+            if Voters::is_majority(grantors, |node| timely.contains(&node) || awaited.contains(&node)) {
                 break;
             }
             if grantor == self.id() {
@@ -255,7 +261,7 @@ impl Cluster {
         Some(())
     }
 
-    fn count_leases(&self, needed: &[Sites]) {
+    fn count_leases(&self, needed: &[Grantors]) {
         let own = self.may_grant().then(|| (self.id(), self.moment()));
         let leases = self.gossip.leases.of_grantors.lock();
         let held = leases.iter().filter_map(|(grantor, lease)| Some((*grantor, lease.held?.0)));
@@ -278,9 +284,14 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         grantor.recall_changes().await;
         grantor.note_changes_are_recalled();
     });
-    let started = Instant::now();
+    let (started, mut spoke_for_sites) = (Instant::now(), Instant::now());
     loop {
         let _ = timeout(TICK, cluster.next_screening()).await;
+        if cluster.format() < Format::RELEASE_0_5 {
+            spoke_for_sites = Instant::now();
+        } else if spoke_for_sites.elapsed() > AFTER_THE_SWITCH {
+            cluster.note_whether_caught_up();
+        }
         let may_ask = cluster.is_caught_up()
             || cluster.is_screened()
                 && started.elapsed() > AFTER_THE_SWITCH

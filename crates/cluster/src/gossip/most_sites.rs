@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use cobble_model::{Layout, NodeId, Site, id::short_hash, layout::Sites, mutation::rule};
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
@@ -33,11 +34,6 @@ impl BaseVersion {
     }
 }
 
-/// What these announcements propose.
-pub(super) fn proposed_in(announcements: GossipRecords) -> impl Iterator<Item = Sites> {
-    announcements.into_iter().flat_map(|(_, record)| PROPOSED.decode(&record.value))
-}
-
 impl Cluster {
     /// The announcements of one `kind` that would replace `base` or a later version.
     pub(super) fn announcements(&self, kind: &[u8], base: BaseVersion) -> GossipRecords {
@@ -48,7 +44,8 @@ impl Cluster {
 
     /// The layout's sites, and any that may have taken their place.
     pub fn counted_sites(&self, layout: &Layout) -> Vec<Sites> {
-        proposed_in(self.announcements(PROPOSED_SITES, BaseVersion::of(layout))).chain([Sites::of(layout)]).collect()
+        let announced = self.announcements(PROPOSED_SITES, BaseVersion::of(layout));
+        announced.iter().flat_map(|(_, record)| PROPOSED.decode(&record.value)).chain([Sites::present_in(layout)]).collect()
     }
 
     /// Whether this node's site and those that pass the test are most.
@@ -79,16 +76,15 @@ impl Cluster {
             return Ok(());
         }
         let sites = async {
-            let then = Sites::of(next);
-            let are_new = !Sites::of(base).counts_like(&then) && rule("new_sites_are_announced");
-            if are_new { self.announce(PROPOSED_SITES, base, &then).await.map(drop) } else { Ok(()) }
+            let then = Sites::present_in(next);
+            let are_new = !Sites::present_in(base).counts_like(&then) && rule("new_sites_are_announced");
+            if are_new { self.announce(PROPOSED_SITES, base, PROPOSED.encode(&then)).await.map(drop) } else { Ok(()) }
         };
         futures::try_join!(sites, self.announce_grantors(base, next)).map(drop)
     }
 
     /// Spreads a proposal as a change of rights, and returns its record.
-    pub(super) async fn announce(self: &Arc<Self>, kind: &[u8], base: &Layout, then: &Sites) -> Result<GossipRecords> {
-        let value = PROPOSED.encode(then);
+    pub(super) async fn announce(self: &Arc<Self>, kind: &[u8], base: &Layout, value: Bytes) -> Result<GossipRecords> {
         let name = [BaseVersion::of(base).prefix(kind), short_hash(&[&value]).to_be_bytes().into()].concat();
         let record = GossipRecord { version: 1, kind: RecordKind::Plain, value };
         // Earlier proposals are left out, or one that has failed could stand in the way of all others.

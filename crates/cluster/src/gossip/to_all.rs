@@ -9,7 +9,11 @@
 use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Layout, NodeId, Site, layout::Sites, mutation::rule};
+use cobble_model::{
+    Layout, NodeId, Site,
+    layout::{Grantors, Sites},
+    mutation::rule,
+};
 use cobble_peers::{
     OUT_OF_TOUCH_AFTER,
     rpc::{Call, Failure, Refusal, Router},
@@ -41,11 +45,11 @@ pub(super) struct Audience<'a> {
 
 impl Audience<'_> {
     fn sites(self, cluster: &Cluster) -> Vec<Sites> {
-        if self.with_proposals { cluster.counted_sites(self.layout) } else { vec![Sites::of(self.layout)] }
+        if self.with_proposals { cluster.counted_sites(self.layout) } else { vec![Sites::present_in(self.layout)] }
     }
 
-    pub(super) fn grantors(self, cluster: &Cluster) -> Vec<Sites> {
-        if self.with_proposals { cluster.grantors(self.layout) } else { vec![Sites::of_voters(self.layout)] }
+    pub(super) fn grantors(self, cluster: &Cluster) -> Vec<Grantors> {
+        if self.with_proposals { cluster.grantors(self.layout) } else { vec![Grantors::of(self.layout)] }
     }
 }
 

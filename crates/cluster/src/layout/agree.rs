@@ -25,7 +25,7 @@ const ROUND_LIMIT: Duration = Duration::from_secs(8);
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
 
 /// The decision on the step that follows `base`.
-pub(super) struct Election<'a> {
+pub(crate) struct Election<'a> {
     cluster: &'a Arc<Cluster>,
     /// Empty before the first layout.
     base: Arc<Layout>,
@@ -64,7 +64,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 impl Cluster {
     /// Starts the election of the step after `base`. Voters that are `struck` off are not asked, which is safe only if
     /// they never vote again.
-    pub(super) fn election<'a>(self: &'a Arc<Self>, base: Arc<Layout>, struck: &[NodeId]) -> Election<'a> {
+    pub(crate) fn election<'a>(self: &'a Arc<Self>, base: Arc<Layout>, struck: &[NodeId]) -> Election<'a> {
         let voters = match base.version {
             0 => Voters::choose(&self.joined_nodes(), |node| node == self.founder()),
             _ => base.voters(struck),
@@ -183,6 +183,14 @@ impl Election<'_> {
 
     async fn canvass(&self, ballot: Ballot, step: Option<Step>) -> Result<Vec<Vote<Step>>, Stop<()>> {
         self.gather(RequestVote { base: self.base.epoch, ballot, step }, |voted| self.is_quorum(voted)).await
+    }
+
+    /// Fails unless enough voters answer to decide a step, or one has been decided. It changes no vote.
+    pub(crate) async fn require_a_quorum(&self) -> Result<()> {
+        match self.canvass(Ballot::default(), None).await {
+            Err(Stop::Failed(error)) => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// Reads enough votes to meet every quorum, and changes none.

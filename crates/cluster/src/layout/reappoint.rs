@@ -1,39 +1,87 @@
-//! Making a version of the layout for the sake of its voters alone.
+//! Making a version of the layout for the sake of its voters alone. No partition moves.
 //!
-//! Voters are appointed with each version, and those of a proposal that has failed are needed until the next one. So the
-//! cluster makes one if it depends on nodes on which it should not. No partition moves.
+//! Of the two sides of a cut, only one can have a quorum, and a node cannot tell a cut from failures. So no fixed voters survive
+//! every loss of a site and one more node. But failures seldom come at once. After each, the votes go to nodes that answer,
+//! while there is still a quorum to decide that.
+//!
+//! The voters of a proposal that has failed are needed until the next version, so that is a reason for one too.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Layout, LayoutNode, mutation::rule};
-use tokio::time::Instant;
+use cobble_model::{Format, Layout, LayoutNode, NodeId, layout::Grantors, mutation::rule};
+use tokio::time::{Instant, sleep};
 
-use crate::{Cluster, Result};
+use super::{
+    replace::{Complaint, confirmed, wait_for_turn},
+    voter::candidates,
+};
+use crate::Cluster;
 
+const CHECK_EVERY: Duration = Duration::from_secs(2);
+/// Longer than a node takes to restart.
+const PATIENCE: Duration = Duration::from_secs(30);
 /// Longer than any proposal takes, so that no `layout apply` is overtaken.
 const PROPOSAL_LIFE: Duration = Duration::from_secs(5 * 60);
 
+/// Since when something has been so, and in which version of the layout.
 #[derive(Default)]
-pub(super) struct Reappointment {
-    /// Since when other voters have been announced for this version.
-    announced: Option<(u32, Instant)>,
+struct Since(Option<(u32, Instant)>);
+
+impl Since {
+    fn lasted(&mut self, layout: &Layout, is_so: bool) -> Duration {
+        self.0.take_if(|(version, _)| *version != layout.version || !is_so);
+        if is_so { self.0.get_or_insert((layout.version, Instant::now())).1.elapsed() } else { Duration::ZERO }
+    }
 }
 
-impl Reappointment {
-    pub(super) async fn propose_if_due(&mut self, cluster: &Arc<Cluster>) -> Result<()> {
-        let Some(base) = cluster.layout().filter(|layout| layout.voter(cluster.id()).is_some()) else { return Ok(()) };
-        let is_due = self.has_a_proposal_failed(cluster, &base) || has_a_needless_absent_voter(cluster, &base);
-        if !is_due || !base.voters(&[]).is_quorum(|node| cluster.is_up(node)) || !rule("voters_are_appointed_anew") {
-            return Ok(());
+pub(super) async fn run(cluster: Arc<Cluster>) {
+    let (mut announced, mut weakened, mut complaint) = (Since::default(), Since::default(), Complaint::default());
+    loop {
+        sleep(CHECK_EVERY).await;
+        let Some(base) = cluster.layout().filter(|layout| layout.voter(cluster.id()).is_some()) else { continue };
+        let can_decide = base.voters(&[]).is_quorum(|node| cluster.is_up(node)) && rule("voters_are_appointed_anew");
+        let silent = if can_decide { silent_voters_that_matter(&cluster, &base) } else { Vec::new() };
+        let is_weak = weakened.lasted(&base, !silent.is_empty()) >= PATIENCE;
+        let is_due = announced.lasted(&base, cluster.are_other_grantors_announced(&base)) >= PROPOSAL_LIFE
+            || has_a_needless_absent_voter(&cluster, &base);
+        if !(can_decide && (is_weak || is_due)) {
+            continue;
         }
-        cluster.propose_version(base.clone(), base.next_version()).await
+        wait_for_turn(&cluster, &base).await;
+        let is_current = || cluster.table.epoch() == base.epoch;
+        // Without witnesses, two sites that cannot reach each other would keep taking each other's votes.
+        if is_current() && (is_due || confirmed(&cluster, &base, silent).await.is_some()) && is_current() {
+            let outcome = cluster.propose_version(base.clone(), base.next_version()).await;
+            let pause = if outcome.is_ok() { Duration::ZERO } else { PATIENCE };
+            complaint.note("the voters cannot be appointed anew", outcome);
+            sleep(pause).await;
+        }
     }
+}
 
-    fn has_a_proposal_failed(&mut self, cluster: &Cluster, base: &Layout) -> bool {
-        self.announced.take_if(|(version, _)| *version != base.version);
-        cluster.are_other_grantors_announced(base)
-            && self.announced.get_or_insert((base.version, Instant::now())).1.elapsed() >= PROPOSAL_LIFE
+/// The voters that do not answer, proposed ones included, if others would survive more of the failures that may come next.
+fn silent_voters_that_matter(cluster: &Cluster, layout: &Layout) -> Vec<NodeId> {
+    let now = cluster.grantors(layout);
+    let silent = BTreeSet::from_iter(now.iter().flat_map(|set| set.voters.nodes()).filter(|&it| !cluster.is_up(it)));
+    if silent.is_empty() || cluster.format() < Format::RELEASE_0_5 || !rule("votes_go_to_nodes_that_answer") {
+        return Vec::new();
     }
+    let anew = [Grantors::new(layout, cluster.fittest_voters(layout, &candidates(layout, cluster.format())))];
+    let is_better = fatal_failures(cluster, layout, &anew) < fatal_failures(cluster, layout, &now);
+    silent.into_iter().filter(|_| is_better).collect()
+}
+
+/// How many sites, and then how many nodes, would each leave one of these sets unable to decide.
+fn fatal_failures(cluster: &Cluster, layout: &Layout, sets: &[Grantors]) -> (usize, usize) {
+    let up = BTreeSet::from_iter(sets.iter().flat_map(|set| set.voters.nodes()).filter(|&it| cluster.is_up(it)));
+    let is_fatal = |is_lost: &dyn Fn(NodeId) -> bool| {
+        !sets.iter().all(|set| set.voters.is_quorum(|node| up.contains(&node) && !is_lost(node)))
+    };
+    let sites = BTreeSet::from_iter(layout.nodes.iter().map(|node| Some(node.site.clone())));
+    (
+        sites.iter().filter(|&site| is_fatal(&|node| cluster.peers.site_of(node) == *site)).count(),
+        up.iter().filter(|&&lost| is_fatal(&|node| node == lost)).count(),
+    )
 }
 
 /// Release 0.4 leaves absent nodes as voters although their site has others.

@@ -28,8 +28,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    POLL_LIMIT, POLL_PAUSE,
-    reappoint::Reappointment,
+    POLL_LIMIT, POLL_PAUSE, reappoint,
     silences::{Remedy, Silences, are_one_fault, sites_away},
     voter::AskLife,
 };
@@ -107,7 +106,7 @@ pub(super) fn tick(cluster: &Cluster) -> Duration {
 pub(super) async fn run(cluster: Arc<Cluster>) {
     let (tick, mut silences) = (tick(&cluster), Silences::load(&cluster).await);
     let (mut replacing, mut relieving) = (Complaint::default(), Complaint::default());
-    let (mut reappointment, mut reappointing) = (Reappointment::default(), Complaint::default());
+    cluster.spawn(reappoint::run(cluster.clone()));
     loop {
         let began = Instant::now();
         sleep(tick).await;
@@ -132,16 +131,19 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         }
         let missed = cluster.worth_relieving(&layout, missed);
         if !missed.is_empty() {
-            let earlier = layout.voters.iter().take_while(|voter| voter.node != cluster.id());
-            sleep(TURN * earlier.filter(|voter| cluster.is_up(voter.node)).count() as u32).await;
+            wait_for_turn(&cluster, &layout).await;
         }
         let layout = cluster.layout().unwrap_or_default();
         if let Some(missed) = confirmed(&cluster, &layout, cluster.worth_relieving(&layout, missed)).await {
             let outcome = cluster.relieve(layout, missed).await;
             relieving.note("a node does not answer, but none can stand in for it", outcome);
         }
-        reappointing.note("the voters cannot be appointed anew", reappointment.propose_if_due(&cluster).await);
     }
+}
+
+pub(super) async fn wait_for_turn(cluster: &Cluster, layout: &Layout) {
+    let earlier = layout.voters.iter().take_while(|voter| voter.node != cluster.id());
+    sleep(TURN * earlier.filter(|voter| cluster.is_up(voter.node)).count() as u32).await;
 }
 
 async fn if_it_answers(cluster: &Arc<Cluster>, node: NodeId) -> Option<NodeId> {
@@ -155,10 +157,10 @@ async fn if_it_answers(cluster: &Arc<Cluster>, node: NodeId) -> Option<NodeId> {
 
 /// Logs an error unless the one before was of the same kind.
 #[derive(Default)]
-struct Complaint(Option<Discriminant<Error>>);
+pub(super) struct Complaint(Option<Discriminant<Error>>);
 
 impl Complaint {
-    fn note(&mut self, what: &str, outcome: Result<()>) {
+    pub(super) fn note(&mut self, what: &str, outcome: Result<()>) {
         if let Err(error) = outcome
             && self.0.replace(discriminant(&error)) != Some(discriminant(&error))
         {
@@ -221,7 +223,7 @@ async fn ask_a_voter(cluster: &Arc<Cluster>, call: &impl Call<Reply = ()>) -> Re
 }
 
 /// Those of `dead` that a majority of the sites cannot reach either, if there are any.
-async fn confirmed(cluster: &Arc<Cluster>, base: &Layout, mut dead: Vec<NodeId>) -> Option<Vec<NodeId>> {
+pub(super) async fn confirmed(cluster: &Arc<Cluster>, base: &Layout, mut dead: Vec<NodeId>) -> Option<Vec<NodeId>> {
     if dead.is_empty() {
         return None;
     }

@@ -8,7 +8,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Ballot, Epoch, LayoutNode, NodeId,
+    Ballot, Epoch, Format, LayoutNode, NodeId,
     format::leading_fields,
     layout::{Layout, LayoutVoter, MoveProgressStep, Step, Vote, Voters},
     mutation, record,
@@ -172,13 +172,16 @@ impl Cluster {
             .then(|| Step::MoveProgressStep(MoveProgressStep { reborn: vec![reborn], ..MoveProgressStep::default() })))
     }
 
-    /// Gives a planned layout its voters: nodes that answer before those that do not, and otherwise as before. An absent
-    /// node may answer and yet be unable to save a vote, so it is chosen only if its site has no other.
+    /// Which of `nodes` would be appointed now: those that answer before those that do not, and otherwise as before.
+    pub(super) fn fittest_voters(&self, layout: &Layout, nodes: &[LayoutNode]) -> Voters {
+        let voters = Voters::choose(nodes, |node| (self.is_up(node), layout.voter(node).is_some()));
+        let may_pair = self.format() >= Format::RELEASE_0_5 && mutation::rule("voters_pair_up_while_a_site_is_away");
+        if may_pair { voters.with_pairs(nodes, |node| self.is_up(node)) } else { voters }
+    }
+
+    /// Gives a planned layout its voters.
     pub(super) async fn appoint_voters(self: &Arc<Self>, layout: Layout) -> Result<Step> {
-        let is_out = |node: &LayoutNode| layout.has_given_up(node.id) && mutation::rule("absent_node_is_no_voter");
-        let (mut absent, mut nodes): (Vec<_>, Vec<_>) = layout.nodes.iter().cloned().partition(is_out);
-        absent.retain(|node| nodes.iter().all(|other| other.site != node.site));
-        nodes.extend(absent);
+        let nodes = candidates(&layout, self.format());
         self.appoint_voters_among(layout, &nodes).await
     }
 
@@ -187,7 +190,7 @@ impl Cluster {
         mut layout: Layout,
         nodes: &[LayoutNode],
     ) -> Result<Step> {
-        let voters = Voters::choose(nodes, |node| (self.is_up(node), layout.voter(node).is_some()));
+        let voters = self.fittest_voters(&layout, nodes);
         let lives = self.poll(voters.nodes(), &AskLife).await;
         let answered =
             |node| lives.iter().find(|(other, _)| *other == node).map(|&(node, life)| LayoutVoter { node, life });
@@ -201,9 +204,22 @@ impl Cluster {
                 .or(layout.voter(node))
                 .unwrap_or(LayoutVoter { node, life: published.unwrap_or(UNKNOWN_LIFE) })
         };
-        layout.voters = voters.nodes().map(voter).collect();
+        layout.voters = voters.listed().into_iter().map(voter).collect();
         Ok(Step::Version(Arc::new(layout)))
     }
+}
+
+/// An absent node may answer and yet be unable to save a vote, so it is a candidate only if its site has no other.
+/// And such a site keeps its votes only if fewer than three sites would be left.
+pub(super) fn candidates(layout: &Layout, format: Format) -> Vec<LayoutNode> {
+    let is_out = |node: &LayoutNode| layout.has_given_up(node.id) && mutation::rule("absent_node_is_no_voter");
+    let (mut absent, mut nodes): (Vec<_>, Vec<_>) = layout.nodes.iter().cloned().partition(is_out);
+    absent.retain(|node| nodes.iter().all(|other| other.site != node.site));
+    let are_enough = Voters::from_iter(&nodes).by_site.len() >= 3;
+    if !(are_enough && format >= Format::RELEASE_0_5 && mutation::rule("absent_site_has_no_vote")) {
+        nodes.extend(absent);
+    }
+    nodes
 }
 
 /// A node that needs no vote back has the disk on which it saved changes of rights, or has acknowledged none as a voter.

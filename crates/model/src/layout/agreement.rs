@@ -2,7 +2,7 @@
 //!
 //! Invariant: any two quorums share a voter, and a voter has never forgotten a vote.
 
-use std::collections::BTreeMap;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use serde::{Deserialize, Serialize};
 
@@ -42,15 +42,22 @@ impl<T> Vote<T> {
     }
 }
 
-/// The nodes that vote, by site.
-#[derive(Clone, Debug, Default)]
-pub struct Voters(BTreeMap<Site, Vec<NodeId>>);
+/// The nodes that vote.
+///
+/// Each site has two votes, which a majority of its voters casts together. Voters that are appointed while a site is away may
+/// also be a **pair**: the two nodes of a site, with one vote each. So either can die before that site returns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voters {
+    pub by_site: BTreeMap<Site, Vec<NodeId>>,
+    /// The site that was away, if there are pairs. Of two halves of the votes, the one without it wins.
+    away: Option<Site>,
+}
 
 impl<'a> FromIterator<&'a LayoutNode> for Voters {
     fn from_iter<I: IntoIterator<Item = &'a LayoutNode>>(nodes: I) -> Self {
         let mut voters = Self::default();
         for node in nodes {
-            voters.0.entry(node.site.clone()).or_default().push(node.id);
+            voters.by_site.entry(node.site.clone()).or_default().push(node.id);
         }
         voters
     }
@@ -58,18 +65,38 @@ impl<'a> FromIterator<&'a LayoutNode> for Voters {
 
 impl Voters {
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.0.values().flatten().copied()
+        self.by_site.values().flatten().copied()
     }
 
     /// The sites in which no majority has `voted`.
     pub fn absent_sites(&self, voted: impl Fn(NodeId) -> bool) -> Vec<Site> {
-        let is_absent = |nodes: &[NodeId]| 2 * nodes.iter().filter(|&&node| voted(node)).count() <= nodes.len();
-        self.0.iter().filter(|(_, nodes)| is_absent(nodes)).map(|(site, _)| site.clone()).collect()
+        self.by_site.keys().filter(|site| self.votes_of(site, &voted) < 2).cloned().collect()
     }
 
-    /// Whether a majority has `voted` in a majority of the sites.
+    /// Whether more than half of one site's `nodes` pass the test.
+    pub fn is_majority(nodes: &[NodeId], test: impl Fn(NodeId) -> bool) -> bool {
+        2 * nodes.iter().filter(|&&node| test(node)).count() > nodes.len()
+    }
+
+    pub(super) fn votes_of(&self, site: &Site, voted: impl Fn(NodeId) -> bool) -> usize {
+        match self.by_site.get(site).map_or(&[][..], Vec::as_slice) {
+            &[a, b] if self.away.is_some() => usize::from(voted(a)) + usize::from(voted(b)),
+            nodes => 2 * usize::from(Self::is_majority(nodes, voted)),
+        }
+    }
+
+    /// Compares the votes of those that have `voted` with half of all.
+    pub(super) fn against_half(&self, voted: impl Fn(NodeId) -> bool) -> Ordering {
+        self.by_site.keys().map(|site| self.votes_of(site, &voted)).sum::<usize>().cmp(&self.by_site.len())
+    }
+
+    /// Whether those that have `voted` may decide. Half of an even number of sites may not.
     pub fn is_quorum(&self, voted: impl Fn(NodeId) -> bool) -> bool {
-        2 * self.absent_sites(voted).len() < self.0.len()
+        let wins_a_tie = |away: &Site| self.by_site.len() % 2 == 1 && self.votes_of(away, &voted) == 0;
+        match self.against_half(&voted) {
+            Ordering::Equal => self.away.as_ref().is_some_and(wins_a_tie),
+            order => order.is_gt(),
+        }
     }
 
     /// Whether those that have `voted` share a voter with every quorum. Half of an even number of sites do.
@@ -87,11 +114,29 @@ impl Voters {
     /// come first.
     pub fn choose<K: Ord>(nodes: &[LayoutNode], preferred: impl Fn(NodeId) -> K) -> Self {
         let mut voters = Self::from_iter(nodes);
-        for nodes in voters.0.values_mut() {
+        for nodes in voters.by_site.values_mut() {
             nodes.sort_by_cached_key(|&node| std::cmp::Reverse((preferred(node), short_hash(&[&node.0]))));
             nodes.truncate(if nodes.len() >= 3 { 3 } else { 1 });
         }
         voters
+    }
+
+    /// If a site is away, makes a pair of each other that has just two of `nodes`, both up.
+    pub fn with_pairs(mut self, nodes: &[LayoutNode], is_up: impl Fn(NodeId) -> bool) -> Self {
+        let all = Self::from_iter(nodes).by_site;
+        let Some((away, _)) = all.iter().find(|(_, nodes)| !nodes.iter().copied().any(&is_up)) else { return self };
+        for (site, pair) in all.iter().filter(|(_, nodes)| nodes.len() == 2 && nodes.iter().copied().all(&is_up)) {
+            self.by_site.insert(site.clone(), pair.clone());
+            self.away = Some(away.clone());
+        }
+        self
+    }
+
+    /// In the order of a layout, which is how that records the site that was away.
+    pub fn listed(&self) -> Vec<NodeId> {
+        let mut sites = Vec::from_iter(&self.by_site);
+        sites.sort_by_key(|&(site, _)| Some(site) == self.away.as_ref());
+        sites.into_iter().flat_map(|(_, nodes)| nodes).copied().collect()
     }
 }
 
@@ -102,7 +147,10 @@ impl Layout {
 
     /// Who decides the next epoch, once the voters that are `struck` off are gone for good.
     pub fn voters(&self, struck: &[NodeId]) -> Voters {
-        self.nodes.iter().filter(|node| self.voter(node.id).is_some() && !struck.contains(&node.id)).collect()
+        let named = || self.nodes.iter().filter(|node| self.voter(node.id).is_some());
+        let has_pairs = Voters::from_iter(named()).by_site.values().any(|nodes| nodes.len() == 2);
+        let away = self.voters.last().filter(|_| has_pairs).and_then(|it| Some(self.node(it.node)?.site.clone()));
+        Voters { away, ..named().filter(|node| !struck.contains(&node.id)).collect() }
     }
 }
 
@@ -123,7 +171,7 @@ mod tests {
             let voters = Voters::choose(&(0..).zip(&places).map(node).collect::<Vec<_>>(), |_| ());
             let place = |node: NodeId| places[usize::from(node.0[0])];
             prop_assert!(!(voters.is_quorum(|node| place(node).1) && voters.is_quorum(|node| !place(node).1)));
-            prop_assert!(voters.0.len() < 3 || voters.is_quorum(|node| place(node).0 != away));
+            prop_assert!(voters.by_site.len() < 3 || voters.is_quorum(|node| place(node).0 != away));
         }
     }
 }

@@ -8,6 +8,7 @@ mod agreement;
 mod assign;
 mod encoding;
 mod geography;
+mod grantors;
 mod plan;
 mod reclaim;
 mod shares;
@@ -22,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use agreement::{Vote, Voters};
 pub(crate) use geography::SHORTEST_UNIT;
 pub use geography::{Geography, SitePair, site_pair};
+pub use grantors::Grantors;
 pub use plan::{Plan, Refusal, Transfer, plan, plan_with};
 pub use reclaim::reclaim;
 use serde::{Deserialize, Serialize};
@@ -149,7 +151,7 @@ pub struct Layout {
     pub epoch: Epoch,
     pub nodes: Vec<LayoutNode>,
     pub retired: Vec<Retired>,
-    /// Who decides the next epoch.
+    /// Who decides the next epoch. If some are [pairs](Voters), those of the site that was away come last.
     pub voters: Vec<LayoutVoter>,
     /// The sites that were kept from sharing partitions, as far as their capacities allowed.
     pub fail_together: BTreeSet<SitePair>,

@@ -1,6 +1,6 @@
 //! What **most sites** of a layout are: more than half, or just half with the one that breaks a tie.
 //!
-//! Invariant: two sets of sites that are each most have a site in common, and two quorums have a node in common.
+//! Invariant: two sets of sites that are each most have a site in common.
 
 use std::collections::BTreeMap;
 
@@ -13,22 +13,24 @@ use crate::{NodeId, Site, mutation::rule};
 pub struct Sites {
     pub nodes: BTreeMap<Site, Vec<NodeId>>,
     /// The first by name that is not expected to fail together with another, so that the loss of a pair leaves most.
-    tie_breaker: Option<Site>,
+    pub(super) tie_breaker: Option<Site>,
 }
 
 impl Sites {
     pub fn of(layout: &Layout) -> Self {
-        Self::of_nodes(layout, |_| true)
+        Self::among(layout, |_| true)
     }
 
-    /// With only the layout's voters as each site's nodes.
-    pub fn of_voters(layout: &Layout) -> Self {
-        Self::of_nodes(layout, |node| layout.voter(node).is_some())
+    /// Those that count for changes of rights: all but the ones that have lost their votes because others stand in for them.
+    pub fn present_in(layout: &Layout) -> Self {
+        let voters = layout.voters(&[]).by_site;
+        let is_present = |site: &Site| layout.nodes.iter().any(|it| it.site == *site && !layout.has_given_up(it.id));
+        Self::among(layout, |site| voters.is_empty() || voters.contains_key(site) || is_present(site))
     }
 
-    fn of_nodes(layout: &Layout, counts: impl Fn(NodeId) -> bool) -> Self {
+    pub(super) fn among(layout: &Layout, counts: impl Fn(&Site) -> bool) -> Self {
         let mut nodes = BTreeMap::<Site, Vec<NodeId>>::new();
-        for node in layout.nodes.iter().filter(|node| counts(node.id)) {
+        for node in layout.nodes.iter().filter(|node| counts(&node.site)) {
             nodes.entry(node.site.clone()).or_default().push(node.id);
         }
         let pairs = || layout.fail_together.iter().filter(|pair| pair.iter().all(|site| nodes.contains_key(site)));
@@ -41,16 +43,6 @@ impl Sites {
         let breaks_a_tie =
             self.tie_breaker.iter().any(|site| passing.contains(&site)) || !rule("only_one_half_is_most");
         2 * passing.len() + usize::from(breaks_a_tie) > self.nodes.len()
-    }
-
-    /// Whether most sites each have more than half of their nodes among those that pass the test.
-    pub fn is_quorum(&self, test: impl Fn(NodeId) -> bool) -> bool {
-        self.are_most(|_, nodes| Self::is_majority(nodes, &test))
-    }
-
-    /// Whether more than half of one site's `nodes` pass the test.
-    pub fn is_majority(nodes: &[NodeId], test: impl Fn(NodeId) -> bool) -> bool {
-        2 * nodes.iter().filter(|&&node| test(node)).count() > nodes.len()
     }
 
     /// Whether the same sets of sites are most in both.

@@ -107,7 +107,8 @@ fn new_grantors_do_not_take_over_without_the_changes_of_the_old_ones() {
             drop(no_pulls);
             w.net().heal();
             w.wait(20).await;
-            assert_eq!(w.apply_layout(near).await.unwrap(), 2);
+            w.apply_layout(near).await.unwrap();
+            assert!(w.layout().node(leaving).is_none() && w.layout().voter(heir).is_some());
         })
     });
 }

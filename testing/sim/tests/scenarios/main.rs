@@ -55,6 +55,7 @@ mod operators;
 mod overlapping_moves;
 mod overload;
 mod quotas;
+mod reappointing;
 mod redirected_moves;
 mod registers;
 mod removed_rules;

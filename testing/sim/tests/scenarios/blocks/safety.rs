@@ -298,7 +298,7 @@ fn a_site_that_an_interrupted_apply_announced_counts_until_the_next_apply() {
 fn old_blocks_are_at_risk_beside_a_stand_in_once_a_second_replica_is_away() {
     Setup { partitions: 1, ..stand_ins::prompt(3) }.run(async |w| {
         let [dead, away, last] = w.replicas("k");
-        let at_risk = || cobble_model::safety::assess(&w.layout(), &[], &w.survey()).with_one_holder;
+        let at_risk = || cobble_model::safety::assess(&w.layout(), &[], &[], &w.survey()).with_one_holder;
         store(w, last, "k", noise(w, 5, SMALL)).await.settles(w).await;
         w.crash(dead);
         stand_ins::is_relieved(w, dead).await;

@@ -295,7 +295,7 @@ fn a_dead_voters_mate_takes_over_its_revocations_and_confirms_new_ones_with_a_si
     })
 }
 
-/// Known issue 640. About half of the keys have a quorum.
+/// Known issue 640: both fail in the same moment. About half of the keys have a quorum.
 #[test]
 fn some_keys_can_be_revoked_if_a_voter_dies_while_another_of_three_sites_is_away() {
     let scenario = |is_voter: bool| {
