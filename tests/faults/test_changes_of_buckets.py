@@ -158,7 +158,6 @@ def put_cors(node, bucket):
 
 
 @slow
-@known_issue(471, "her statuses and seconds")
 @with_control
 def test_a_member_who_changes_many_buckets_at_once_holds_up_no_other_member(small_cluster, control):  # noqa: F811
     """Twelve sites have six nodes each, and uplinks of 20 Mbit/s. Through one node, a member replaces the CORS rules of

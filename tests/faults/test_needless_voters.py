@@ -4,7 +4,7 @@ import os
 
 import pytest
 from absences import kill_and_await_stand_ins, row_of
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from layouts import await_absence, join, stand_ins_after
 from losses import id_of
 from steps import FOUR_SITES, kill
@@ -12,7 +12,6 @@ from test_second_failures import settings_fail
 
 
 @slow
-@known_issue(642, "with only gent away, settings get")
 @with_control
 def test_buckets_are_made_with_a_site_away_after_a_replacement_that_was_called_off(new_cluster, control):
     """Porto's machine breaks while graz is away. Replacing it fails for want of votes, and is not tried in the control.

@@ -144,7 +144,7 @@ pub(crate) async fn heartbeat(cluster: Arc<Cluster>, peer: NodeId) {
     calendar.into_iter().for_each(|note| cluster.peers.clock.calendar().hear(note));
     let is_first = !cluster.peers.clock.has_heard();
     if let Some(site) = cluster.peers.site_of(peer).filter(|it| (in_time || is_first) && it != cluster.site()) {
-        cluster.peers.clock.observe(site, reply.clocks, round_trip);
+        cluster.peers.clock.observe(peer, site, reply.clocks, round_trip);
         if is_first {
             cluster.peers.adjust_clock();
         }

@@ -124,6 +124,7 @@ impl Cluster {
         });
         peers.belong_to(&cluster);
 
+        let were_silences_kept = layout::silences::Silences::were_kept(&cluster);
         membership::start(&cluster);
         peers.spawn(gossip::screening::run(cluster.clone()));
         peers.spawn(heartbeat::run(cluster.clone()));
@@ -132,7 +133,7 @@ impl Cluster {
         peers.spawn(gossip::leases::run(cluster.clone()));
         peers.spawn(lines::run(peers.clone(), Peers::tell));
         peers.spawn(traffic::run(cluster.clone()));
-        layout::start(&cluster);
+        layout::start(&cluster, were_silences_kept);
         table.start(cluster.clone());
         cluster.blocks.start();
         peers.spawn(replica::reclaim_while_full(table));

@@ -131,6 +131,7 @@ impl RealMachine {
     pub fn host(&self) -> Host {
         Host {
             runtime: Arc::new(RealRuntime),
+            was_full: self.reserve.was_spent(),
             net: self.network.clone(),
             store: self.store.clone(),
             blocks: Arc::new(self.staged.clone()),

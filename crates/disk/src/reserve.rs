@@ -37,6 +37,7 @@ pub struct Reserve {
     /// Without what is kept back.
     ballast: AtomicU64,
     kept_back: u64,
+    was_spent: bool,
     /// With the time at which the ballast last gave up a first part.
     changing_ballast: Mutex<Option<Instant>>,
     inodes: Inodes,
@@ -53,8 +54,16 @@ impl Reserve {
         let mut reserve = Self::unmeasured(folder);
         reserve.measure();
         reserve.kept_back = bytes.min(reserve.reserve() / 8);
+        // An empty file shows a file system that can keep no ballast.
+        let held = fs::metadata(folder.join(BALLAST)).ok().map(|file| file.len());
+        reserve.was_spent = held.is_none_or(|held| (1..=reserve.kept_back).contains(&held));
         reserve.find_ballast();
         reserve
+    }
+
+    /// Whether the ballast was gone when this was opened.
+    pub fn was_spent(&self) -> bool {
+        self.was_spent
     }
 
     /// It has not touched the disk, which may be absent or hung. [`Self::find_ballast`] must follow.

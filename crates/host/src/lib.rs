@@ -27,4 +27,6 @@ pub struct Host {
     pub net: Arc<dyn Transport>,
     pub store: Arc<dyn Store>,
     pub blocks: Arc<dyn BlockStore>,
+    /// Whether the disk of `store` may have been too full to save anything when the node last stopped.
+    pub was_full: bool,
 }

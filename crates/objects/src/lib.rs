@@ -17,6 +17,7 @@ mod inspect;
 mod quota;
 mod reads;
 mod record;
+mod spreading;
 mod schema;
 mod skipped_time;
 mod upkeep;
@@ -85,6 +86,7 @@ pub struct Objects {
     deletions: upkeep::forced_deletion::Running,
     ledger: quota::QuotaLedger,
     rate_limits: buckets::holdings::RateLimits,
+    spreading: spreading::Spreading,
     bucket_names: inspect::BucketNames,
     batches: upkeep::pace::Batches,
     last_counts: upkeep::last_count::Running,
@@ -111,6 +113,7 @@ impl Objects {
             deletions: Default::default(),
             ledger: Default::default(),
             rate_limits: Default::default(),
+            spreading: Default::default(),
             bucket_names: Default::default(),
             batches: upkeep::pace::Batches::new(objects.clone()),
             last_counts: Default::default(),

@@ -109,6 +109,7 @@ struct State {
     slowness: u32,
     read_lag: Duration,
     full: bool,
+    was_full: bool,
     /// The disk's size and its reserve, if it is a small one.
     small: Option<(u64, u64)>,
     blocks_unreadable: bool,
@@ -242,6 +243,11 @@ impl Disk {
         state.surprises += u64::from(std::mem::take(&mut state.blocks_unreadable));
     }
 
+    /// When it last lost power.
+    pub fn was_full(&self) -> bool {
+        self.state.lock().was_full
+    }
+
     pub fn image(&self) -> Image {
         self.state.lock().image.clone()
     }
@@ -276,6 +282,7 @@ impl Disk {
     /// Settles by chance what becomes of each change under way.
     pub fn lose_power(&self) {
         let mut state = self.state.lock();
+        state.was_full = state.full;
         let unsynced = std::mem::take(&mut state.unsynced).into_values();
         let changes = state.refused.take().into_iter().chain(unsynced);
         drop(state);

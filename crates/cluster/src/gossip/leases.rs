@@ -168,7 +168,7 @@ impl Cluster {
         let end = |holder| *leases.granted.lock().get(holder).unwrap_or(&leases.started) + GRANTED_TERM;
         let running = holders.iter().map(|holder| (*holder, end(holder))).filter(|&(_, end)| end > Instant::now());
         let running = running.filter(|_| rule("change_outlasts_leases"));
-        join_all(running.map(|(holder, end)| timeout_at(end, self.push_until_received(holder, records)))).await;
+        join_all(running.map(|(holder, end)| timeout_at(end, self.push_unless_held(holder, records)))).await;
     }
 
     /// Former grantors are needed for one more term, since the new ones may have given leases before they took over.

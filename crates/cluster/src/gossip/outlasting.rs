@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use cobble_model::{Format, NodeId, Site, mutation::rule};
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
@@ -16,7 +17,7 @@ use tokio::{
 };
 
 use super::{
-    GLANCE, GossipRecords, SPREAD_WAIT,
+    GLANCE, GossipRecords, LAN_WAIT, SPREAD_WAIT,
     grantors::nodes_of,
     most_sites::BaseVersion,
     names::PROPOSED_VOTERS,
@@ -28,6 +29,8 @@ use crate::{Cluster, Result};
 const LAST_WAIT: Duration = Duration::from_secs(2);
 /// How long a grantor waits for its disk. One that hangs must not keep keys from being revoked.
 const SAVE_WAIT: Duration = Duration::from_secs(1);
+/// In bytes. To push so little costs hardly more than to ask whether it is needed.
+const PUSHED_UNASKED: usize = 512;
 
 /// The reply comes once none of these nodes holds a lease from the receiver without having the records.
 #[derive(Clone, Serialize, Deserialize)]
@@ -63,7 +66,20 @@ struct Outlasted {
     announcements: GossipRecords,
 }
 
+/// Asks whether the receiver has these versions or later ones. It waits a moment for them, since they are usually on their way.
+#[derive(Serialize, Deserialize)]
+struct AskHeldRecords(Vec<(Bytes, u64)>);
+
+impl Call for AskHeldRecords {
+    const ID: u8 = 222;
+    type Reply = bool;
+}
+
 pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, _, AskHeldRecords(wanted)| async move {
+        let has_all = || wanted.iter().all(|(name, version)| cluster.gossip.version(name) >= *version);
+        Ok(timeout(LAN_WAIT, until(has_all)).await.is_ok())
+    });
     router.on(|cluster, _, call: OutlastLeases| async move {
         let base = BaseVersion::of(&cluster.layout().unwrap_or_default());
         serve(cluster, call, base).await.map(drop)
@@ -137,6 +153,18 @@ impl Outlasting<'_> {
 }
 
 impl Cluster {
+    /// Resolves once the node has the records. Every grantor calls this for every node that a change may have missed.
+    pub(super) async fn push_unless_held(&self, node: NodeId, records: &GossipRecords) {
+        let is_large = records.iter().map(|(_, record)| record.value.len()).sum::<usize>() > PUSHED_UNASKED;
+        if is_large && self.format() >= Format::RELEASE_0_5 && rule("grantor_asks_before_it_pushes") {
+            let call = AskHeldRecords(records.iter().map(|(name, record)| (name.clone(), record.version)).collect());
+            if let Ok(true) = self.peers.call(node, &call).await {
+                return;
+            }
+        }
+        self.push_until_received(node, records).await;
+    }
+
     /// Fails unless enough grantors have outlasted the leases of `holders`, which are not known to have the records.
     pub(super) async fn have_leases_outlasted(
         self: &Arc<Self>,

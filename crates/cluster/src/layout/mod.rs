@@ -20,7 +20,7 @@ mod reclaim;
 mod relief;
 mod replace;
 mod resize;
-mod silences;
+pub(crate) mod silences;
 mod upgrade;
 mod version;
 mod voter;
@@ -67,11 +67,12 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
     version::routes(router);
 }
 
-pub(crate) fn start(cluster: &Arc<Cluster>) {
+pub(crate) fn start(cluster: &Arc<Cluster>, were_silences_kept: bool) {
     cluster.spawn(voter::keep_the_right_to_vote(cluster.clone()));
     cluster.spawn(leave::run(cluster.clone()));
     cluster.spawn(reclaim::run(cluster.clone()));
-    cluster.spawn(replace::run(cluster.clone()));
+    cluster.spawn(replace::run(cluster.clone(), were_silences_kept));
+    cluster.spawn(reappoint::run(cluster.clone()));
     cluster.spawn(replace::leave_if_hung(cluster.clone()));
     cluster.spawn(relief::run(cluster.clone()));
     cluster.spawn(rebalancer::run(cluster.clone()));

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
-    POLL_LIMIT, POLL_PAUSE, reappoint,
+    POLL_LIMIT, POLL_PAUSE,
     silences::{Remedy, Silences, are_one_fault, sites_away},
     voter::AskLife,
 };
@@ -103,10 +103,9 @@ pub(super) fn tick(cluster: &Cluster) -> Duration {
         .clamp(MIN_TICK, MAX_TICK)
 }
 
-pub(super) async fn run(cluster: Arc<Cluster>) {
-    let (tick, mut silences) = (tick(&cluster), Silences::load(&cluster).await);
+pub(super) async fn run(cluster: Arc<Cluster>, were_silences_kept: bool) {
+    let (tick, mut silences) = (tick(&cluster), Silences::load(&cluster, were_silences_kept).await);
     let (mut replacing, mut relieving) = (Complaint::default(), Complaint::default());
-    cluster.spawn(reappoint::run(cluster.clone()));
     loop {
         let began = Instant::now();
         sleep(tick).await;

@@ -4,6 +4,7 @@
 //!
 //! The timers are kept twice. One set begins with this process, and has seen every return. The other is saved, so that it
 //! runs out although the node restarts every night. It may have missed a return, so most sites must agree with it.
+//! And it is dropped if this node has run without keeping it up to date, since most sites may have done so together.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -103,18 +104,28 @@ impl Timers {
     }
 }
 
-pub(super) struct Silences {
+pub(crate) struct Silences {
     since_the_start: Timers,
     lasting: Timers,
     saved: Timers,
 }
 
 impl Silences {
+    /// Whether this node last ran the same release, with room on its disk. Call it before the node publishes its record.
+    pub(crate) fn were_kept(cluster: &Cluster) -> bool {
+        let release = cluster.published_record(cluster.id()).and_then(|record| record.release);
+        let is_the_same = release.is_some_and(|it| it.newest_format == cluster.settings.tuning.newest_format());
+        (is_the_same && !cluster.host.was_full) || !rule("neglected_silences_are_dropped")
+    }
+
     /// What cannot be read only costs time.
-    pub(super) async fn load(cluster: &Cluster) -> Self {
+    pub(super) async fn load(cluster: &Cluster, were_kept: bool) -> Self {
         let saved = rows::get(&*cluster.host.store, Keyspace::Disk.key(&[ROW]), SAVED).await.ok().flatten();
         let saved = saved.filter(|_| rule("silences_outlast_restarts")).unwrap_or_default();
-        Self { since_the_start: Timers::default(), lasting: saved.clone(), saved }
+        let lasting = if were_kept { saved.clone() } else { Timers::default() };
+        let mut silences = Self { since_the_start: Timers::default(), lasting, saved };
+        silences.save(cluster).await;
+        silences
     }
 
     pub(super) fn nodes(&self) -> BTreeSet<NodeId> {

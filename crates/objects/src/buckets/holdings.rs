@@ -173,7 +173,9 @@ impl Objects {
         // An operator's changes are not charged, and must not keep the owner from making one that takes no more room.
         let lacking =
             |held: &Bucket| edited(held).record_bytes().saturating_sub(held.held_bytes.max(held.record_bytes()));
-        self.rate_limits.spend(spender, edited(bucket).record_bytes())?;
+        let bytes = edited(bucket).record_bytes();
+        self.rate_limits.spend(spender, bytes)?;
+        let _turn = self.spreading.turn(Some(spender.clone()), bytes).await?;
         let mut seen = bucket.clone();
         loop {
             let (more, first) = (lacking(&seen), bucket.holding_key(self.cluster.partitions()));

@@ -10,16 +10,17 @@
 //!
 //! What must outlast that day, or a restart of all sites, goes by the [calendar](crate::calendar).
 
+mod sleep;
 mod stamps;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_model::{Date, Site, Stamp, layout::Sites, mutation::rule};
+use cobble_model::{Date, NodeId, Site, Stamp, layout::Sites, mutation::rule};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use self::stamps::Voters;
+use self::{sleep::FalseJumps, stamps::Voters};
 pub use self::stamps::{StampClock, StampReading, outlasting_its_stamps};
 use crate::{Calendar, CalendarNote, Error, Peers, Result, calendar::Outlook};
 
@@ -232,6 +233,7 @@ struct ClockState {
     has_heard: bool,
     /// The first date that this node could give, if it has started at a time when no site had kept the steady time.
     end_of_blackout: Option<Date>,
+    false_jumps: FalseJumps,
 }
 
 impl ClusterClock {
@@ -252,6 +254,7 @@ impl ClusterClock {
             is_agreed: false,
             has_heard: false,
             end_of_blackout: None,
+            false_jumps: FalseJumps::default(),
         };
         Self(RwLock::new(state), Arc::default(), StampClock::default())
     }
@@ -273,17 +276,19 @@ impl ClusterClock {
         Clocks { wall: own, ..self.0.read().reading.now() }
     }
 
-    pub fn observe(&self, site: Site, clocks: Clocks, round_trip: Duration) {
+    pub fn observe(&self, node: NodeId, site: Site, clocks: Clocks, round_trip: Duration) {
         let mut state = self.0.write();
         state.first_answer.get_or_insert_with(Instant::now);
         let error = round_trip / 2;
-        state.sites.insert(site, ClockReading { error, ..ClockReading::new(clocks.after(error)) });
+        let reading = ClockReading { error, ..ClockReading::new(clocks.after(error)) };
+        let of_its_site = state.sites.insert(site, reading);
+        state.false_jumps.hear(Some(node), reading, of_its_site);
     }
 
     /// Works out all times again. `all_sites` also counts those that have not been heard.
     fn adjust(&self, own: Date, oscillator: Duration, all_sites: usize) {
         let state = &mut *self.0.write();
-        let before = state.reading.now();
+        let (before, lift_before) = (state.reading.now(), state.lift);
         let counts_absent = state.has_jumped && rule("absence_undoes_no_jump");
         let life = if counts_absent { STEADY_LIFE } else { MAX_AGE };
         state.sites.retain(|_, reading| reading.at.elapsed() < life);
@@ -340,6 +345,7 @@ impl ClusterClock {
         // A site that restarts takes the other's steady time, even if that has crept back. The calendar has not.
         let reached = state.calendar.filter(|_| !state.is_borne_out).map_or(Date::UNIX_EPOCH, |note| note.reached);
         state.lift = if rule("time_heeds_the_calendar") { reached.min(high).since(median) } else { Duration::ZERO };
+        state.false_jumps.note_adjustment(own, before.wall + lift_before, median + state.lift);
         let reached = if rule("restart_takes_back_no_date") { reached } else { Date::UNIX_EPOCH };
         let steady_times = readings.iter().filter_map(|clocks| clocks.steady.filter(Steady::is_in_force));
         state.lag = middles(steady_times).map_or(high, |[_, upper]| upper.time).max(reached).since(median);
@@ -435,6 +441,12 @@ impl Peers {
     pub fn date(&self) -> Date {
         let state = self.clock.0.read();
         state.reading.now().wall + state.lift
+    }
+
+    /// The cluster's time without the jumps that [show no sleep](mod@sleep). Only its differences mean anything.
+    pub fn date_without_false_jumps(&self) -> Date {
+        let state = self.clock.0.read();
+        state.false_jumps.taken_from(state.reading.now().wall + state.lift)
     }
 
     /// The times by which to judge a date. A node that has just started knows only its own clock, and waits for others.

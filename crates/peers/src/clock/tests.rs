@@ -10,7 +10,7 @@ async fn clocks_that_have_jumped_are_believed_after_a_day() {
         let wall = START + (hour + if hour < 3 { 0 } else { 100 }) * HOUR;
         for (own, clock) in &nodes {
             for (site, other) in nodes.iter().filter(|(site, _)| site != own) {
-                clock.observe(site.clone(), other.show(wall), Duration::ZERO);
+                clock.observe(NodeId([0; 32]), site.clone(), other.show(wall), Duration::ZERO);
             }
             clock.adjust(wall, Duration::ZERO, nodes.len());
             let steady = clock.show(wall).steady.map(|steady| steady.time);
@@ -30,7 +30,7 @@ async fn the_wrong_clock_of_a_lost_site_expires_no_object_early_and_is_forgotten
         let present = &nodes[..if minute < 10 { 3 } else { 2 }];
         for (own, clock) in present {
             for (site, other) in present.iter().filter(|(site, _)| site != own) {
-                clock.observe(site.clone(), other.show(wall(site)), Duration::ZERO);
+                clock.observe(NodeId([0; 32]), site.clone(), other.show(wall(site)), Duration::ZERO);
             }
             clock.adjust(wall(own), Duration::ZERO, nodes.len());
             assert_eq!(clock.times().earliest(), truth, "in minute {minute}");
@@ -58,18 +58,18 @@ async fn a_restart_does_not_give_one_wrong_steady_time_a_second_vote() {
     let (now, z) = (START + 100 * HOUR, |name: &str| Site(name.into()));
     let wrong = Clocks { wall: now, steady: Some(Steady { time: START + 95 * HOUR, confirmed: START + 95 * HOUR }) };
     let (right, restarted) = (ClusterClock::new(now), ClusterClock::new(now));
-    right.observe(z("restarted"), restarted.show(now), Duration::ZERO);
+    right.observe(NodeId([0; 32]), z("restarted"), restarted.show(now), Duration::ZERO);
     tokio::time::advance(LAST_ANSWER * 2).await;
     let now = now + 2 * LAST_ANSWER;
     right.adjust(now, Duration::ZERO, 3);
     assert_eq!(right.show(now).steady.unwrap().time, now);
-    restarted.observe(z("wrong"), wrong, Duration::ZERO);
+    restarted.observe(NodeId([0; 32]), z("wrong"), wrong, Duration::ZERO);
     restarted.adjust(now, Duration::ZERO, 3);
     for _ in 0..5 {
-        restarted.observe(z("right"), right.show(now), Duration::ZERO);
+        restarted.observe(NodeId([0; 32]), z("right"), right.show(now), Duration::ZERO);
         restarted.adjust(now, Duration::ZERO, 3);
-        right.observe(z("wrong"), wrong, Duration::ZERO);
-        right.observe(z("restarted"), restarted.show(now), Duration::ZERO);
+        right.observe(NodeId([0; 32]), z("wrong"), wrong, Duration::ZERO);
+        right.observe(NodeId([0; 32]), z("restarted"), restarted.show(now), Duration::ZERO);
         right.adjust(now, Duration::ZERO, 3);
     }
     assert_eq!([&right, &restarted].map(|it| it.show(now).steady.unwrap().time.seconds() / 3600), [100, 100]);
@@ -80,7 +80,7 @@ async fn restarts_together_or_in_turn_keep_the_steady_time() {
     let (truth, jumped) = (START + STEADY_LIFE, START + 9 * STEADY_LIFE);
     let survivor = Clocks { wall: jumped, steady: Some(Steady { time: truth, confirmed: truth }) };
     let hear = |clock: &ClusterClock, site: &str, clocks| {
-        clock.observe(Site(site.into()), clocks, Duration::ZERO);
+        clock.observe(NodeId([0; 32]), Site(site.into()), clocks, Duration::ZERO);
         clock.adjust(jumped, Duration::ZERO, 3);
         clock.has_heard().then(|| clock.show(jumped).steady.map(|steady| steady.time))
     };
@@ -99,7 +99,7 @@ async fn restarts_together_or_in_turn_keep_the_steady_time() {
 async fn one_other_site_is_enough_to_go_by_once_the_rest_have_had_their_time() {
     let clock = ClusterClock::new(START);
     clock.adjust(START, Duration::ZERO, 1);
-    clock.observe(Site("other".into()), Clocks { wall: START, steady: None }, Duration::ZERO);
+    clock.observe(NodeId([0; 32]), Site("other".into()), Clocks { wall: START, steady: None }, Duration::ZERO);
     clock.adjust(START, Duration::ZERO, 4);
     assert!(!clock.has_heard());
     tokio::time::advance(LAST_ANSWER * 2).await;
@@ -118,7 +118,7 @@ async fn a_clock_is_compared_with_the_other_half_where_the_sites_are_split() {
     ] {
         let clock = ClusterClock::new(Date::from_seconds(own));
         for (site, seconds) in ["a", "b", "c"].into_iter().zip(others) {
-            clock.observe(site.into(), Clocks { wall: Date::from_seconds(seconds), steady: None }, Duration::ZERO);
+            clock.observe(NodeId([0; 32]), site.into(), Clocks { wall: Date::from_seconds(seconds), steady: None }, Duration::ZERO);
         }
         clock.adjust(Date::from_seconds(own), Duration::ZERO, 4);
         assert_eq!(clock.times().of_other_clocks(Date::from_seconds(own)).seconds(), expected);
@@ -131,7 +131,7 @@ async fn a_line_that_is_slower_one_way_puts_no_stamp_ahead_of_right_clocks() {
     for way_back in [3, 120].map(Duration::from_millis) {
         let clock = ClusterClock::new(own);
         for site in &sites[1..] {
-            clock.observe(site.clone(), Clocks { wall: own - way_back, steady: None }, Duration::from_millis(123));
+            clock.observe(NodeId([0; 32]), site.clone(), Clocks { wall: own - way_back, steady: None }, Duration::from_millis(123));
         }
         clock.adjust(own, Duration::ZERO, 3);
         clock.adjust_stamps((&sites[0], own), sites.to_vec());

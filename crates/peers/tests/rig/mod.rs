@@ -40,7 +40,7 @@ impl Rig {
             peers.enrol(record(node));
             peers.health.answered(node, Some(Duration::from_millis(if node == id { 0 } else { 300 })));
         }
-        (Host { runtime: process, net, store: disk.clone(), blocks: disk }, peers)
+        (Host { runtime: process, net, store: disk.clone(), blocks: disk, was_full: false }, peers)
     }
 }
 

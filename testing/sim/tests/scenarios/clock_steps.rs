@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_sim::{Setup, Shows, known_issue, needs_rule};
+use cobble_sim::{Setup, needs_rule};
 use tokio::time::{Instant, sleep};
 
 use crate::returning::{all_hold_leases, new_key, works};
@@ -53,7 +53,6 @@ fn a_machine_that_finds_all_other_clocks_ahead_takes_itself_to_have_been_away() 
     });
 }
 
-/// Known issue 641.
 #[test]
 fn nodes_stay_caught_up_on_lossy_lines_although_the_clocks_of_each_site_disagree() {
     let scenario = |seconds_apart: i64| {
@@ -70,5 +69,5 @@ fn nodes_stay_caught_up_on_lossy_lines_although_the_clocks_of_each_site_disagree
         })
     };
     scenario(0);
-    known_issue(Shows::OnSomeDraws, "to have slept", || scenario(10));
+    needs_rule("another_nodes_clock_is_no_sleep", || scenario(10));
 }

@@ -11,7 +11,10 @@ use futures::future::join_all;
 const BUDGET: u64 = 1 << 20;
 
 fn put_policy(w: &World, node: NodeId, bucket: &Arc<Bucket>, size: usize) -> impl Started<Arc<Bucket>> + use<> {
-    let (bucket, policy) = (bucket.clone(), Bytes::from(vec![b' '; size]));
+    put_document(w, node, bucket.clone(), vec![b' '; size].into())
+}
+
+fn put_document(w: &World, node: NodeId, bucket: Arc<Bucket>, policy: Bytes) -> impl Started<Arc<Bucket>> + use<> {
     w.as_member(node, |objects| async move {
         objects
             .configure_within_limits(&bucket, &bucket.owner_as_spender(), |it| {
@@ -184,5 +187,44 @@ fn a_node_that_holds_many_records_fetches_the_few_that_it_missed() {
         w.heal().await;
         w.wait(10).await;
         assert_eq!(w.cluster(away).gossip().digest(), w.cluster(node).gossip().digest());
+    });
+}
+
+/// The uplink takes 10 s for all the copies of his records.
+#[test]
+fn a_member_who_changes_many_buckets_at_once_on_a_thin_line_has_none_refused() {
+    needs_rule("members_changes_spread_in_turn", || {
+        Setup { sites: 12, nodes_per_site: 1, ..Setup::default() }.run(async |w| {
+            let node = w.site(0)[0];
+            let making = (0..40).map(|number| w.create_bucket(node, &format!("fat-{number}")));
+            let buckets: Vec<_> = join_all(making).await.into_iter().map(Result::unwrap).collect();
+            w.net().choke(&w.site_of(node), Some(400_000));
+            let changed = join_all(buckets.iter().map(|bucket| put_noise(w, node, bucket, 7000))).await;
+            assert_eq!(changed.iter().filter(|it| it.is_err()).count(), 0);
+        })
+    });
+}
+
+/// A document that cannot be compressed.
+fn put_noise(w: &World, node: NodeId, bucket: &Arc<Bucket>, size: u32) -> impl Started<Arc<Bucket>> + use<> {
+    let noise = Bytes::from_iter((0..size).map(|at| cobble_model::id::short_hash(&[&at.to_le_bytes()]) as u8));
+    put_document(w, node, bucket.clone(), noise)
+}
+
+/// The first step is held up, so all other nodes count as missed, and get the record with the second.
+#[test]
+fn grantors_do_not_send_a_large_record_to_nodes_that_have_it() {
+    needs_rule("grantor_asks_before_it_pushes", || {
+        Setup { sites: 5, nodes_per_site: 3, ..Setup::default() }.run(async |w| {
+            let node = w.site(0)[0];
+            let bucket = w.create_bucket(node, "fat").await.unwrap();
+            crate::returning::all_hold_leases(w).await;
+            let _unheard = w.net().hold(Calls::named("PushRecords").from(node));
+            let pushed = || w.net().traffic(|from, _, name| from != node && name == "PushRecords").bytes;
+            let before = pushed();
+            put_noise(w, node, &bucket, 20_000).await.unwrap();
+            let copies = (pushed() - before) / 20_000;
+            assert!(copies < 2 * 15, "{copies} copies were pushed to 15 nodes");
+        })
     });
 }

@@ -2,7 +2,7 @@
 
 use cobble_cluster::Staged;
 use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 
 use crate::{
@@ -134,6 +134,30 @@ fn a_grantor_that_has_lost_its_disk_gives_no_lease_without_what_it_had() {
             all_hold_leases(w).await;
         })
     });
+}
+
+/// Known issue 722. It confirms a revocation that its disk cannot save, and restarts on the other side of the cut.
+#[test]
+fn nor_does_one_whose_disk_has_hung() {
+    let scenario = |hangs: bool| {
+        with_nodes_per_site(3).run(async |w| {
+            let (near, far, [grantor, _, stray]) = (w.site(0)[0], w.site(1)[0], w.site(2).try_into().unwrap());
+            let (keys, mut island) = (keys(w, near).await, [w.site(1), vec![stray]].concat());
+            w.net().cut(&island, &w.nodes_except(&island));
+            hangs.then(|| w.disk(grantor).hang());
+            let revoked = revoke_one(w, near, &keys).await;
+            w.crash(grantor);
+            w.disk(grantor).mend();
+            island.push(grantor);
+            w.net().heal();
+            w.net().cut(&island, &w.nodes_except(&island));
+            w.restart(grantor).await;
+            w.wait(30).await;
+            assert!(!works(w, far, revoked).await.unwrap_or(false), "a revoked key works");
+        })
+    };
+    scenario(false);
+    known_issue(Shows::OnSomeDraws, "a revoked key works", || scenario(true));
 }
 
 #[test]

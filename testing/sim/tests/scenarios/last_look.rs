@@ -11,7 +11,7 @@ use std::{
 use cobble_cluster::requester::{Requester, Withdrawn, on_behalf_of};
 use cobble_model::{BLOCK_SIZE, Kind, PartitionId};
 use cobble_objects::{Acl, Bucket, Condition, Document, NewBucket, Objects, Result, Versioning};
-use cobble_sim::{Calls, Setup, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, known_issue, needs_rule};
 use futures::{FutureExt, future::BoxFuture};
 
 #[derive(Default)]
@@ -66,6 +66,31 @@ fn undoes_nothing(versioning: Option<Versioning>, call: &'static str, first: Cha
             let _ = given_up.await;
             assert_eq!(state().await.unwrap(), acknowledged);
         });
+    });
+}
+
+/// Known issue 721. A look that fails stands for the end of the right.
+#[test]
+fn a_write_that_is_held_up_after_its_last_look_does_not_land_once_its_right_has_ended() {
+    known_issue(Shows::Always, "landed after its right had ended", || {
+        Setup { sites: 5, partitions: 1, fast_writes: true, ..Setup::default() }.run(async |w| {
+            let (reader, gateway) = (w.replicas("")[0], w.nodes_except(&w.replicas(""))[0]);
+            let bucket = w.create_bucket(reader, "photos").await.unwrap();
+            w.wait(10).await;
+            let exists = || {
+                let bucket = bucket.clone();
+                w.as_member(reader, |objects| async move { Ok(objects.get(&bucket, "k").await?.is_some()) })
+            };
+            let (client, held) = (Arc::new(Client::default()), w.net().hold(Calls::named("FastWrite").from(gateway)));
+            let write = w.as_member(gateway, |objects| on_behalf_of(client.clone(), put::<1>(objects, bucket.clone())));
+            held.catches(1).await;
+            client.has_left.store(true, Relaxed);
+            assert!(!exists().await.unwrap());
+            held.release();
+            let _ = write.await;
+            w.wait(10).await;
+            assert!(!exists().await.unwrap(), "the write landed after its right had ended");
+        })
     });
 }
 

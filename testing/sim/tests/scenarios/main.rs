@@ -61,6 +61,7 @@ mod registers;
 mod removed_rules;
 mod replacement;
 mod returning;
+mod saved_silences;
 mod rivals;
 mod room;
 mod shard_moves;
