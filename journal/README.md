@@ -301,7 +301,12 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-402-catching-up-beside-dead-nodes.md](bug-402-catching-up-beside-dead-nodes.md): beside a dead node, a reboot stopped all changes of buckets and keys
 - [bug-405-406-510-who-counts.md](bug-405-406-510-who-counts.md): a node counted because it answered, and timers lived only in memory
 - [bug-610-four-sites-and-a-lost-vote.md](bug-610-four-sites-and-a-lost-vote.md): with four sites, a dead one and a new disk froze the layout
-- [bug-640-644-voters-and-absences.md](bug-640-644-voters-and-absences.md): voters that were needed for good, and three open bugs beside them
+- [bug-640-644-voters-and-absences.md](bug-640-644-voters-and-absences.md): voters that were needed for good, false sleeps, and timers that missed a return
+- [bug-640-votes-follow-failures.md](bug-640-votes-follow-failures.md): a site away and a dead voter, and what no rule can survive
+- [bug-723-absent-site-kept-its-votes.md](bug-723-absent-site-kept-its-votes.md): a site with stand-ins still broke ties
+- [bug-471-changes-that-multiplied.md](bug-471-changes-that-multiplied.md): one member's changes of buckets filled every uplink
+- [bug-720-722-rights-that-outlast-their-end.md](bug-720-722-rights-that-outlast-their-end.md): three open ways past a revocation
+- [remainders-voters.md](remainders-voters.md): how the older findings about voters and gossip ended
 - [bug-650-stand-in-dismissed-by-a-stale-audit.md](bug-650-stand-in-dismissed-by-a-stale-audit.md): a leaving stand-in went before a late replica had its blocks
 - [bug-505-slow-visitors-over-http2.md](bug-505-slow-visitors-over-http2.md): over HTTP/2, a slow visitor who kept reading was cut off
 - [bug-156-431-rows-that-free-nothing.md](bug-156-431-rows-that-free-nothing.md): promises, references and tombstones used up a full node's reserve

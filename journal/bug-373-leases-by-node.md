@@ -39,7 +39,7 @@ By the code, unless a run is named:
 - Where sites have three nodes or more, a node asks two grantors in each instead of one node. With twelve sites that is about 10 small calls a second instead of 4.7. No request waits for them.
 - A site no longer counts while its only voter, or two of its three, are down. If too few sites are left, changes of keys and buckets fail, and each request reads its key and bucket by quorum.
   With three sites of two nodes, a site away and the wrong node dead are enough, until that node has stand-ins. That cannot be helped: the others see just what the smaller side of a cut through that site sees. `status` counts in the same way.
-  On real nodes in that state 12 of 96 objects could be read, against 53 with 0.4, in one run each. It is [known issue 640](bug-640-644-voters-and-absences.md).
+  On real nodes in that state 12 of 96 objects could be read, against 53 with 0.4, in one run each. [Bug 640](bug-640-votes-follow-failures.md) narrowed that to failures that come at once.
 - A layout with new voters takes a few round trips more, and leaves 1.3 kB in the gossip map.
 
 ## Tests

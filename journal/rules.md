@@ -564,6 +564,10 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A site counts on one side of a cut only | `own_site_gives_leases_too`, `each_grantor_speaks_for_itself` | `one_side_of_a_cut_through_a_site_revokes_keys_and_neither_obeys_a_revoked_one` |
 | Nobody goes by former grantors alone | `new_grantors_are_announced` | `nodes_that_have_missed_a_change_of_grantors_do_not_go_by_the_old_ones` |
 | Absent voters, and those of a failed proposal, are not needed for good | `voters_are_appointed_anew` | `the_grantors_of_a_proposal_that_has_failed_are_not_needed_for_good`, `so_it_does_soon_after_an_upgrade_that_found_them_dead` |
+| Votes follow failures | `votes_go_to_nodes_that_answer`, `voters_pair_up_while_a_site_is_away`, `absent_site_has_no_vote`, `cut_does_not_stop_a_grantor`, `hopeless_proposal_is_not_announced` | the scenarios of `reappointing.rs` |
+| Saved timers count only if they were kept up to date | `neglected_silences_are_dropped` | the scenarios of `saved_silences.rs` |
+| Another node's clock is no sleep | `another_nodes_clock_is_no_sleep` | `nodes_stay_caught_up_on_lossy_lines_although_the_clocks_of_each_site_disagree` |
+| Many changes at once do not multiply | `members_changes_spread_in_turn`, `grantor_asks_before_it_pushes` | the last two scenarios of `gossip.rs` |
 | New grantors have the old ones' changes | `new_grantors_take_over_all_records` | `new_grantors_do_not_take_over_without_the_changes_of_the_old_ones` |
 | Many changes end no lease | `lease_lists_the_latest_changes` | `nodes_keep_their_leases_while_rights_keep_changing_and_a_site_goes_away` |
 | A node that may have missed an expulsion gives no right | `returning_node_gives_no_right_alone` | `a_thief_makes_no_key_with_a_node_that_missed_his_expulsion` |

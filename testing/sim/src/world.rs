@@ -325,7 +325,13 @@ impl World {
             machine.process = Some(process.clone());
             let net = self.net.attach(node, machine.site.clone(), process.clone());
             let disk = machine.disk.mount(process.clone());
-            let host = Host { runtime: process.clone(), net, was_full: disk.was_full(), store: disk.clone(), blocks: disk };
+            let host = Host {
+                runtime: process.clone(),
+                net,
+                was_full: machine.disk.was_full(),
+                store: disk.clone(),
+                blocks: disk,
+            };
             let settings = Settings {
                 id: node,
                 site: machine.site.clone(),

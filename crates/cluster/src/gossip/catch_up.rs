@@ -95,7 +95,11 @@ impl Cluster {
     /// A time that jumps when this machine has slept: at once if its kernel knows, and else when it hears the other
     /// sites' clocks. A step of one site's wall clock does not move it, and so costs that site's requests no trip.
     pub(super) fn time_with_sleep(&self) -> Date {
-        let date = if rule("clock_step_is_no_sleep") { self.peers.date_without_false_jumps() } else { self.host.runtime.wall_clock() };
+        let date = if rule("clock_step_is_no_sleep") {
+            self.peers.date_without_false_jumps()
+        } else {
+            self.host.runtime.wall_clock()
+        };
         date + if rule("suspension_is_absence") { self.host.runtime.time_suspended() } else { Duration::ZERO }
     }
 

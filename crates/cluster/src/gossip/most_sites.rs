@@ -45,7 +45,11 @@ impl Cluster {
     /// The layout's sites, and any that may have taken their place.
     pub fn counted_sites(&self, layout: &Layout) -> Vec<Sites> {
         let announced = self.announcements(PROPOSED_SITES, BaseVersion::of(layout));
-        announced.iter().flat_map(|(_, record)| PROPOSED.decode(&record.value)).chain([Sites::present_in(layout)]).collect()
+        announced
+            .iter()
+            .flat_map(|(_, record)| PROPOSED.decode(&record.value))
+            .chain([Sites::present_in(layout)])
+            .collect()
     }
 
     /// Whether this node's site and those that pass the test are most.

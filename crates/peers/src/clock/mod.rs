@@ -20,8 +20,8 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use self::{sleep::FalseJumps, stamps::Voters};
 pub use self::stamps::{StampClock, StampReading, outlasting_its_stamps};
+use self::{sleep::FalseJumps, stamps::Voters};
 use crate::{Calendar, CalendarNote, Error, Peers, Result, calendar::Outlook};
 
 /// A reading older than this is from a site that has gone away.

@@ -118,7 +118,12 @@ async fn a_clock_is_compared_with_the_other_half_where_the_sites_are_split() {
     ] {
         let clock = ClusterClock::new(Date::from_seconds(own));
         for (site, seconds) in ["a", "b", "c"].into_iter().zip(others) {
-            clock.observe(NodeId([0; 32]), site.into(), Clocks { wall: Date::from_seconds(seconds), steady: None }, Duration::ZERO);
+            clock.observe(
+                NodeId([0; 32]),
+                site.into(),
+                Clocks { wall: Date::from_seconds(seconds), steady: None },
+                Duration::ZERO,
+            );
         }
         clock.adjust(Date::from_seconds(own), Duration::ZERO, 4);
         assert_eq!(clock.times().of_other_clocks(Date::from_seconds(own)).seconds(), expected);
@@ -131,7 +136,12 @@ async fn a_line_that_is_slower_one_way_puts_no_stamp_ahead_of_right_clocks() {
     for way_back in [3, 120].map(Duration::from_millis) {
         let clock = ClusterClock::new(own);
         for site in &sites[1..] {
-            clock.observe(NodeId([0; 32]), site.clone(), Clocks { wall: own - way_back, steady: None }, Duration::from_millis(123));
+            clock.observe(
+                NodeId([0; 32]),
+                site.clone(),
+                Clocks { wall: own - way_back, steady: None },
+                Duration::from_millis(123),
+            );
         }
         clock.adjust(own, Duration::ZERO, 3);
         clock.adjust_stamps((&sites[0], own), sites.to_vec());
