@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from checked_load import make_buckets
 from data_disks import held_by
-from harness import STRANGER, each, eventually, finish, known_issue, need, slow, with_control
+from harness import STRANGER, each, eventually, finish, need, slow, with_control
 from kept_connections import Link
 from layouts import join
 from locks import WITH_LOCK, default_of

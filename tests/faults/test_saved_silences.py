@@ -10,8 +10,8 @@ from harness import each, eventually, need, slow, with_control
 from steps import kill
 
 
-def has_places(node, seen_from):
-    return row_of(node, seen_from).get("in_layout")
+def has_left(node, seen_from):
+    return seen_from.status().get("layout_version", 1) > 1 and not row_of(node, seen_from).get("in_layout")
 
 
 @slow
@@ -36,11 +36,11 @@ def test_a_silence_that_ended_under_the_last_release_is_not_added_to_the_next(ne
             node.start()
         need(eventually(lambda: cluster.is_whole() and row_of(late, others[0]).get("up"), 40), "the node to serve")
         time.sleep(10)
-        need(has_places(late, others[0]), "the node to have its places")
+        need(not has_left(late, others[0]), "the node to have its places")
     each(lambda node: node.stop(), cluster.nodes)
     for node in others:
         node.start()
-    is_retired = eventually(lambda: others[0].status().get("layout_version", 1) > 1 and not has_places(late, others[0]), 30)
+    is_retired = eventually(lambda: has_left(late, others[0]), 30)
     assert not is_retired, "the node was retired after less than half of the delay"
 
 
@@ -61,10 +61,10 @@ def test_a_silence_that_ended_beside_full_disks_is_not_added_to_the_next(new_clu
     late.start()
     need(eventually(lambda: all(row_of(late, node).get("up") for node in others), 20), "the node to return")
     time.sleep(15)
-    need(has_places(late, others[0]), "the node to have its places")
+    need(not has_left(late, others[0]), "the node to have its places")
     kill(*cluster.nodes)
     for node in others:
         (node.dir / "filler").unlink(missing_ok=True)
         node.start()
-    is_retired = eventually(lambda: others[0].status().get("layout_version", 1) > 1 and not has_places(late, others[0]), 30)
+    is_retired = eventually(lambda: has_left(late, others[0]), 30)
     assert not is_retired, "the node was retired after less than half of the delay"
