@@ -28,7 +28,7 @@ By reading, a node takes a site's time from whichever of its nodes answered last
 Smoothing the median would let such a machine obey a revoked key for longer, so it was not tried.
 
 **Fix.** A node compares each reading with the last one of the same node. A jump of the median is left out if a site's reading has jumped and no node's has (`peers/src/clock/sleep.rs`).
-To a frozen machine every node's clock has stepped, so it notices as before. It costs one reading in memory for each node. The test is the last scenario of `clock_steps.rs`.
+To a frozen machine every node's clock has stepped, so it notices as before. A node's first reading counts as a step only while most clocks agree. It costs one reading in memory for each node. The test is the last scenario of `clock_steps.rs`.
 
 ## 644: saved timers that have missed a return
 

@@ -35,6 +35,8 @@ That also moves a dead voter's votes to its mate, a quarter of an hour before it
 A short cut between the last two sites would still have ended all leases, since no node could catch up again. But leases need only that a grantor has what it acknowledged.
 So one that was only cut off goes on giving them. The model is `forgetful_grantors.rs`.
 
+On real nodes, with a site away and then one or the other node of a second site dead, 53 and 43 of 96 objects could be read, in one run each. About half have a quorum.
+
 ## What it costs
 
 A version of the layout, and 1.3 kB in the gossip map, when a site or voter of a small cluster fails. A node then asks two grantors in a site in place of one. No request waits for either.

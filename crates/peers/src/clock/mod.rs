@@ -345,7 +345,7 @@ impl ClusterClock {
         // A site that restarts takes the other's steady time, even if that has crept back. The calendar has not.
         let reached = state.calendar.filter(|_| !state.is_borne_out).map_or(Date::UNIX_EPOCH, |note| note.reached);
         state.lift = if rule("time_heeds_the_calendar") { reached.min(high).since(median) } else { Duration::ZERO };
-        state.false_jumps.note_adjustment(own, before.wall + lift_before, median + state.lift);
+        state.false_jumps.note_adjustment(own, state.is_agreed, before.wall + lift_before, median + state.lift);
         let reached = if rule("restart_takes_back_no_date") { reached } else { Date::UNIX_EPOCH };
         let steady_times = readings.iter().filter_map(|clocks| clocks.steady.filter(Steady::is_in_force));
         state.lag = middles(steady_times).map_or(high, |[_, upper]| upper.time).max(reached).since(median);

@@ -112,6 +112,8 @@ async fn a_version_is_chosen_in_secret(w: &World) -> ([NodeId; 3], [Trap; 2]) {
 
 #[test]
 fn a_version_that_only_its_proposer_knows_of_is_not_made_again() {
+    // Pairs would need a handover, which fails while gossip is hushed.
+    let _same_voters = cobble_model::mutation::without("voters_pair_up_while_a_site_is_away");
     needs_rule("adopt_pending_step", || {
         sites(3).run(async |w| {
             let ([a, _, c], _hush) = a_version_is_chosen_in_secret(w).await;
@@ -122,6 +124,8 @@ fn a_version_that_only_its_proposer_knows_of_is_not_made_again() {
 
 #[test]
 fn a_voter_with_an_empty_disk_has_no_vote_until_the_others_give_it_back() {
+    // Pairs would need a handover, which fails while gossip is hushed.
+    let _same_voters = cobble_model::mutation::without("voters_pair_up_while_a_site_is_away");
     needs_rule("vote_dies_with_disk", || {
         sites(3).run(async |w| {
             let ([a, b, c], hush) = a_version_is_chosen_in_secret(w).await;

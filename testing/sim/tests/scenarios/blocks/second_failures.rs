@@ -341,6 +341,7 @@ fn a_new_site_is_not_proposed_on_the_word_of_an_absent_node() {
 
 #[test]
 fn with_four_sites_a_dead_one_is_replaced_although_another_has_had_a_new_disk() {
+    let _as_in_format_8 = mutation::without("absent_site_has_no_vote");
     needs_rule("reborn_voter_breaks_a_tie", || {
         let mut setup = Setup { nodes_per_site: 1, ..prompt(4) };
         setup.tuning.replace_site_after = Duration::from_secs(5 * DELAY);

@@ -44,9 +44,10 @@ fn by_default_a_node_that_died_an_hour_ago_and_any_absent_site_cost_no_request()
             let [dead, ..] = w.replicas("k");
             let old = large(w, dead, "old").await;
             old.settles(w).await;
+            let first = w.layout();
             w.crash(dead);
             w.wait(14 * 60).await;
-            assert_eq!(w.layout().version, 1, "a reboot moves nothing");
+            assert_eq!(w.layout().placements, first.placements, "a reboot moves nothing");
             w.wait(5 * 60).await;
             for site in 0..4 {
                 let through = w.nodes_except(&[w.site(site), vec![dead]].concat())[0];
@@ -232,7 +233,7 @@ fn a_site_gets_stand_ins_later_and_none_while_two_are_away() {
         w.wait(DELAY).await;
         w.isolate(&w.site(0));
         w.wait(3 * DELAY).await;
-        assert_eq!(w.layout().version, 1);
+        assert_eq!(w.layout().placements, first.placements);
         for node in w.site(0) {
             is_relieved(w, node).await;
         }
