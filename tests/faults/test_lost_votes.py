@@ -77,12 +77,16 @@ def test_an_empty_disk_refills_while_others_stand_in_for_a_fourth_site(new_clust
     assert eventually(lambda: lyon.cli("layout", "apply", "--yes"), 60), "the layout is frozen"
 
 
-def check_that_both_can_be_replaced(cluster, dead, objects):
+def check_that_both_can_be_replaced(cluster, dead, objects, are_votes_lost=True):
     lyon = cluster.nodes[0]
     kill(*dead)
     join(cluster, "oslo")
     need(eventually(lambda: not any(is_up(node, lyon) for node in dead), 60), "both to be missed")
-    accept_loss(lyon, *remove(lyon, *dead))
+    removed = remove(lyon, *dead)
+    if are_votes_lost:
+        accept_loss(lyon, *removed)
+    else:
+        assert eventually(lambda: lyon.cli("layout", "apply", "--yes"), 30), "the layout is frozen"
     assert lyon.cli("wait", "--timeout", "100s"), lyon.headline()
     assert eventually(lambda: lyon.s3("PUT", "/another").status == 200, 30)
     assert not lyon.wrong_reads(objects)
@@ -95,4 +99,4 @@ def test_two_of_four_sites_that_share_no_partition_can_be_replaced(new_cluster):
 
 def test_two_of_four_sites_that_died_in_turn_can_be_replaced(new_cluster):
     cluster, objects = with_stand_ins_for_graz(new_cluster)
-    check_that_both_can_be_replaced(cluster, cluster.nodes[2:4], objects)
+    check_that_both_can_be_replaced(cluster, cluster.nodes[2:4], objects, are_votes_lost=False)

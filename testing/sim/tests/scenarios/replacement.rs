@@ -36,14 +36,15 @@ fn a_dead_node_is_replaced_does_no_harm_when_it_returns_and_can_be_taken_back() 
         w.settle().await;
         assert!(w.is_safe_to_stop(through, dead).await);
 
+        let version = w.layout().version;
         w.delete(through, "k").await.unwrap();
         w.restart(dead).await;
         assert_eq!(w.get(dead, "k").await.unwrap(), None);
         w.settle().await;
-        assert_eq!(w.apply_layout(through).await.unwrap(), 2, "it stays out until somebody says otherwise");
+        assert_eq!(w.apply_layout(through).await.unwrap(), version, "it stays out until somebody says otherwise");
 
         w.stage(through, dead, Staged::Restore).await.unwrap();
-        assert_eq!(w.apply_layout(through).await.unwrap(), 3);
+        assert_eq!(w.apply_layout(through).await.unwrap(), version + 1);
         w.settle().await;
         assert_eq!(retired(w), []);
         assert_eq!(w.get(dead, "k").await.unwrap(), None);
@@ -187,9 +188,10 @@ fn a_node_that_only_its_own_site_cannot_reach_is_not_replaced() {
 #[test]
 fn a_third_site_is_never_replaced() {
     impatient(3).run(async |w| {
+        let first = w.layout();
         w.isolate(&w.site(0));
         w.wait(2 * SITE_DELAY).await;
-        assert_eq!(w.layout().version, 1);
+        assert_eq!((&w.layout().nodes, &w.layout().placements), (&first.nodes, &first.placements));
     })
 }
 
