@@ -18,7 +18,7 @@ Models listed the faults that the journal, the guides and the tests of release 0
 | D64 | Some 16 far clients who keep making versions of one key get 503 after 20 s | Marked: 56, `so_do_thirty_clients_that_keep_making_versions_of_it` |
 | T11 | A test asked for 15 changes of tags in place of 30, and its twin with a site away lost its `needs_rule` | No bug: the number is a speed. Both demand that no request fails, and the first still needs the rule |
 | T12 | The model of turns proves that the older request gets its promises, and no longer that it wins | No bug: the stronger claim is false, and nothing promises it. A request that keeps losing is issue 56 |
-| T23 | Marks that passed either way, and no test of 57 in the gate | Those of 56 and 57 must now fail. Those of 66 and 210 went with their fixes. Those of 60 were not examined here |
+| T23 | Marks that passed either way, and no test of 57 in the gate | Those of 56 and 57 must now fail. Those of 60, 66 and 210 have gone |
 | J2 | The outside checker excused every `SlowDown` of a change of tags or of an ACL | Narrowed: only after 20 s (56), or on the terms of a conditional write (57). `test_a_change_of_tags_may_be_told_to_slow_down_only_after_its_whole_wait` |
 | J3 | It excuses a conditional write beside a plain one while a site is in trouble, and a first setting of versioning | They stay, as known issues 57 and 67 |
 | J5 | Random runs excuse known failures in up to 1% of requests | The four among swaps stay, and name issues 56, 57 and 60. 100 seeds with swaps met none |
