@@ -355,6 +355,9 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-469-580-581-smaller-faults-of-the-page.md](bug-469-580-581-smaller-faults-of-the-page.md): a drop took over a tool's upload, and the page's smaller faults
 - [bug-410-415-new-system-and-stalled-log.md](bug-410-415-new-system-and-stalled-log.md): a node was stopped by its user's number, or by its logger
 - [bug-342-domain-that-stayed.md](bug-342-domain-that-stayed.md): removing a domain succeeded, and removed nothing
+- [bug-780-781-inexact-counts.md](bug-780-781-inexact-counts.md): quotas and `bucket delete` took a bound for the count
+- [bug-782-two-latest-versions.md](bug-782-two-latest-versions.md): pages of versions showed two latest ones
+- [bug-783-784-work-of-a-dead-gateway.md](bug-783-784-work-of-a-dead-gateway.md): a first pass and the freeing of room died with their gateway
 - [bug-345-null-version-between-pages.md](bug-345-null-version-between-pages.md): two pages of versions showed no `null` version
 - [bug-349-empty-bucket-called-not-empty.md](bug-349-empty-bucket-called-not-empty.md): an empty bucket got `BucketNotEmpty`
 - [bug-504-unnamed-rules.md](bug-504-unnamed-rules.md): rules were refused for an id that Cobble had given

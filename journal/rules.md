@@ -104,6 +104,11 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Reads that meet a dead deletion do not fight over the bucket | `one_read_fails_a_deletion` | `a_crowd_of_reads_that_meet_a_dead_deletions_seal_does_not_fight_over_the_bucket` |
 | Uploads that begin together share one quota | `uploads_reserve_their_room` | `through_one_node_a_quota_holds_however_many_uploads_begin_together` |
 | A restart gives no new room | `last_room_needs_a_count` | `a_restart_gives_no_new_room_and_a_deletion_does` |
+| A replica that is behind takes no room | `disputed_count_asks_the_third_replica` | `a_replica_that_misses_deletions_is_outvoted_in_a_count` |
+| A bound refuses no upload | `quota_refuses_by_an_exact_count` | `deleting_makes_room_while_one_replica_is_behind_and_another_away`, `deleting_makes_just_as_much_room_amid_a_stalled_move` |
+| A deletion's question names all that goes | `operator_is_shown_all_that_is_there` | `an_operator_is_shown_both_sets_of_a_stalled_move`, `an_operator_is_shown_all_objects_although_each_replica_lacks_others` |
+| A first pass outlasts its node | `first_pass_is_resumed` | `new_rules_are_applied_although_their_node_restarts_or_dies` |
+| A repetition frees what a dead gateway has left | `repeated_abort_removes_the_parts`, `repeated_removal_frees_the_room` | the last two in `counts.rs` |
 | Nodes hear of each other's uploads | `counts_are_published` | `through_many_nodes_in_turn_a_quota_is_passed_by_a_tenth_at_most` |
 | Failed uploads count | `failed_uploads_count` | `failed_uploads_leave_room_for_one_retry_and_then_count_until_their_blocks_are_freed` |
 | Keys and buckets cost no trip, and a miss asks a quorum | - | `finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip`, `a_node_that_has_not_heard_of_a_new_key_asks_a_quorum` |

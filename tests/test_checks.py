@@ -327,6 +327,13 @@ def test_the_histories_of_a_true_stack_of_versions_pass():
         assert not list(wrong_versions(history + [put("first", 99, 99, ok=False)], Counter()))
 
 
+def test_a_null_version_that_is_replaced_between_two_pages_must_keep_its_place():
+    writes = [made(NULL, put("a", 0, 1)), B, made(NULL, put("c", 4, 5))]
+    for etag, is_wrong in (("a", False), ("c", True)):
+        listing = replace(versions([("2", "b"), (NULL, etag)], 4, 5), pages=2, split=["k"])
+        assert any(wrong_versions([*writes, listing], Counter())) == is_wrong
+
+
 def test_a_listing_may_lack_the_null_version_only_if_it_was_replaced_between_two_pages_of_its_key(monkeypatch):
     before, replacing = [made(NULL, put("a", 0, 1)), B], [made(NULL, put("c", 4, 5))]
     lacking = replace(versions([("2", "b")], 4, 5), pages=2, split=["k"])

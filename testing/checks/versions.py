@@ -25,7 +25,6 @@ class Sighting:
     versions: list
     whole: bool = False  # It names all of them, and otherwise only one.
     current: bool = False  # It names the newest, or names none since the key has no object.
-    null_may_have_moved: bool = False  # It may have been replaced between two pages.
 
 
 @dataclass
@@ -161,10 +160,10 @@ class Key:
                     view(request, "GET", self.ids[name], etag=name, digest=digest, size=maker.size if size is None else size)
                     shown.add(self.ids[name])
             if sighting.whole:
-                sighting.null_may_have_moved = self.own[0].key in request.split and any(
+                may_have_moved = self.own[0].key in request.split and any(
                     write.start < request.end and write.latest > request.start for write in nameless
                 )
-                is_excused = sighting.null_may_have_moved and self.meets_release_0_4
+                is_excused = may_have_moved and self.meets_release_0_4
                 for version in {*self.ids.values()} - shown - ({NULL} if is_excused else set()):
                     view(request, "GET", version, etag=ABSENT)
 
@@ -186,10 +185,8 @@ class Key:
         for sighting in self.sightings:
             request = sighting.request
             names = [version if etag == MARKER else etag for version, etag, _ in sighting.versions]
-            # A null version that is replaced between two pages is shown late. A marker without an id has no name.
-            is_split = sighting.null_may_have_moved
-            placed = (name for name in names if name != NULL and not (is_split and self.ids.get(name) == NULL))
-            for new, old in itertools.pairwise(placed):
+            # A marker without an id has no name.
+            for new, old in itertools.pairwise(name for name in names if name != NULL):
                 older[new].setdefault(old, request)
             there = [n for n, life in self.lives.items() if life.born < request.start and request.end < life.threatened]
             if sighting.whole and (missing := set(there) - set(names)):

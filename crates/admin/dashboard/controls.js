@@ -84,7 +84,8 @@ export function restrictions({ place, name, state, quota, suspending, deleting, 
     const details = await get(place).catch(() => null);
     if (!details) return refresh();
     const shown = { buckets: details.buckets ?? [name], ...details.usage, fingerprint: details.fingerprint };
-    const what = `${counted(shown.objects, "object")} of ${bytes(shown.bytes)} in ${counted(shown.buckets.length, "bucket")}`;
+    const upTo = details.usage_is_a_bound ? "up to " : "";
+    const what = `${upTo}${counted(shown.objects, "object")} of ${bytes(shown.bytes)} in ${counted(shown.buckets.length, "bucket")}`;
     restrict("Delete", deleting(what), { isGrave: true, typed: name }, shown)();
   };
   return [

@@ -65,6 +65,7 @@ pub use uploads::multipart::{MAX_OBJECT_SIZE, MAX_PARTS, PartDraft};
 pub use versions::{
     changes::Removal,
     listing::{ListedVersion, VersionPage},
+    markers::VersionMarker,
 };
 pub use writes::{
     condition::{Condition, Etags},
@@ -129,6 +130,7 @@ impl Objects {
         objects.cluster.spawn(uploads::unwritten_parts::run(objects.clone()));
         objects.cluster.spawn(upkeep::housekeeping::run(objects.clone()));
         objects.cluster.spawn(upkeep::housekeeping::resolve_uploads(objects.clone()));
+        objects.cluster.spawn(upkeep::first_pass::run(objects.clone()));
         objects.cluster.spawn(upkeep::reclaiming::run(objects.clone()));
         objects.cluster.spawn(upkeep::revival::run(objects.clone()));
         objects.cluster.spawn(upkeep::fitting::run(objects.clone()));

@@ -92,6 +92,9 @@ pub struct BucketDetails {
     /// It changes with what is held. Give it to a deletion, as a part of `shown`.
     #[serde(default)]
     pub fingerprint: String,
+    /// Whether the usage may be lower than it says, since a large bucket is moving or its replicas differ.
+    #[serde(default)]
+    pub usage_is_a_bound: bool,
     pub quota: Amount,
     /// The canned one, such as `public-read`. Each object has its own too.
     #[serde(default)]

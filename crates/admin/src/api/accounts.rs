@@ -52,6 +52,9 @@ pub struct AccountDetails {
     /// It changes with what is held. Give it to a deletion, as a part of `shown`.
     #[serde(default)]
     pub fingerprint: String,
+    /// Whether the usage may be lower than it says, since a large bucket is moving or its replicas differ.
+    #[serde(default)]
+    pub usage_is_a_bound: bool,
     /// The buckets that it owns.
     pub buckets: Vec<String>,
     pub keys: Vec<Key>,

@@ -102,11 +102,13 @@ async fn account(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> A
     let (account, buckets, uses) =
         futures::try_join!(objects.current_account(&id), objects.buckets_of(&id), objects.last_uses(&id))?;
     let buckets: Vec<_> = buckets.into_iter().map(Arc::unwrap_or_clone).collect();
-    let Census { usage, fingerprint, .. } = objects.count(&buckets).await?;
+    let census = objects.count_closely(&buckets).await?;
+    let Census { usage, fingerprint, .. } = census;
     Ok(Json(AccountDetails {
         account: describe(&admin, &account, Some(usage)),
         overhead: Amount::overhead(usage),
         fingerprint: fingerprint.to_string(),
+        usage_is_a_bound: !census.is_exact(),
         buckets: buckets.iter().map(|bucket| bucket.name.clone()).collect(),
         keys: account.keys.iter().map(|key| keys::describe(&admin, &account, key, uses.get(&key.id))).collect(),
         other_access: other_access(&account, admin.cluster.times().later()),

@@ -66,12 +66,15 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
         write,
         owner,
     };
-    let (census, traffic) =
-        futures::join!(admin.objects.count(std::slice::from_ref(&bucket)), admin.objects.bucket_traffic(&bucket));
+    let (census, traffic) = futures::join!(
+        admin.objects.count_closely(std::slice::from_ref(&bucket)),
+        admin.objects.bucket_traffic(&bucket)
+    );
     let per_hour = traffic.iter().map(|(site, it)| (site.to_string(), (it.lately * 3600.0).round() as u64));
     let mut requests: Vec<_> = per_hour.map(|(site, per_hour)| SiteRequests { site, per_hour }).collect();
     requests.sort_by_key(|site| std::cmp::Reverse(site.per_hour));
-    let Census { usage, fingerprint, .. } = census?;
+    let census = census?;
+    let Census { usage, fingerprint, .. } = census;
     let acl = match bucket.settings.acl {
         Acl::Private => "private",
         Acl::AuthenticatedRead => "authenticated-read",
@@ -84,6 +87,7 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
         usage: usage.into(),
         overhead: Amount::overhead(usage),
         fingerprint: fingerprint.to_string(),
+        usage_is_a_bound: !census.is_exact(),
         quota: bucket.settings.quota.into(),
         acl: acl.into(),
         policy: bucket.settings.documents.get(&Document::Policy).map(read),

@@ -119,11 +119,13 @@ async fn check(admin: &Admin, doomed: &Doomed, order: &DeletionOrder) -> Result<
     }
     let Some(shown) = &order.shown else { return Ok(()) };
     let buckets: Vec<_> = buckets.into_iter().map(Arc::unwrap_or_clone).collect();
-    let Census { usage, fingerprint, .. } = admin.objects.count(&buckets).await?;
+    let Census { usage, fingerprint, is_disputed, .. } = admin.objects.count_closely(&buckets).await?;
     let are_shown = buckets.iter().all(|bucket| shown.buckets.contains(&bucket.name))
         && shown.fingerprint.as_ref().is_none_or(|shown| *shown == fingerprint.to_string());
     if are_shown && usage.bytes <= shown.bytes && usage.objects <= shown.objects {
-        return Ok(());
+        // Each replica may lack other objects, so that even the greatest count is too low.
+        let why = "nothing was deleted, since its replicas differ on what it holds. Try again once they have caught up";
+        return if is_disputed { Err(Refusal::new(StatusCode::CONFLICT, why)) } else { Ok(()) };
     }
     let why = format!(
         "nothing was deleted, since it has changed, and may hold more than you were shown: now {} of {} in {}. Look at it \

@@ -171,10 +171,11 @@ pub(super) fn amounts(amount: Amount) -> String {
     if limits.is_empty() { "any amount".into() } else { limits }
 }
 
-pub(super) fn describe_usage(usage: Amount, overhead: Amount, quota: Amount) -> String {
+pub(super) fn describe_usage(usage: Amount, is_a_bound: bool, overhead: Amount, quota: Amount) -> String {
     let (metadata, uploads) = (size(overhead.bytes.unwrap_or(0)), overhead.objects.unwrap_or(0));
     let besides = format!("{metadata} of metadata and {} count too", counted(uploads, "unfinished upload"));
-    format!("It holds {}, and may hold {}.\n{besides}.", amounts(usage), amounts(quota))
+    let up_to = if is_a_bound { "up to " } else { "" };
+    format!("It holds {up_to}{}, and may hold {}.\n{besides}.", amounts(usage), amounts(quota))
 }
 
 pub(super) fn describe_buckets(buckets: &[String]) -> String {
@@ -186,10 +187,12 @@ fn row(account: &api::Account) -> [String; 5] {
     [account.name.clone(), account.state.clone(), keys, usage, amounts(account.quota)]
 }
 
-fn describe(AccountDetails { account, overhead, buckets, keys, other_access, .. }: &AccountDetails) -> String {
+fn describe(
+    AccountDetails { account, overhead, buckets, keys, other_access, usage_is_a_bound, .. }: &AccountDetails,
+) -> String {
     let api::Account { name, id, state, usage, quota, .. } = account;
     let mut lines = vec![format!("{name} ({id}) is {state}, and owns {}.", describe_buckets(buckets))];
-    lines.extend(usage.map(|usage| describe_usage(usage, *overhead, *quota)));
+    lines.extend(usage.map(|usage| describe_usage(usage, *usage_is_a_bound, *overhead, *quota)));
     let row = |key: &api::Key| {
         let [expires, last_used] = [&key.expires, &key.last_used].map(|time| time.as_deref().unwrap_or("never"));
         [

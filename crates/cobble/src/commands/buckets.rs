@@ -152,14 +152,13 @@ fn describe_requests(sites: &[SiteRequests]) -> String {
     }
 }
 
-fn describe(
-    BucketDetails { bucket, usage, overhead, quota, acl, policy, grants, domains, shards, requests, .. }: &BucketDetails,
-) -> String {
+fn describe(details: &BucketDetails) -> String {
+    let BucketDetails { bucket, usage, overhead, quota, acl, policy, grants, domains, shards, requests, .. } = details;
     let mut lines = vec![
         format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.account, bucket.created),
         describe_shards(shards, bucket.home.as_deref()),
         describe_requests(requests),
-        describe_usage(*usage, *overhead, *quota),
+        describe_usage(*usage, details.usage_is_a_bound, *overhead, *quota),
     ];
     if bucket.state != "active" {
         let state = if bucket.state == "deleting" { "being deleted" } else { &bucket.state };

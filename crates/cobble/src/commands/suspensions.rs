@@ -57,10 +57,11 @@ impl Restriction {
                 say(format!("The {kind} {name} is restored."))
             }
             Self::Delete { subject: Subject { name, reason }, no_wait, even_if_locked, consent } => {
-                let shown = (!consent.yes).then(|| contents(kind, &name, client)).transpose()?;
+                let (shown, is_a_bound) = (!consent.yes).then(|| contents(kind, &name, client)).transpose()?.unzip();
                 if let Some(Contents { buckets, bytes, objects, .. }) = &shown {
                     let (objects, buckets) = (counted(*objects, "object"), counted(buckets.len(), "bucket"));
-                    let what = format!("{objects} of {} in {buckets}", size(*bytes));
+                    let up_to = if is_a_bound == Some(true) { "up to " } else { "" };
+                    let what = format!("{up_to}{objects} of {} in {buckets}", size(*bytes));
                     consent.ask(&format!("Delete the {kind} {name}? That destroys {what}, and cannot be undone."))?;
                 }
                 let deletion: Deletion =
@@ -80,14 +81,18 @@ impl Restriction {
     }
 }
 
-fn contents(kind: &str, name: &str, client: &Client) -> Result<Contents> {
+fn contents(kind: &str, name: &str, client: &Client) -> Result<(Contents, bool)> {
     let path = format!("{kind}s/{}", escaped(name));
-    let (buckets, usage, fingerprint) = match kind {
-        "account" => client.get(&path).map(|it: AccountDetails| (it.buckets, it.account.usage, it.fingerprint))?,
-        _ => client.get(&path).map(|it: BucketDetails| (vec![it.bucket.name], Some(it.usage), it.fingerprint))?,
+    let (buckets, usage, fingerprint, is_a_bound) = match kind {
+        "account" => client
+            .get(&path)
+            .map(|it: AccountDetails| (it.buckets, it.account.usage, it.fingerprint, it.usage_is_a_bound))?,
+        _ => client
+            .get(&path)
+            .map(|it: BucketDetails| (vec![it.bucket.name], Some(it.usage), it.fingerprint, it.usage_is_a_bound))?,
     };
     let (bytes, objects) = usage.and_then(|it| it.bytes.zip(it.objects)).unwrap_or_default();
-    Ok(Contents { buckets, bytes, objects, fingerprint: Some(fingerprint).filter(|it| !it.is_empty()) })
+    Ok((Contents { buckets, bytes, objects, fingerprint: Some(fingerprint).filter(|it| !it.is_empty()) }, is_a_bound))
 }
 
 #[derive(clap::Args)]

@@ -1,30 +1,57 @@
 //! Counting what buckets hold, by the replicas' running counts.
+//!
+//! Those give only bounds while no quorum of a shard agrees, and while a bucket moves: they do not say which entries of the
+//! old set the new one replaces. Whoever needs to know then **walks** the bucket, as a listing does.
 
-use std::{collections::BTreeMap, ops::Add};
+use std::{collections::BTreeMap, ops::Add, time::Duration};
 
 use cobble_cluster::ShardTally;
-use cobble_model::{BucketId, shard_move::Stage};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use cobble_model::{BucketId, format::leading_fields, mutation::rule, shard_move::Stage};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
+use tokio::time::timeout;
 
 use crate::{
     Bucket, Error, Objects, Result,
     entries::Signs,
     schema::{
+        names::KINDS,
         shards::{Move, ShardSet},
         usage::Usage,
     },
 };
 
 const SHARDS_AT_ONCE: usize = 128;
+/// An operator's look walks this many objects at most, which are about 2 MB on a line, and for this long.
+const WALKED_FOR_A_LOOK: u64 = 20_000;
+const LONGEST_LOOK: Duration = Duration::from_secs(10);
 
 /// What some buckets hold.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 pub struct Census {
     pub usage: Usage,
-    /// Whether the replicas of some shard differed. The latest writes may then be missing from `usage`.
+    /// Bounds on it, for which each set of a move is taken to replace all or nothing of the other.
+    pub(crate) least: Usage,
+    pub(crate) most: Usage,
+    /// The buckets for which it is not exact, and what the others hold.
+    pub(crate) inexact: Vec<Bucket>,
+    of_the_rest: Usage,
+    /// It names the moves that are under way, and is 0 if none is.
+    pub(crate) moves: u64,
+    /// Whether no quorum of some shard agreed. The latest writes may then be missing from `usage`.
     pub is_disputed: bool,
     /// It differs for other buckets, and after any write that was acknowledged. A move or a late copy may change it too.
     pub fingerprint: u64,
+}
+
+impl Census {
+    pub fn is_exact(&self) -> bool {
+        self.inexact.is_empty()
+    }
+
+    /// About how many entries a walk would meet.
+    pub(crate) fn entries_to_walk(&self) -> u64 {
+        (self.most.objects + self.most.uploads).saturating_sub(self.of_the_rest.objects + self.of_the_rest.uploads)
+    }
 }
 
 impl Objects {
@@ -47,7 +74,40 @@ impl Objects {
         Ok(buckets.filter(|bucket| bucket.exists() && bucket.owner == owner).collect())
     }
 
-    pub async fn count(&self, buckets: &[Bucket]) -> Result<Census> {
+    /// For an operator who may destroy what is counted. Where a walk would take too long, `usage` is the upper bound.
+    pub async fn count_closely(&self, buckets: &[Bucket]) -> Result<Census> {
+        let census = self.count(buckets).await?;
+        if !rule("operator_is_shown_all_that_is_there") {
+            return Ok(census);
+        }
+        if census.entries_to_walk() <= WALKED_FOR_A_LOOK
+            && let Ok(Ok(usage)) = timeout(LONGEST_LOOK, self.walk(&census)).await
+        {
+            return Ok(Census { usage, is_disputed: false, inexact: Vec::new(), ..census });
+        }
+        Ok(Census { usage: census.most, ..census })
+    }
+
+    /// The exact usage of the buckets that were counted.
+    pub(crate) async fn walk(&self, census: &Census) -> Result<Usage> {
+        let mut sum = census.of_the_rest;
+        for bucket in &census.inexact {
+            let walks = KINDS.map(|kind| async move {
+                let (mut scan, mut sum) = (self.scan_bucket(bucket, kind, b""), Usage::default());
+                while let Some(rows) = scan.page().await? {
+                    for row in rows {
+                        let (bytes, metadata) = leading_fields(&row.head).unwrap_or_default();
+                        sum = sum + Usage::of_entry(&row.key, bytes, metadata);
+                    }
+                }
+                Result::<_>::Ok(sum)
+            });
+            sum = try_join_all(walks).await?.into_iter().fold(sum, Usage::add);
+        }
+        Ok(sum)
+    }
+
+    pub(crate) async fn count(&self, buckets: &[Bucket]) -> Result<Census> {
         let (mut buckets, mut sum) = (buckets.to_vec(), Census::default());
         while !buckets.is_empty() {
             let counts = self.count_sets(&buckets, Bucket::overlay).await?;
@@ -62,6 +122,15 @@ impl Objects {
                         sum.usage = sum.usage + new.usage.max(old.usage);
                         let parts = [u64::from_le_bytes(bucket.id.0), new.digest, old.digest];
                         sum.fingerprint = parts.into_iter().fold(sum.fingerprint, u64::wrapping_add);
+                        (sum.least, sum.most) = (sum.least + new.least, sum.most + new.usage + old.usage);
+                        if bucket.overlay().is_some() {
+                            sum.moves = sum.moves.wrapping_add(u64::from_le_bytes(bucket.shards.prefix.0));
+                        }
+                        if new.is_disputed || bucket.overlay().is_some() {
+                            sum.inexact.push(bucket);
+                        } else {
+                            sum.of_the_rest = sum.of_the_rest + new.usage;
+                        }
                     }
                     Err(Error::NoSuchBucket | Error::BucketReplaced) => {}
                     Err(error) => return Err(error),
@@ -105,12 +174,16 @@ impl Objects {
             |(shard, prefix, kinds)| self.cluster.tally(shard, prefix, kinds).map_ok(move |it| (prefix, kinds, it));
         let (mut tallies, mut counts) =
             (stream::iter(shards).map(count).buffer_unordered(SHARDS_AT_ONCE), BTreeMap::new());
-        while let Some((prefix, kinds, ShardTally { tallies, is_agreed, seal, digest })) = tallies.try_next().await? {
+        while let Some((prefix, kinds, ShardTally { tallies, least, is_agreed, seal, digest })) =
+            tallies.try_next().await?
+        {
             let count: &mut Count = counts.entry(prefix).or_default();
-            let usages = kinds.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally));
+            let [usage, least] = [(count.usage, tallies), (count.least, least)].map(|(sum, tallies)| {
+                kinds.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally)).fold(sum, Usage::add)
+            });
             let is_disputed = count.is_disputed || !is_agreed;
             let (seal, digest) = (count.seal.max(seal), count.digest.wrapping_add(digest));
-            *count = Count { usage: usages.fold(count.usage, Usage::add), is_disputed, seal, digest };
+            *count = Count { usage, least, is_disputed, seal, digest };
         }
         Ok(counts)
     }
@@ -120,6 +193,7 @@ impl Objects {
 #[derive(Clone, Copy, Default)]
 struct Count {
     usage: Usage,
+    least: Usage,
     is_disputed: bool,
     seal: u64,
     digest: u64,

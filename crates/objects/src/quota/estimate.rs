@@ -39,7 +39,7 @@ impl From<Usage> for Charge {
 }
 
 impl Charge {
-    fn combine(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
+    pub(super) fn combine(self, other: Self, by: fn(u64, u64) -> u64) -> Self {
         Self { bytes: by(self.bytes, other.bytes), objects: by(self.objects, other.objects) }
     }
 
@@ -74,6 +74,8 @@ struct Counted {
     charge: Charge,
     /// The part of it that the replicas did not report, and may only have lacked.
     doubt: Charge,
+    /// The part of it that only a [walk](super::walks) can confirm.
+    unconfirmed: Charge,
     at: Instant,
     /// The version of the published count that it overrules.
     overrules: u64,
@@ -127,6 +129,18 @@ impl Estimate {
         !self.wanted(quota, published, more, now).minus(doubt).exceeds(quota, |limit| limit)
     }
 
+    /// Whether it has no room, and a walk may find some.
+    pub(super) fn needs_a_walk(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
+        let Some(Counted { doubt, unconfirmed, .. }) = self.counted else { return false };
+        let least = self.wanted(quota, published, more, now).minus(doubt).minus(unconfirmed);
+        !self.may_have_room(quota, published, more, now) && !least.exceeds(quota, |limit| limit)
+    }
+
+    /// Says by how much the last count may be too high.
+    pub(super) fn set_unconfirmed(&mut self, unconfirmed: Charge) {
+        self.counted.iter_mut().for_each(|counted| counted.unconfirmed = unconfirmed);
+    }
+
     /// A restart forgets what was added, so a gateway hands out the last two steps only after a count of its own.
     pub(super) fn has_sure_room(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
         let margin = if self.counted.is_none() && rule("last_room_needs_a_count") { 2 } else { 0 };
@@ -165,7 +179,8 @@ impl Estimate {
     pub(super) fn end_count(&mut self, before: Before, charge: Charge, is_agreed: bool, overrules: u64, at: Instant) {
         let missed = if is_agreed { Charge::default() } else { before.recent };
         let doubt = before.estimate.minus(charge).combine(missed, u64::min);
-        self.counted = Some(Counted { charge: charge.plus(doubt), doubt, at, overrules });
+        self.counted =
+            Some(Counted { charge: charge.plus(doubt), doubt, unconfirmed: Charge::default(), at, overrules });
         self.added = self.added.minus(before.added);
     }
 }

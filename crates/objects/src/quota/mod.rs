@@ -3,9 +3,11 @@
 //! A write first **reserves** its room in this gateway's [`estimate`], which starts from the count in the gossip map.
 //! Once the gateway has added its small part of the quota it reads the replicas' running counts in the background, and
 //! publishes the sum if that has moved by a step. So the work follows the share of the quota that is written, and not
-//! the time or the number of requests. Only a write that seems not to fit waits for a count.
+//! the time or the number of requests. Only a write that seems not to fit waits for a count, and for a [walk](walks) if
+//! that cannot tell.
 
 mod estimate;
+mod walks;
 
 use std::{
     collections::BTreeMap,
@@ -20,8 +22,11 @@ use cobble_model::mutation::rule;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::estimate::{CHARGE, Charge, Estimate, LOWERED_AFTER, Published};
-use crate::{Account, Bucket, Census, Error, Objects, Quota, QuotaChange, Result, Usage};
+use self::{
+    estimate::{CHARGE, Charge, Estimate, LOWERED_AFTER, Published},
+    walks::{LastWalk, Overlap},
+};
+use crate::{Account, Bucket, Error, Objects, Quota, QuotaChange, Result, Usage};
 
 /// One gateway counts 100 shards a second for one quota, which is 400 packets, after a burst of two seconds' worth.
 const TIME_PER_SHARD: Duration = Duration::from_millis(10);
@@ -31,6 +36,8 @@ const COUNT_WAIT: Duration = Duration::from_secs(4);
 /// How long it waits for earlier writes to settle, if only they may be in its way, and how often it counts meanwhile.
 const DOUBT_WAIT: Duration = Duration::from_secs(12);
 const DOUBT_PAUSE: Duration = Duration::from_millis(250);
+/// Replicas that differ only by writes on their way mostly agree within this time, which saves a walk.
+const WALK_AFTER: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 
 /// A bucket or an account that has a quota.
@@ -56,6 +63,9 @@ struct Book {
     /// Held during a count. It says when the counts so far will have been paid for.
     counting: tokio::sync::Mutex<Instant>,
     is_count_planned: AtomicBool,
+    /// Held during a walk, and taken before `counting`.
+    walking: tokio::sync::Mutex<LastWalk>,
+    overlap: Mutex<Overlap>,
 }
 
 /// A book for each quota that was written under through this gateway. Only operators set quotas, which bounds them.
@@ -95,19 +105,35 @@ impl Reservation {
     }
 
     async fn take_after_counts(&mut self, more: Charge) -> Result<()> {
-        let deadline = Instant::now() + DOUBT_WAIT;
+        let (asked, mut walked) = (Instant::now(), vec![false; self.limits.len()]);
+        let deadline = asked + DOUBT_WAIT;
+        self.count_where_short(more).await;
         loop {
-            self.count_where_short(more).await;
-            let may_fit = |QuotaLimit { quota, book, .. }: &QuotaLimit| {
-                let published = self.objects.published(book);
-                book.estimate.lock().may_have_room(*quota, published, more, Instant::now())
+            // For each limit, whether it may fit as counted, and whether it may after a walk.
+            let judge = |(QuotaLimit { quota, book, .. }, is_walked): (&QuotaLimit, &bool)| {
+                let (published, estimate, now) = (self.objects.published(book), book.estimate.lock(), Instant::now());
+                let needs_a_walk = !is_walked && estimate.needs_a_walk(*quota, published, more, now);
+                (
+                    estimate.may_have_room(*quota, published, more, now),
+                    needs_a_walk && rule("quota_refuses_by_an_exact_count"),
+                )
             };
-            let may_fit = self.limits.iter().all(may_fit);
+            let judged: Vec<_> = self.limits.iter().zip(&walked).map(judge).collect();
+            let may_fit = !judged.contains(&(false, false));
+            if let Some(index) = judged.iter().position(|&(_, needs_a_walk)| needs_a_walk)
+                && may_fit
+                && asked.elapsed() >= WALK_AFTER
+            {
+                self.objects.walk_for(&self.limits[index], asked, deadline).await?;
+                walked[index] = true;
+                continue;
+            }
             match self.take(more, Estimate::has_room) {
                 Err(_) if may_fit && Instant::now() < deadline => sleep(DOUBT_PAUSE).await,
                 Err(_) if may_fit => return Err(cobble_cluster::Error::Overloaded.into()),
                 taken => return taken,
             }
+            self.count_where_short(more).await;
         }
     }
 
@@ -121,7 +147,7 @@ impl Reservation {
                 let (published, now) = (objects.published(&limit.book), Instant::now());
                 let has_room = limit.book.estimate.lock().has_sure_room(limit.quota, published, more, now);
                 if !has_room && *paid_at <= now + BURST {
-                    let _ = objects.recount(&limit, &mut paid_at).await;
+                    let _ = objects.recount(&limit, &mut paid_at, None).await;
                 }
                 drop(done);
             });
@@ -177,7 +203,7 @@ async fn count_while_due(objects: Arc<Objects>, limit: QuotaLimit) {
         sleep_until(paid_at.checked_sub(BURST).unwrap_or(paid_at)).await;
         let mut paid_at = limit.book.counting.lock().await;
         if objects.is_count_due(&limit)
-            && let Err(error) = objects.recount(&limit, &mut paid_at).await
+            && let Err(error) = objects.recount(&limit, &mut paid_at, None).await
         {
             tracing::debug!(%error, "kept an old count of usage");
             drop(paid_at);
@@ -231,13 +257,20 @@ impl Objects {
             return Ok(());
         }
         let limit = self.limit(holder, quota);
-        self.recount(&limit, &mut *limit.book.counting.lock().await).await
+        self.recount(&limit, &mut *limit.book.counting.lock().await, None).await
     }
 
     fn limit(&self, holder: QuotaHolder, quota: Quota) -> QuotaLimit {
         let open = |name: &Vec<u8>| {
-            let (estimate, is_count_planned) = Default::default();
-            Arc::new(Book { name: name.clone(), estimate, counting: Instant::now().into(), is_count_planned })
+            let (estimate, is_count_planned, walking, overlap) = Default::default();
+            Arc::new(Book {
+                name: name.clone(),
+                estimate,
+                counting: Instant::now().into(),
+                is_count_planned,
+                walking,
+                overlap,
+            })
         };
         let book = self.ledger.0.lock().entry(holder.name()).or_insert_with_key(open).clone();
         QuotaLimit { holder, quota, book }
@@ -254,19 +287,32 @@ impl Objects {
         limit.book.estimate.lock().is_count_due(limit.quota, gateways)
     }
 
-    /// The caller holds `counting`.
-    async fn recount(&self, QuotaLimit { holder, quota, book }: &QuotaLimit, paid_at: &mut Instant) -> Result<()> {
+    async fn buckets_under(&self, holder: &QuotaHolder) -> Result<Vec<Bucket>> {
+        match holder {
+            QuotaHolder::Bucket(bucket) => Ok(vec![Bucket::clone(bucket)]),
+            QuotaHolder::Account(id) => self.known_buckets_of(id).await,
+        }
+    }
+
+    /// The caller holds `counting`. `walked` is what a walk has just found.
+    async fn recount(
+        &self,
+        QuotaLimit { holder, quota, book }: &QuotaLimit,
+        paid_at: &mut Instant,
+        walked: Option<Usage>,
+    ) -> Result<()> {
         let (began, published) = (Instant::now(), self.published(book));
         let before = book.estimate.lock().begin_count(published, began);
-        let buckets = match holder {
-            QuotaHolder::Bucket(bucket) => vec![Bucket::clone(bucket)],
-            QuotaHolder::Account(id) => self.known_buckets_of(id).await?,
-        };
+        let buckets = self.buckets_under(holder).await?;
         let shards = buckets.iter().map(|bucket| bucket.shards().len() as u32).sum::<u32>();
         *paid_at = began.max(*paid_at) + TIME_PER_SHARD * (1 + shards);
-        let Census { usage, is_disputed, .. } = self.count(&buckets).await?;
-        let charge = Charge::from(usage);
-        book.estimate.lock().end_count(before, charge, !is_disputed, published.version, began);
+        let census = self.count(&buckets).await?;
+        let charge = book.overlap.lock().charge(&census, walked);
+        {
+            let mut estimate = book.estimate.lock();
+            estimate.end_count(before, charge, !census.is_disputed, published.version, began);
+            estimate.set_unconfirmed(charge.minus(census.least.into()));
+        }
 
         let (latest, now) = (self.published(book), self.now().micros());
         let may_lower = Duration::from_micros(now.abs_diff(latest.version)) >= LOWERED_AFTER && latest == published;

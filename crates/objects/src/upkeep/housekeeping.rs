@@ -44,12 +44,21 @@ pub(crate) struct Passes {
     prompt: Arc<Semaphore>,
     waiting: Mutex<BTreeSet<BucketId>>,
     /// A bucket is here twice if its rules have changed during its pass.
+    running: Mutex<Vec<BucketId>>,
+    /// Those of them that go on beside the others.
     long: Mutex<Vec<BucketId>>,
 }
 
 impl Default for Passes {
     fn default() -> Self {
-        Self { prompt: Arc::new(Semaphore::new(PROMPT_PASSES)), waiting: Mutex::default(), long: Mutex::default() }
+        let (waiting, running, long) = Default::default();
+        Self { prompt: Arc::new(Semaphore::new(PROMPT_PASSES)), waiting, running, long }
+    }
+}
+
+impl Passes {
+    pub(super) fn include(&self, bucket: BucketId) -> bool {
+        self.waiting.lock().contains(&bucket) || self.running.lock().contains(&bucket)
     }
 }
 
@@ -125,7 +134,8 @@ impl Objects {
 
     /// Drops `turn` once the pass has ended, or has turned out long and goes on beside others.
     fn begin_pass(self: &Arc<Self>, bucket: Arc<Bucket>, turn: impl Send + 'static) {
-        let objects = self.clone();
+        let (objects, owed) = (self.clone(), self.owed_pass(&bucket));
+        self.passes.running.lock().push(bucket.id);
         self.cluster.spawn(async move {
             let mut pass = Box::pin(async {
                 if bucket.exists() { objects.tidy_now(&bucket).await } else { objects.clear_deleted(&bucket).await }
@@ -137,6 +147,7 @@ impl Objects {
             };
             let outcome = loop {
                 if let Ok(outcome) = timeout(LONG_PASS, &mut pass).await {
+                    drop(turn);
                     break outcome;
                 } else if steps_aside() {
                     drop(turn);
@@ -145,6 +156,10 @@ impl Objects {
                     break outcome;
                 }
             };
+            if let Some(owed) = owed {
+                objects.note_end_of_pass(&owed, outcome.is_ok()).await;
+            }
+            objects.passes.running.lock().extract_if(.., |id| *id == bucket.id).next();
             if let Err(error) = outcome {
                 tracing::info!(bucket = bucket.name, %error, "housekeeping will try this bucket again");
             }

@@ -1,6 +1,7 @@
 //! Work on all that a bucket holds: expiring, moving and deleting it.
 
 pub(crate) mod deletion;
+pub(crate) mod first_pass;
 pub(crate) mod fitting;
 pub(crate) mod forced_deletion;
 pub(crate) mod housekeeping;

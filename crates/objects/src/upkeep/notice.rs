@@ -120,6 +120,7 @@ impl Objects {
             if notices.len() > FEW_NOTICES.get() { in_bulk(recalls).await } else { recalls.await }?;
         }
         if bucket.settings.has_rules() {
+            self.note_pass_as_owed(&bucket).await;
             self.tidy_soon(bucket);
         }
         Ok(())

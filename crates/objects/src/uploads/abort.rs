@@ -8,7 +8,7 @@ use cobble_model::{Key, PartitionId, mutation::rule};
 use tokio::time::Instant;
 
 use crate::{
-    Bucket, Error, Multipart, Object, Objects, Receipt, Result,
+    Bucket, Error, Multipart, MultipartId, Object, Objects, Receipt, Result,
     schema::{
         names::{self, MULTIPART},
         upload::{Progress, is_half_completed},
@@ -23,6 +23,16 @@ impl Objects {
         let is_aborted = self.abort(upload).await?;
         self.clear_parts(&bucket, id).await;
         if is_aborted { Ok(()) } else { Err(Error::NoSuchUpload) }
+    }
+
+    /// For an abort that finds no upload: the gateway of an earlier one may have died before it removed the parts.
+    pub async fn repeat_abort(self: &Arc<Self>, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<()> {
+        // Parts do not name their key. Only a tombstone shows that the id is not that of another key's upload.
+        let (_, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
+        if entry.is_some_and(|entry| entry.content.is_none()) && rule("repeated_abort_removes_the_parts") {
+            self.clear_parts(bucket, id).await;
+        }
+        Ok(())
     }
 
     /// The upload is gone afterwards. The result says whether it has certainly taken no effect.

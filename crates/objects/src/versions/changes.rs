@@ -241,7 +241,9 @@ impl Objects {
             self.change_versions(bucket, key, attempt).await?;
         }
         let outcomes: Vec<_> = outcomes.lock().iter().flatten().copied().collect();
-        if outcomes.iter().any(|outcome| matches!(outcome, Removal::Removed { .. })) {
+        // An earlier attempt may have deleted it, and died before it freed the room.
+        let may_repeat = outcomes.contains(&Removal::Absent) && rule("repeated_removal_frees_the_room");
+        if may_repeat || outcomes.iter().any(|outcome| matches!(outcome, Removal::Removed { .. })) {
             self.follow_up(bucket, key).await;
         }
         Ok(outcomes)

@@ -3,22 +3,25 @@
 //! Invariant: a version that exists all through a listing is shown exactly once. One that has entered the archive since
 //! its head was read is shown from the head. One that has left it for the head is noticed by the second look. So
 //! is a null version that has left it because a new one replaced it: a page that covers its whole key shows one of the two.
-//! A page that ends within a key [tells the next](super::markers) whether the null version is still to come. If that has been
-//! replaced meanwhile, it lies where the listing has been, and gets a page of its own.
+//! A page that ends above its key's null version [hands that to the next](super::markers), which shows it in its place even if
+//! it has been replaced meanwhile.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use cobble_cluster::Listed;
 use cobble_model::{
-    Kind,
+    Format, Kind,
     mutation::{reached, rule},
     versions::Number,
 };
 
-use super::markers;
+use super::markers::{OwedNull, VersionMarker};
 use crate::{
     Bucket, Error, ListRequest, Objects, Page, Result, Summary, VersionId,
-    entries::{scan::Scan, seals::Shows},
+    entries::{
+        scan::{Row, Scan},
+        seals::Shows,
+    },
     schema::{
         names::{self, ARCHIVED},
         object::Head,
@@ -44,7 +47,7 @@ pub struct VersionPage {
     pub page: Page<ListedVersion>,
     /// If more follows a page that ends with a version: where in its key the next page starts. That holds even if the
     /// version is deleted meanwhile, so it need not be the version's id.
-    pub next_version: Option<VersionId>,
+    pub next_version: Option<VersionMarker>,
 }
 
 /// What a page holds, in order.
@@ -135,17 +138,17 @@ impl Objects {
         &self,
         bucket: &Bucket,
         request: ListRequest,
-        after_version: Option<VersionId>,
+        after_version: Option<VersionMarker>,
     ) -> Result<VersionPage> {
         self.page_of_versions(bucket, request, after_version, true).await
     }
 
-    /// Unless it `is_bounded`, a page that has a next one is never empty, and versions are strictly in order.
+    /// Unless it `is_bounded`, a page that has a next one is never empty, and its marker carries no version.
     pub(crate) async fn page_of_versions(
         &self,
         bucket: &Bucket,
         request: ListRequest,
-        after_version: Option<VersionId>,
+        after_version: Option<VersionMarker>,
         is_bounded: bool,
     ) -> Result<VersionPage> {
         self.note_request(bucket);
@@ -161,7 +164,7 @@ impl Objects {
         &self,
         bucket: &Bucket,
         request: &ListRequest,
-        after_version: Option<VersionId>,
+        after_version: Option<VersionMarker>,
         is_bounded: bool,
     ) -> Result<Option<VersionPage>> {
         let scan = |kind| {
@@ -176,13 +179,13 @@ impl Objects {
         );
         let mut second_look = heads.clone();
         // One more than is wanted tells whether the page is the last.
-        let (mut limit, mut wanted) = (request.limit, request.limit.saturating_add(1));
+        let (limit, wanted) = (request.limit, request.limit.saturating_add(1));
         let listed = heads.take(wanted.saturating_add(resumes.into())).await?;
         heads.confirm(Shows::an_object_if(!listed.is_empty())).await?;
 
         let mut archive = Archive { bucket, scan: scan(ARCHIVED), fetched: VecDeque::new() };
         let (mut items, mut walked, mut looked_at) = (Vec::new(), BTreeMap::new(), 0);
-        let (mut stopped, mut detour) = (None, None);
+        let (mut stopped, mut replaced) = (None, None);
         for item in listed {
             if items.len() >= wanted || stopped.is_some() {
                 break;
@@ -196,16 +199,11 @@ impl Objects {
             let head = Head::decode(&head)?;
             let history = head.history.as_deref().cloned().unwrap_or_else(History::unversioned);
             // If the null version that it names has gone, it is better to repeat versions than to skip some.
-            let mut marker = after_version.filter(|_| key == request.after).and_then(|id| match id {
+            let resumed = after_version.filter(|_| key == request.after);
+            let marker = resumed.and_then(|resumed| match resumed.after {
                 VersionId::Null => history.null,
                 VersionId::Numbered(number) => Some(number),
             });
-            if let Some((at, null)) = marker.zip(history.null).filter(|&(at, null)| markers::has_missed(at, null))
-                && limit > 0
-            {
-                (marker, detour) = (Some(markers::before(null)), Some(markers::without_debt(at)));
-                (limit, wanted) = (1, 1);
-            }
             if marker.is_none_or(|marker| history.current < marker) {
                 let (summary, number, promotions) = (head.summary(stamp), history.current, history.promotions);
                 items.push(Item::Version(key.clone(), ListedVersion { summary, is_current: true, number, promotions }));
@@ -214,6 +212,16 @@ impl Objects {
                 let below = marker.map_or(history.current, |marker| marker.min(history.current));
                 let start = items.len();
                 stopped = archive.add(&key, (&history, below), &mut items, wanted).await?;
+                if let Some(owed) = resumed.and_then(|it| it.owed).filter(|_| history.null > marker) {
+                    replaced = Some(owed);
+                    let is_older = |item: &Item| matches!(item, Item::Version(_, it) if it.number < owed.number);
+                    let older = (start..items.len()).find(|&index| is_older(&items[index]));
+                    if let Some(index) = older.or(stopped.is_none().then_some(items.len())) {
+                        let (summary, number, promotions) = (owed.summary(), owed.number, history.promotions);
+                        let version = ListedVersion { summary, is_current: false, number, promotions };
+                        items.insert(index, Item::Version(key.clone(), version));
+                    }
+                }
                 let is_null = |item: &Item| matches!(item, Item::Version(_, it) if Some(it.number) == history.null);
                 let lacks_null = history.null.is_some_and(|null| null < below) && !items[start..].iter().any(is_null);
                 walked.insert(key, Walked { history, lacks_null });
@@ -221,13 +229,8 @@ impl Objects {
         }
 
         let stopped = stopped.or_else(|| Some(Stopped::At(request.marker_for(heads.position()?), None)));
-        let mut has_more = items.len() > limit || stopped.is_some() || detour.is_some();
+        let mut has_more = items.len() > limit || stopped.is_some();
         items.truncate(limit);
-        if detour.is_some()
-            && !matches!(&items[..], [Item::Version(key, it)] if *key == request.after && it.summary.version == VersionId::Null)
-        {
-            return Ok(None);
-        }
         if let Some(key) = first_outdated(&mut second_look, looked_at, &walked).await? {
             reached("version_listing_met_a_promotion");
             items.retain(|(Item::Version(name, _) | Item::Prefix(name))| *name < key);
@@ -240,15 +243,37 @@ impl Objects {
         listed.page.passed_over = heads.passed_over + archive.scan.passed_over + second_look.passed_over;
         if let Some(Stopped::At(marker, last)) = stopped.filter(|_| listed.page.len() == 0 && request.limit > 0) {
             listed.page.end_early(marker);
-            listed.next_version = last.map(VersionId::Numbered);
+            listed.next_version = last.map(VersionMarker::after);
         }
-        if let Some(VersionId::Numbered(last)) = &mut listed.next_version
+        if let Some(VersionMarker { after: VersionId::Numbered(last), owed }) = &mut listed.next_version
+            && let Some((key, Walked { history, .. })) = listed.page.next.as_ref().and_then(|key| walked.get_key_value(key))
+            && !listed.page.items.iter().any(|(of, it)| of == key && it.summary.version == VersionId::Null)
             && is_bounded
+            // Release 0.4 refuses the longer marker.
+            && self.cluster.has_format(Format::RELEASE_0_5)
+            && rule("marker_remembers_the_null_version")
         {
-            let null = listed.page.next.as_ref().and_then(|key| walked.get(key)?.history.null);
-            *last = detour.unwrap_or(markers::after(*last, null));
+            let known = after_version.and_then(|it| it.owed).filter(|it| Some(it.number) == history.null);
+            *owed = replaced.or(known).filter(|_| *key == request.after);
+            if let Some(null) = history.null.filter(|null| null < last && owed.is_none()) {
+                *owed = self.find_owed(bucket, key, null).await?;
+                let has_moved = |later: &History| later.null != Some(null) || history.may_have_promoted(later);
+                if owed.is_none() && self.read_head(bucket, key).await?.history().is_some_and(has_moved) {
+                    return Ok(None);
+                }
+            }
         }
         Ok(Some(listed))
+    }
+
+    /// The row of this old version, if the archive still has it.
+    async fn find_owed(&self, bucket: &Bucket, key: &str, null: Number) -> Result<Option<OwedNull>> {
+        let name = bucket.archived_key(key, null).name;
+        let mut scan = self.scan_bucket(bucket, ARCHIVED, &[key.as_bytes(), &[0]].concat());
+        scan.skip_to(name.to_vec());
+        let is_it = |row: &Row| names::parse_archived(&row.key.name).is_ok_and(|(_, number)| number == null);
+        let Some(row) = scan.rows(1).await?.pop().filter(is_it) else { return Ok(None) };
+        Ok(Some(OwedNull::new(null, Summary::decode(&row.head, row.stamp)?)))
     }
 }
 
@@ -279,7 +304,7 @@ async fn first_outdated(
 
 fn page_of(items: Vec<Item>, has_more: bool) -> VersionPage {
     let next_version = match items.last().filter(|_| has_more) {
-        Some(Item::Version(_, last)) => Some(VersionId::Numbered(last.number)),
+        Some(Item::Version(_, last)) => Some(VersionMarker::after(last.number)),
         _ => None,
     };
     let mut page = Page::new();

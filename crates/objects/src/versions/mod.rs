@@ -5,4 +5,4 @@ pub(crate) mod changes;
 pub(crate) mod finishing;
 pub(crate) mod listing;
 pub(crate) mod locks;
-mod markers;
+pub(crate) mod markers;

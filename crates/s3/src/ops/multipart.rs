@@ -192,8 +192,12 @@ pub(crate) async fn abort_multipart_upload(
     call: &Call<'_>,
     input: AbortMultipartUploadInput,
 ) -> Reply<AbortMultipartUploadOutput> {
-    let upload = find(call, Action::ABORT, (&input.bucket, &input.key), &input.upload_id).await?;
-    call.objects().end_multipart(upload).await?;
+    let (bucket, id) = (call.bucket(&input.bucket, Action::ABORT, Some(&input.key)).await?, input.upload_id.parse()?);
+    let upload = call.objects().multipart(&bucket, &input.key, id).await;
+    if matches!(upload, Err(cobble_objects::Error::NoSuchUpload)) {
+        call.objects().repeat_abort(&bucket, &input.key, id).await?;
+    }
+    call.objects().end_multipart(permitted(call, upload?)?).await?;
     reply(AbortMultipartUploadOutput::default())
 }
 

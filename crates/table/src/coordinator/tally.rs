@@ -1,16 +1,19 @@
 //! Reading the replicas' running counts, so that measuring a bucket moves a few bytes and not its listing.
+//!
+//! Invariant: a count on which a quorum agrees is exact, since one replica of every quorum has each acknowledged write.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{BucketId, Key, Kind, NodeId, PartitionId};
+use cobble_model::{BucketId, Key, Kind, NodeId, PartitionId, mutation::rule};
 use cobble_peers::{
     Result,
     rpc::{Refusal, Router},
 };
-use futures::future::try_join_all;
+use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use super::quorum::Fanout;
+use super::{Votes, quorum::Fanout};
 use crate::{
     Table,
     replica::{
@@ -19,6 +22,9 @@ use crate::{
         rows,
     },
 };
+
+/// How long a count waits for the other replicas, if those of its quorum differ.
+const TIE_BREAK_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Count {
@@ -60,9 +66,11 @@ async fn count(
 
 /// What a quorum has counted.
 pub struct ShardTally {
-    /// For each kind, the greatest numbers that any replica gave.
+    /// For each kind, the greatest numbers that any of its replicas gave.
     pub tallies: [Tally; 3],
-    /// If not, writes are on their way.
+    /// And the smallest.
+    pub least: [Tally; 3],
+    /// If not, writes are on their way, or a replica is behind while another is away.
     pub is_agreed: bool,
     /// The highest.
     pub seal: u64,
@@ -73,14 +81,49 @@ pub struct ShardTally {
 impl Table {
     /// Counts a bucket's entries of each kind in one shard.
     pub async fn tally(self: &Arc<Self>, shard: PartitionId, bucket: BucketId, kinds: [Kind; 3]) -> Result<ShardTally> {
-        let votes = self.gather(shard, Fanout::Nearest, || Count { bucket, kinds }).await?;
-        let greatest = std::array::from_fn(|index| {
-            let tallies = votes.answers().filter_map(|counted| counted.tallies.get(index));
-            tallies.fold(Tally::default(), |most, tally| most.combine(*tally, u64::max))
-        });
-        let is_agreed = votes.answers().all(|counted| counted.tallies == greatest);
-        let seal = votes.answers().map(|counted| counted.seal).max().unwrap_or(0);
-        let digests: BTreeSet<u64> = votes.answers().map(|counted| counted.digest).collect();
-        Ok(ShardTally { tallies: greatest, is_agreed, seal, digest: digests.into_iter().fold(0, u64::wrapping_add) })
+        let count = Count { bucket, kinds };
+        let mut votes = self.gather(shard, Fanout::Nearest, || count.clone()).await?;
+        if agreed(&votes).is_none() && rule("disputed_count_asks_the_third_replica") {
+            self.break_tie(&mut votes, &count).await;
+            // A further vote may have shown that an earlier one is void.
+            self.complete_quorum(&mut votes, Fanout::Nearest, &[], |_| count.clone()).await?;
+        }
+        let (agreed, seal) = (agreed(&votes), votes.answers().map(|counted| counted.seal).max().unwrap_or(0));
+        let heeded = || votes.answers().filter(|counted| agreed.is_none_or(|digest| counted.digest == digest));
+        let extreme = |by| {
+            std::array::from_fn(|index| {
+                let tallies = heeded().filter_map(|counted| counted.tallies.get(index).copied());
+                tallies.reduce(|one, other| one.combine(other, by)).unwrap_or_default()
+            })
+        };
+        let digest = BTreeSet::from_iter(heeded().map(|counted| counted.digest)).into_iter().fold(0, u64::wrapping_add);
+        let [tallies, least] = [u64::max, u64::min].map(extreme);
+        Ok(ShardTally { tallies, least, is_agreed: agreed.is_some(), seal, digest })
     }
+
+    /// Adds the votes of the other replicas that are well, until a quorum agrees.
+    async fn break_tie(self: &Arc<Self>, votes: &mut Votes<Counted>, count: &Count) {
+        let request = &At(votes.partition_epoch(), count.clone());
+        let is_wanted = |&node: &NodeId| {
+            votes.votes.iter().all(|vote| vote.node != node) && !self.peers.health.status(node).is_suspect()
+        };
+        let ask = |node| async move { (node, timeout(TIE_BREAK_WAIT, self.peers.call(node, request)).await) };
+        let mut calls: FuturesUnordered<_> = votes.placement().voters().filter(is_wanted).map(ask).collect();
+        while agreed(votes).is_none()
+            && let Some((node, reply)) = calls.next().await
+        {
+            if let Ok(Ok(voted)) = reply {
+                voted.position.inspect(|&position| self.witness.hear(node, position));
+                votes.add(node, voted);
+            }
+        }
+    }
+}
+
+/// The digest that a quorum has given, if any.
+fn agreed(votes: &Votes<Counted>) -> Option<u64> {
+    votes
+        .answers()
+        .map(|counted| counted.digest)
+        .find(|&digest| votes.is_quorum_of(|vote| vote.answer.digest == digest))
 }

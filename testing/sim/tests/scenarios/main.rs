@@ -14,6 +14,7 @@ mod clock_steps;
 mod clocks;
 mod closed_keys;
 mod copies;
+mod counts;
 mod crowded_keys;
 mod damage;
 mod dates;

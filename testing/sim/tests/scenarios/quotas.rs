@@ -7,7 +7,7 @@ use cobble_objects::{Attributes, Bucket, Error, Field, ListRequest, Quota, Tag, 
 use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
 use futures::future::join_all;
 
-async fn bucket_with(w: &World, quota: Quota) -> Arc<Bucket> {
+pub async fn bucket_with(w: &World, quota: Quota) -> Arc<Bucket> {
     let bucket = w.create_bucket(w.nodes()[0], "photos").await.unwrap();
     set_quota(w, bucket, quota).await
 }
@@ -16,11 +16,11 @@ async fn set_quota(w: &World, bucket: Arc<Bucket>, quota: Quota) -> Arc<Bucket> 
     w.as_member(w.nodes()[0], |objects| async move { objects.set_bucket_quota(&bucket, quota).await }).await.unwrap()
 }
 
-fn bytes(bytes: u64) -> Quota {
+pub fn bytes(bytes: u64) -> Quota {
     Quota { bytes: Some(bytes), objects: None }
 }
 
-fn put(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: usize, size: usize) -> impl Started<()> + use<> {
+pub fn put(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: usize, size: usize) -> impl Started<()> + use<> {
     let bucket = bucket.clone();
     w.as_member(node, move |objects| async move {
         objects.put(&bucket, &key.to_string(), vec![7; size].into()).await.map(drop)
@@ -28,11 +28,11 @@ fn put(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: usize, size: usize) -
 }
 
 /// Fails on any error but a full quota.
-fn fitted<T>(outcome: Result<T, Failure>) -> bool {
+pub fn fitted<T>(outcome: Result<T, Failure>) -> bool {
     !matches!(outcome, Err(Failure::Objects(Error::QuotaExceeded(_)))) && outcome.map(|_| true).unwrap()
 }
 
-async fn usage(w: &World, node: NodeId, bucket: &Arc<Bucket>) -> Usage {
+pub async fn usage(w: &World, node: NodeId, bucket: &Arc<Bucket>) -> Usage {
     let bucket = bucket.clone();
     w.wait(5).await;
     w.as_member(node, |objects| async move { objects.bucket_usage(&bucket).await }).await.unwrap()

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use cobble_objects::{ListRequest, VersionId, Versioning};
-use cobble_sim::{Calls, fake::Trap, needs_rule};
+use cobble_cluster::Tuning;
+use cobble_objects::{Format, ListRequest, VersionId, Versioning};
+use cobble_sim::{Calls, Setup, Shows, fake::Trap, known_issue, needs_rule};
 
 use super::{Scene, calm, scene, scene_in};
 use crate::staging::SEVERAL_COLLECTIONS;
@@ -197,37 +198,59 @@ fn a_listing_shows_a_null_version_that_is_replaced_between_its_trips() {
     }
 }
 
+/// Lists five versions, of which the third is null, in pages of `limit`. That one is replaced after `before` have been shown.
+fn replace_the_null_version_between_pages(setup: Setup, limit: usize, before: usize, is_covered: bool) {
+    scene_in(setup, async |s| {
+        let put_null = async || {
+            s.set(Versioning::Suspended).await;
+            assert_eq!(s.put().await, VersionId::Null);
+            s.set(Versioning::Enabled).await
+        };
+        let _ = [s.put().await, s.put().await];
+        let bucket = put_null().await;
+        let _ = [s.put().await, s.put().await];
+        let list = async |after, limit, version| {
+            let request = ListRequest { after, limit, ..ListRequest::default() };
+            let listed = s.w.objects(s.far).list_versions(&bucket, request, version).await.unwrap();
+            let marker = listed.next_version.map(|marker| marker.to_string().parse().unwrap());
+            let rows = Vec::from_iter(listed.page.items.iter().map(|(_, it)| (it.summary, it.is_current)));
+            (rows, listed.page.next.map(|key| (key, marker)))
+        };
+        let (all, _) = list(String::new(), 10, None).await;
+        let (mut shown, mut next) = (Vec::new(), Some((String::new(), None)));
+        while let Some((after, version)) = next {
+            let rows;
+            (rows, next) = list(after, limit, version).await;
+            shown.extend(rows);
+            if shown.len() == before {
+                put_null().await;
+                if is_covered {
+                    s.put().await;
+                }
+            }
+        }
+        assert_eq!(shown.len(), 5, "a version is missing or repeated");
+        assert_eq!(shown, all);
+    })
+}
+
 #[test]
 fn a_listing_shows_one_null_version_between_whichever_pages_it_is_replaced() {
     needs_rule("marker_remembers_the_null_version", || {
-        for (pages_before, is_covered) in (1..5).flat_map(|pages| [(pages, false), (pages, true)]) {
-            scene_in(calm(), async |s| {
-                let put_null = async || {
-                    s.set(Versioning::Suspended).await;
-                    assert_eq!(s.put().await, VersionId::Null);
-                    s.set(Versioning::Enabled).await
-                };
-                let mut all = vec![s.put().await, s.put().await, VersionId::Null];
-                let bucket = put_null().await;
-                all.extend([s.put().await, s.put().await]);
-                let (mut shown, mut next) = (Vec::new(), Some((String::new(), None)));
-                while let Some((after, version)) = next {
-                    let request = ListRequest { after, limit: 1, ..ListRequest::default() };
-                    let listed = s.w.objects(s.far).list_versions(&bucket, request, version).await.unwrap();
-                    shown.extend(listed.page.items.iter().map(|(_, it)| it.summary.version));
-                    next = listed.page.next.map(|key| (key, listed.next_version));
-                    if shown.len() == pages_before {
-                        put_null().await;
-                        if is_covered {
-                            s.put().await;
-                        }
-                    }
-                }
-                all.sort();
-                shown.sort();
-                assert_eq!(shown, all);
-            })
+        for (limit, before) in [(1, 1), (1, 2), (1, 3), (1, 4), (2, 2)] {
+            for is_covered in [false, true] {
+                replace_the_null_version_between_pages(calm(), limit, before, is_covered);
+            }
         }
+    });
+}
+
+/// Known issue 785.
+#[test]
+fn a_listing_shows_a_replaced_null_version_before_the_switch_of_formats() {
+    known_issue(Shows::Always, "a version is missing or repeated", || {
+        let tuning = Tuning { newest_format: Format::RELEASE_0_4, ..Tuning::default() };
+        replace_the_null_version_between_pages(Setup { tuning, ..calm() }, 2, 2, false);
     });
 }
 
