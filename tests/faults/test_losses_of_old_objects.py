@@ -111,7 +111,6 @@ def test_a_move_ends_after_accept_loss_and_undoes_no_later_deletion(new_cluster,
 
 
 @slow
-@known_issue(670, r"old versions \{.*404")
 @with_control
 def test_accept_loss_keeps_old_versions_that_were_replaced_while_the_survivor_was_away(new_cluster, control):
     """The survivor returns behind a thin line, and reads bring it the new versions long before repair brings the

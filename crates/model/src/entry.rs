@@ -185,6 +185,8 @@ impl Kind {
     pub const MULTIPART: Self = Self(17);
     /// A part of such an upload. It is deleted only once no request can use it any more.
     pub const PART: Self = Self(18);
+    /// An old version of an object, in its key's [archive](crate::versions).
+    pub const ARCHIVED: Self = Self(19);
     /// The answer that a multipart upload got when it was [completed](crate::completion).
     pub const RECEIPT: Self = Self(20);
     /// Word of work that is under way in a bucket. Since [`Format::RELEASE_0_4`](crate::Format::RELEASE_0_4).

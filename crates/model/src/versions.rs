@@ -8,7 +8,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Key, Kind, Stamp, Watermark, id::short_hash, mutation::rule, shard_move};
+use crate::{BucketId, Key, Kind, Stamp, Watermark, id::short_hash, mutation::rule, shard_move, verdict::Version};
 
 /// The first byte of a delete marker's head.
 pub const MARKER_TAG: u8 = 2;
@@ -41,6 +41,34 @@ impl From<[u8; 16]> for Number {
     }
 }
 
+/// A version's number is spelled in control characters, each of which holds four bits. No prefix or delimiter of a
+/// listing can match those.
+const DIGITS: usize = 32;
+const ZERO_DIGIT: u8 = 0x10;
+
+/// Where the archive of the key with this head has a version. No key that can be stored holds a 0.
+pub fn archived_key(head: &Key, number: Number) -> Key {
+    let digits = <[u8; 16]>::from(number).map(|byte| [ZERO_DIGIT + (byte >> 4), ZERO_DIGIT + (byte & 15)]);
+    Key::new(head.partition, Kind::ARCHIVED, &[head.rest(), &[0], digits.as_flattened()])
+}
+
+/// Splits the name of an old version into what follows the kind in the name of its head, and its number.
+pub fn split_archived(name: &[u8]) -> Option<(&[u8], Number)> {
+    let (rest, digits) = name.split_last_chunk::<DIGITS>()?;
+    let bytes: [u8; 16] = std::array::from_fn(|at| digits[2 * at] << 4 | digits[2 * at + 1] & 15);
+    Some((rest.strip_suffix(&[0])?.get(1..)?, bytes.into()))
+}
+
+/// The inverse of [`archived_key`].
+pub fn head_and_number(archived: &Key) -> Option<(Key, Number)> {
+    split_archived(&archived.name).map(|(rest, number)| (Key::new(archived.partition, Kind::OBJECT, &[rest]), number))
+}
+
+/// Whether an entry of the archive says only that its version has become the current one, and not that it is deleted.
+pub fn is_removed_copy(entry: Version) -> bool {
+    !entry.live && entry.stamp.writer == 0
+}
+
 /// A fencing token: where, and under which stamp, the archive may be written for one head.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Token {
@@ -68,8 +96,24 @@ impl Token {
 
     /// The stamp of a write to this key of the archive. It names the claims on the version's blocks.
     pub fn stamp(self, key: &Key) -> Stamp {
-        Stamp { time: self.time, writer: Stamp::writer(short_hash(&[&key.name, &self.time.to_be_bytes()]) | 1) }
+        Stamp { time: self.time, writer: Stamp::writer(origin(key, self.time) | 1) }
     }
+
+    /// The same for the removal of the current version's copy, which replicas must [tell apart](is_removed_copy).
+    pub fn stamp_to_remove_copy(self, key: &Key) -> Stamp {
+        if rule("removed_copy_is_no_deletion") { Stamp { time: self.time, writer: 0 } } else { self.stamp(key) }
+    }
+
+    /// The stamp under which an accepted loss puts a version back. It passes the removed copy that is `held`, and every
+    /// replica's resolved watermark. It loses to whatever a head can still dictate.
+    pub fn stamp_to_put_back(key: &Key, held: Option<Stamp>, closed: Watermark) -> Stamp {
+        let time = Stamp::after(Stamp { time: closed.time, writer: 0 }, held.map_or(0, |held| held.time), 0).time;
+        Stamp { time, writer: Stamp::writer(origin(key, time) & !1) }
+    }
+}
+
+fn origin(key: &Key, time: u64) -> u64 {
+    short_hash(&[&key.name, &time.to_be_bytes()])
 }
 
 /// What a head says of its key's versions. `A` is what can change in a version, such as its tags.
@@ -110,6 +154,23 @@ impl<A: Clone> History<A> {
     pub fn shows(&self, number: Number) -> bool {
         (number < self.current || !rule("archive_ends_below_the_head"))
             && !(self.removed.contains(&number) && rule("head_hides_removed_versions"))
+    }
+
+    /// Whether the current version of an `earlier` head is an old one now, as far as the two heads can tell.
+    pub fn has_archived(&self, earlier: &Self) -> bool {
+        self.shows(earlier.current) && (earlier.null != Some(earlier.current) || self.null == earlier.null)
+    }
+
+    /// Whether a replica that holds this head, and `archived` under `number`, has yet to get the write that brings that
+    /// version. If so, it has got that write, or none will come, once it has resolved the result.
+    pub fn awaits(&self, number: Number, archived: Option<Version>) -> Option<Watermark> {
+        let time = self.token.time.max(archived.map_or(0, |it| it.stamp.time));
+        (self.shows(number) && archived.is_none_or(is_removed_copy)).then_some(Watermark::at(time))
+    }
+
+    pub fn without_amendment(self) -> History<()> {
+        let Self { current, null, token, promotions, removed, .. } = self;
+        History { current, null, token, promotions, removed, amended: None }
     }
 
     /// What has changed in this old version, if the archive may not show it yet.

@@ -52,7 +52,7 @@ pub use schema::{
     bucket::{Bucket, BucketSettings, Document, Rights},
     bucket_state::Standing,
     lifecycle::{DAY, Expiry, Rule, VersionRule},
-    object::{Began, INLINE_LIMIT, Object, Segment, Summary},
+    object::{Began, INLINE_LIMIT, Object, Segment, Summary, split_head},
     part::{MultipartId, Part},
     receipt::Receipt,
     upload::{ChecksumPlan, Multipart, UploadSummary},

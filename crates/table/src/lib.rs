@@ -91,13 +91,14 @@ impl Table {
         settings: Settings,
         room: impl Fn() -> Room + Send + Sync + 'static,
         observer: Arc<dyn Observer>,
+        split_head: replica::SplitHead,
     ) -> Result<Arc<Self>, DiskError> {
         let replica = Replica::open(
             &peers.runtime,
             store,
             peers.id(),
             settings.has_served,
-            observer.clone(),
+            (observer.clone(), split_head),
             peers.formats.clone(),
             peers.clock.calendar().clone(),
         )

@@ -345,7 +345,7 @@ impl World {
             };
             (process, host, settings)
         });
-        match process.run(Cluster::start(host, settings)).await {
+        match process.run(Cluster::start(host, settings, cobble_objects::split_head)).await {
             _ if process.is_dead() => {}
             Some(Ok(cluster)) => self.machine(node, |machine| {
                 machine.objects = Some(Objects::new(cluster.clone()));

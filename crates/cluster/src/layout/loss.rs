@@ -87,6 +87,12 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
             return cluster.table.go_on_after_loss(lost.into_iter().map(|(it, lost)| (it, lost.left)).collect()).await;
         }
         let own: BTreeSet<PartitionId> = cluster.table.replica.state().own_partitions().map(|(it, _)| it).collect();
+        for (&partition, Lost { left, names }) in lost.iter().filter(|(it, _)| own.contains(it)) {
+            // Any other may lack a deletion that the heir has gathered.
+            if *left == 0 || cluster.table.replica.state().has_joined(partition) {
+                cluster.table.put_back_displaced(partition, names.clone()).await?;
+            }
+        }
         let note = move |txn: &mut Txn| {
             for (partition, Lost { names, .. }) in lost {
                 let references = names.within(rows::all_with(vec![Kind::REFERENCE.0].into()));

@@ -13,7 +13,7 @@
 //! | operator's act | one for all | its [place in the log](crate::ActId) |
 
 use bytes::Bytes;
-use cobble_model::{Key, Kind, PartitionId, UploadId, id::short_hash, versions::Number};
+use cobble_model::{Key, Kind, PartitionId, UploadId, id::short_hash, versions::{self, Number}};
 
 use crate::{Bucket, Error, MultipartId, Result};
 
@@ -24,7 +24,7 @@ pub(crate) const AUDIT: Kind = Kind(14);
 pub(crate) const MULTIPART: Kind = Kind::MULTIPART;
 pub(crate) const PART: Kind = Kind::PART;
 /// An entry of a key's [archive](crate::versions::archive).
-pub(crate) const ARCHIVED: Kind = Kind(19);
+pub(crate) const ARCHIVED: Kind = Kind::ARCHIVED;
 /// The [intent](crate::entries::intent) to write an object. It is never live.
 pub(crate) const INTENT: Kind = Kind(21);
 
@@ -34,11 +34,6 @@ const COMMON_KINDS: [Kind; 3] = [Kind::OBJECT, MULTIPART, PART];
 pub(crate) const KINDS: [Kind; 4] = [Kind::OBJECT, MULTIPART, PART, ARCHIVED];
 /// Replicas count three kinds in one call, and no entry has this one.
 const NO_KIND: Kind = Kind(u8::MAX);
-
-/// A version's number is spelled in control characters, each of which holds four bits. No prefix or delimiter of a
-/// listing can match those.
-const DIGITS: usize = 32;
-const ZERO_DIGIT: u8 = 0x10;
 
 /// The kind and the prefix of the shards' set.
 pub(crate) const BUCKET_PREFIX: usize = 1 + 8;
@@ -87,10 +82,8 @@ impl Bucket {
         self.key(Kind::OBJECT, key.as_bytes())
     }
 
-    /// No key that can be stored holds a 0.
     pub(crate) fn archived_key(&self, key: &str, number: Number) -> Key {
-        let digits = <[u8; 16]>::from(number).map(|byte| [ZERO_DIGIT + (byte >> 4), ZERO_DIGIT + (byte & 15)]);
-        self.key(ARCHIVED, &[key.as_bytes(), &[0], digits.as_flattened()].concat())
+        versions::archived_key(&self.object_key(key), number)
     }
 
     /// The kinds of entry that it may hold, as replicas count them.
@@ -151,9 +144,8 @@ pub(crate) fn parse_object(name: &[u8]) -> Result<String> {
 }
 
 pub(crate) fn parse_archived(name: &[u8]) -> Result<(String, Number)> {
-    let (rest, digits) = name.split_last_chunk::<DIGITS>().ok_or(Error::Unreadable)?;
-    let bytes: [u8; 16] = std::array::from_fn(|at| digits[2 * at] << 4 | digits[2 * at + 1] & 15);
-    Ok((text(rest.strip_suffix(&[0]).and_then(|rest| rest.get(BUCKET_PREFIX..)))?, bytes.into()))
+    let (rest, number) = versions::split_archived(name).ok_or(Error::Unreadable)?;
+    Ok((text(rest.get(BUCKET_PREFIX - 1..))?, number))
 }
 
 pub(crate) fn parse_multipart(name: &[u8]) -> Result<(String, MultipartId)> {

@@ -103,6 +103,12 @@ pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
     Ok(Head::decode(head)?.dated(stamp).encode())
 }
 
+/// What replicas need to know of an object's head. A node [starts](cobble_cluster::Cluster::start) with it.
+pub fn split_head(head: &[u8], stamp: Stamp) -> Option<(cobble_model::versions::History<()>, Bytes)> {
+    let (head, history) = Head::decode(head).ok()?.split(stamp);
+    Some((history.map_or_else(History::unversioned, |history| *history).without_amendment(), head.encode()))
+}
+
 cobble_model::record!(const HEAD: enum StoredHead = "head of an object");
 
 impl Head {
@@ -162,6 +168,12 @@ impl Head {
     /// With a date that no longer depends on this stamp.
     pub(crate) fn dated(self, stamp: Stamp) -> Self {
         Self { modified: self.modified.or(Some(stamp.date())), ..self }
+    }
+
+    /// What belongs to its version wherever that lies, and what belongs to the key.
+    pub(crate) fn split(mut self, stamp: Stamp) -> (Self, Option<Box<History>>) {
+        let history = self.history.take();
+        (Self { revision: Vec::new(), provisional: None, ..self.dated(stamp) }, history)
     }
 
     pub(crate) fn summary(&self, stamp: Stamp) -> Summary {

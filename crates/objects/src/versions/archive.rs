@@ -56,8 +56,7 @@ pub(crate) struct Seen<'a> {
 
 impl Version {
     pub(crate) fn decode(stamp: Stamp, Content { head, body }: Content) -> Result<(Self, Option<Box<History>>)> {
-        let mut head = Head { revision: Vec::new(), provisional: None, ..Head::decode(&head)?.dated(stamp) };
-        let history = head.history.take();
+        let (head, history) = Head::decode(&head)?.split(stamp);
         Ok((Self { head, body, upload: stamp.upload() }, history))
     }
 
@@ -253,7 +252,9 @@ impl Objects {
             None => Vec::new(),
         };
         let key = seen.bucket.archived_key(seen.key, number);
-        let entry = Entry { stamp: history.token.stamp(&key), content: version.as_ref().map(Version::content) };
+        let is_copy = version.is_none() && number == history.current;
+        let stamp = if is_copy { history.token.stamp_to_remove_copy(&key) } else { history.token.stamp(&key) };
+        let entry = Entry { stamp, content: version.as_ref().map(Version::content) };
         // No version of the key can be deleted until its amendment is written.
         let is_due = matches!(write, Write::Amend(..)) && rule("amendment_needs_no_room");
         let rank = if is_due { Rank::Deletion } else { Rank::New };

@@ -171,7 +171,7 @@ async fn purge(table: &Arc<Table>, partition: PartitionId, cleared: Watermark) -
             }
         }
     }
-    Ok(())
+    Ok(table.drop_needless_displaced(partition).await?)
 }
 
 /// Returns how many of the keys held a tombstone at or below `cleared`.

@@ -7,6 +7,7 @@ mod accepted;
 pub(crate) mod calendar;
 pub mod calls;
 pub(crate) mod damage;
+mod displaced;
 mod fast_write;
 mod guard;
 pub(crate) mod index;
@@ -52,6 +53,7 @@ use crate::Table;
 pub(crate) use self::merkle::View;
 pub use self::{
     accepted::Acceptance,
+    displaced::SplitHead,
     layout::FetchLayout,
     losses::{add_copies, take_in_losses},
     room::{AskIfFull, Rank, reclaim_while_full},
@@ -86,7 +88,7 @@ impl Replica {
         store: Arc<dyn Store>,
         id: NodeId,
         has_served: bool,
-        observer: Arc<dyn Observer>,
+        (observer, split_head): (Arc<dyn Observer>, SplitHead),
         formats: Arc<Formats>,
         calendar: Arc<Calendar>,
     ) -> Result<Self, DiskError> {
@@ -107,6 +109,7 @@ impl Replica {
             position: position.clone(),
             start,
             observer,
+            split_head,
             formats,
             calendar,
             runtime: runtime.clone(),

@@ -29,6 +29,9 @@ pub enum Keyspace {
     Items = b'x',
     /// Partition and name of each entry that is an expiry marker, to nothing.
     ExpiryMarkers = b'g',
+    /// Partition and name in the archive of each [displaced](super::displaced) version, to `Option<Content>`. No earlier
+    /// release reads these rows, so they wait for no format.
+    Displaced = b'k',
     Partitions = b'p',
     /// This disk's history, and its count of batches.
     Disk = b'd',

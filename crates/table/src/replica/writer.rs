@@ -24,7 +24,9 @@ use tokio::{
 };
 
 use super::{
-    Acceptance, Replica, calendar, index, invariants,
+    Acceptance, Replica, calendar,
+    displaced::{Leaving, SplitHead},
+    index, invariants,
     jobs::Receiver,
     losses,
     merkle::{MerkleTrees, TreeChange},
@@ -82,7 +84,9 @@ pub(super) struct Job {
 pub struct Txn {
     state: Arc<State>,
     heads: BTreeMap<Key, Option<Head>>,
-    batch: Batch,
+    pub(super) batch: Batch,
+    pub(super) split_head: SplitHead,
+    pub(super) leaving: Vec<Leaving>,
     /// For [`PartitionState::past_unknown`], which is saved once for the whole batch.
     newest_while_joining: BTreeMap<PartitionId, Stamp>,
     tree_changes: Vec<(PartitionId, TreeChange)>,
@@ -165,6 +169,7 @@ impl Txn {
                 _ => ReplacedStamps::default(),
             },
         });
+        entry.into_iter().for_each(|entry| self.note_what_leaves(key, entry, has_joined));
         self.set_head(key, head, has_joined);
         match self.observer.watches(key) {
             true if rule("observer_hears_after_the_sync") => self.watched_changes.push((key.clone(), entry.cloned())),
@@ -215,9 +220,11 @@ impl Txn {
 
     /// Removes all entries of a partition in which this replica does not count.
     pub fn erase_entries(&mut self, partition: PartitionId) {
-        let starts = rows::ENTRY_TABLES.map(|table| table.key(&[&partition.0.to_be_bytes()]));
+        let tables = rows::ENTRY_TABLES.into_iter().chain([Keyspace::Displaced]);
+        let starts: Vec<_> = tables.map(|table| table.key(&[&partition.0.to_be_bytes()])).collect();
+        self.leaving.retain(|it| it.archived.partition != partition);
         self.batch.rows.retain(|(key, _)| !starts.iter().any(|start| key.starts_with(start)));
-        self.batch.erase.extend(starts.map(|start| (start.clone(), rows::prefix_end(&start))));
+        self.batch.erase.extend(starts.iter().map(|start| (start.clone(), rows::prefix_end(start))));
         self.heads.iter_mut().filter(|(key, _)| key.partition == partition).for_each(|(_, head)| *head = None);
         self.tree_changes.push((partition, TreeChange::Erase));
         self.tally_changes.erase(partition);
@@ -347,6 +354,7 @@ pub(super) struct Writer {
     /// The id of this start, until a batch has recorded it.
     pub start: Option<u32>,
     pub observer: Arc<dyn Observer>,
+    pub split_head: SplitHead,
     pub formats: Arc<Formats>,
     pub calendar: Arc<Calendar>,
     pub runtime: Arc<dyn Runtime>,
@@ -362,6 +370,8 @@ impl Writer {
                 state,
                 heads: BTreeMap::new(),
                 batch: Batch::default(),
+                split_head: self.split_head,
+                leaving: Vec::new(),
                 tree_changes: Vec::new(),
                 tally_changes: tallies::Changes::default(),
                 newest_while_joining: BTreeMap::new(),
@@ -386,6 +396,7 @@ impl Writer {
     }
 
     async fn commit(&mut self, mut txn: Txn) -> Result<(), DiskError> {
+        txn.keep_displaced(&*self.store).await?;
         for (partition, newest) in std::mem::take(&mut txn.newest_while_joining) {
             txn.change_partition(partition, |state| state.past_unknown = state.past_unknown.max(newest));
         }

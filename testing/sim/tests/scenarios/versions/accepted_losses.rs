@@ -1,30 +1,117 @@
-//! An old version that has just gone from its key's head to the archive, when two replicas are lost.
+//! An old version that has just moved between its key's head and the archive, when two replicas are lost.
 
-use cobble_sim::{Shows, known_issue};
+use cobble_sim::Calls;
+use cobble_table::replica::rows::Keyspace;
 
 use super::*;
 use crate::staging::{accept_loss, missing_writes};
 
-/// Known issue 670.
+impl Scene<'_> {
+    fn survivor(&self) -> NodeId {
+        self.w.replicas("")[2]
+    }
+
+    fn displaced(&self) -> usize {
+        self.w.disk(self.survivor()).image().rows.keys().filter(|row| row[0] == Keyspace::Displaced as u8).count()
+    }
+
+    /// The survivor is kept `behind` until the other two have lost their disks.
+    async fn lose_two(&self, behind: impl Sized) {
+        self.w.wait(2).await;
+        self.w.replicas("")[..2].iter().for_each(|&node| self.w.wipe(node));
+        drop(behind);
+        self.w.heal().await;
+        self.w.wait(30).await;
+        accept_loss(self.w, self.survivor(), true).await.unwrap();
+        self.w.wait(2 * SEVERAL_COLLECTIONS).await;
+    }
+
+    async fn has(&self, id: VersionId) -> bool {
+        let bucket = self.bucket.clone();
+        let found = self.w.as_member(self.near, move |it| async move { it.get_version(&bucket, "k", Some(id)).await });
+        found.await.unwrap().is_some()
+    }
+
+    /// It is a version like any other: every byte can be read, and it can be deleted for good.
+    async fn assert_whole(&self, old: VersionId) {
+        assert!(self.has(old).await, "the old version is gone");
+        assert_eq!(self.w.get_version(self.near, &self.bucket, "k", Some(old)).await.unwrap(), Some(old));
+        self.delete(&[old]).await;
+        self.put().await;
+        assert!(!self.has(old).await && self.displaced() == 0);
+    }
+}
+
 #[test]
 fn an_old_version_outlasts_a_loss_although_the_survivor_has_only_the_head_that_replaced_it() {
-    known_issue(Shows::Always, "the old version is gone", || {
-        scene_in(calm(), async |s| {
-            let (w, [a, b, survivor]) = (s.w, s.w.replicas(""));
-            let old = s.put().await;
-            w.converge().await;
-            let behind = (w.stop_repair(), missing_writes(w, &[survivor]));
-            s.put().await;
-            w.wait(2).await;
-            [a, b].into_iter().for_each(|node| w.wipe(node));
-            drop(behind);
-            w.heal().await;
-            w.wait(30).await;
-            accept_loss(w, survivor, true).await.unwrap();
-            w.wait(30).await;
-            let bucket = s.bucket.clone();
-            let found = w.as_member(survivor, move |it| async move { it.get_version(&bucket, "k", Some(old)).await });
-            assert!(found.await.unwrap().is_some(), "the old version is gone");
-        })
+    for setup in [calm, collecting] {
+        needs_rule("displaced_version_is_kept", || {
+            scene_in(setup(), async |s| {
+                let old = s.put().await;
+                s.w.converge().await;
+                s.w.wait(SEVERAL_COLLECTIONS).await;
+                let behind = (s.w.stop_repair(), missing_writes(s.w, &[s.survivor()]));
+                s.put().await;
+                s.lose_two(behind).await;
+                s.assert_whole(old).await;
+            })
+        });
+    }
+}
+
+#[test]
+fn so_does_one_from_before_versioning_although_the_survivor_restarts() {
+    unversioned(collecting(), async |s| {
+        let old = s.put().await;
+        let s = Scene { bucket: s.set(Versioning::Enabled).await, ..s };
+        s.w.converge().await;
+        let behind = (s.w.stop_repair(), missing_writes(s.w, &[s.survivor()]));
+        s.mark("k").await;
+        s.w.until("it is displaced", async || s.displaced() == 1).await;
+        s.w.crash(s.survivor());
+        s.lose_two(behind).await;
+        s.assert_whole(old).await;
+    })
+}
+
+#[test]
+fn a_survivor_that_has_only_the_archives_tombstone_keeps_a_promoted_version_and_no_deleted_one() {
+    needs_rule("removed_copy_is_no_deletion", || {
+        for is_promoted in [true, false] {
+            scene(async |s| {
+                let [old, marker] = [s.put().await, s.mark("k").await];
+                s.w.converge().await;
+                let swaps = ["AcceptSwap", "PullSwap"].map(|it| s.w.net().lose(Calls::named(it).to(s.survivor())));
+                let behind = (s.w.stop_repair(), swaps, s.w.net().lose(Calls::named("Read").to(s.survivor())));
+                let (bucket, id) = (s.bucket.clone(), if is_promoted { marker } else { old });
+                // The judge is not told, since the loss may take this deletion.
+                let deleting = s.w.as_member(s.near, move |it| async move {
+                    it.delete_versions(&bucket, "k", &[(id, &Default::default())]).await
+                });
+                deleting.await.unwrap();
+                s.lose_two(behind).await;
+                if is_promoted { s.assert_whole(old).await } else { assert!(!s.has(old).await) }
+            })
+        }
     });
+}
+
+#[test]
+fn a_replica_that_catches_up_keeps_nothing_aside() {
+    for ends_between in [false, true] {
+        scene(async |s| {
+            let old = s.put().await;
+            s.delete(&[s.mark("k").await]).await;
+            s.w.wait(1).await;
+            let behind = (s.w.stop_repair(), missing_writes(s.w, &[s.survivor()]));
+            if ends_between {
+                let _unseen = s.w.net().lose(Calls::any().to(s.survivor()));
+                s.delete(&[old]).await;
+            }
+            s.w.until("it is displaced", async || (s.put().await, s.displaced()).1 > 0).await;
+            drop(behind);
+            s.w.until("nothing is displaced", async || s.displaced() == 0).await;
+            assert_eq!(s.versions().await.contains(&old), !ends_between);
+        })
+    }
 }

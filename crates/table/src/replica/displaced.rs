@@ -1,0 +1,188 @@
+//! Keeping the versions that have left one of this replica's entries before they have reached the other.
+//!
+//! A version moves between its key's [head and archive](cobble_model::versions) by two writes, which a replica that is behind
+//! may get in the wrong order. It then keeps the **displaced** version in a table of its own. No vote, read or pull looks
+//! there. Only an accepted loss does, and puts the version into the archive.
+//!
+//! Invariant: a replica that counts gives up a version only for a write which shows that it was deleted.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cobble_host::{DiskError, Rows, Scan};
+use cobble_model::{
+    Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
+    mutation::{Limit, reached, rule},
+    ranges::Ranges,
+    versions::{History, Number, Token, archived_key, head_and_number, is_removed_copy},
+};
+use cobble_peers::rpc::Refusal;
+use futures::future::try_join_all;
+
+use super::{
+    State, Txn,
+    rows::{self, Head, Keyspace},
+};
+use crate::Table;
+
+/// Versions that are read at a time: 4 MB, if all have their bytes inline.
+const PAGE: Limit = Limit::new(256, 2);
+
+/// Splits the head of an object's entry into its history, and the head that its version would have in the archive.
+pub type SplitHead = fn(&[u8], Stamp) -> Option<(History<()>, Bytes)>;
+
+/// A version that a batch has taken out of an entry, and that may belong in the archive.
+pub(super) struct Leaving {
+    pub archived: Key,
+    /// The row that had its body.
+    row: Bytes,
+    head: Bytes,
+}
+
+fn row_of(archived: &Key) -> Bytes {
+    Keyspace::Displaced.key(&[&archived.partition.0.to_be_bytes(), &archived.name])
+}
+
+fn history_in(held: Option<&Head>, split: SplitHead) -> Option<History<()>> {
+    Some(split(held?.head.as_ref()?, held?.stamp)?.0)
+}
+
+impl Txn {
+    /// Call it before `new` replaces what is held.
+    pub(super) fn note_what_leaves(&mut self, key: &Key, new: &Entry, counts: bool) {
+        let leaving = match key.kind() {
+            Kind::OBJECT if new.stamp.is_swapped() => self.leaving_the_head(key, new),
+            Kind::ARCHIVED if is_removed_copy(new.version()) => {
+                self.held(key).and_then(|old| Some((key.clone(), old.head.clone()?)))
+            }
+            Kind::ARCHIVED => return self.set_row(row_of(key), None),
+            _ => return,
+        };
+        // One that has been out of the partition may have missed a deletion of which nothing is left.
+        if let Some(((archived, head), old)) = leaving.zip(self.held(key)).filter(|_| counts) {
+            self.leaving.push(Leaving { archived, row: rows::version_key(key, old.stamp), head });
+        }
+    }
+
+    fn leaving_the_head(&mut self, key: &Key, new: &Entry) -> Option<(Key, Bytes)> {
+        let old = self.held(key)?;
+        let (before, head) = (self.split_head)(old.head.as_ref()?, old.stamp)?;
+        let (after, _) = (self.split_head)(new.head()?, new.stamp)?;
+        if after.current < before.current {
+            self.set_row(row_of(&archived_key(key, after.current)), None);
+        }
+        after.has_archived(&before).then(|| (archived_key(key, before.current), head))
+    }
+
+    /// Adds to the batch those of the versions that have left which it would otherwise leave nowhere.
+    pub(super) async fn keep_displaced(&mut self, store: &dyn Rows) -> Result<(), DiskError> {
+        let leaving = std::mem::take(&mut self.leaving);
+        let wanted = leaving.iter().filter(|_| rule("displaced_version_is_kept"));
+        for (row, value) in try_join_all(wanted.map(|it| self.if_displaced(store, it))).await?.into_iter().flatten() {
+            reached("version_displaced");
+            self.set_row(row, Some(value));
+        }
+        Ok(())
+    }
+
+    async fn if_displaced(&self, store: &dyn Rows, it: &Leaving) -> Result<Option<(Bytes, Bytes)>, DiskError> {
+        let Some((key, number)) = head_and_number(&it.archived) else { return Ok(None) };
+        let held = async |key| {
+            let row = self.readable(store, rows::head_key(key), |_| true).await?;
+            Ok::<_, DiskError>(row.and_then(|row| rows::HEAD.decode(&row).ok()))
+        };
+        if self.awaited(held(&key).await?.as_ref(), number, held(&it.archived).await?.as_ref()).is_none() {
+            return Ok(None);
+        }
+        let row = self.readable(store, it.row.clone(), Option::is_some).await?;
+        let content = row.and_then(|row| rows::CONTENT.decode(&row).ok()?);
+        let content = content.map(|Content { body, .. }| Content { head: it.head.clone(), body });
+        Ok(content.is_some().then(|| (row_of(&it.archived), rows::CONTENT.encode(&content))))
+    }
+
+    /// The last value that the batch gives a row and that `is_wanted`, or else the store's. Damage must not fail the batch.
+    async fn readable(
+        &self,
+        store: &dyn Rows,
+        row: Bytes,
+        is_wanted: fn(&Option<Bytes>) -> bool,
+    ) -> Result<Option<Bytes>, DiskError> {
+        if let Some((_, value)) = self.batch.rows.iter().rfind(|(key, value)| *key == row && is_wanted(value)) {
+            return Ok(value.clone());
+        }
+        let found = match store.get(vec![row.clone()]).await {
+            Err(DiskError::Busy) => store.background().get(vec![row]).await,
+            found => found,
+        };
+        match found {
+            Err(DiskError::BadValue(_)) => Ok(None),
+            found => Ok(found?.pop().flatten()),
+        }
+    }
+
+    fn awaited(&self, head: Option<&Head>, number: Number, archived: Option<&Head>) -> Option<Watermark> {
+        history_in(head, self.split_head)?.awaits(number, archived.map(Head::version))
+    }
+
+    fn still_lacks(&self, archived: &Key) -> bool {
+        let awaited = head_and_number(archived).and_then(|(key, it)| self.awaited(self.held(&key), it, self.held(archived)));
+        awaited.is_some_and(|awaited| awaited > self.state().partition(archived.partition).watermarks.resolved)
+    }
+}
+
+fn is_hidden(state: &State, archived: &Key) -> bool {
+    state.hides(archived) || head_and_number(archived).is_some_and(|(key, _)| state.hides(&key))
+}
+
+impl Table {
+    /// For a loss that is being accepted at these names. No other replica may have begun to join from this one.
+    pub async fn put_back_displaced(&self, partition: PartitionId, lost: Ranges) -> Result<(), Refusal> {
+        let put_back = move |txn: &mut Txn, key: Key, content| {
+            let is_lost = |key: &Key| lost.contains(&key.name);
+            if txn.still_lacks(&key) && (is_lost(&key) || head_and_number(&key).is_some_and(|(it, _)| is_lost(&it))) {
+                let closed = txn.state().partition(partition).watermarks.closed;
+                let stamp = Token::stamp_to_put_back(&key, txn.held(&key).map(|held| held.stamp), closed);
+                txn.merge(&key, &Entry { stamp, content: Some(content) });
+            }
+        };
+        self.with_each_displaced(partition, put_back).await
+    }
+
+    /// Most go when their entry comes. These are the rest: of a key that has been deleted wholly and made again, say.
+    pub(crate) async fn drop_needless_displaced(&self, partition: PartitionId) -> Result<(), Refusal> {
+        let drop_it = |txn: &mut Txn, key: Key, _| {
+            if !txn.still_lacks(&key) {
+                txn.set_row(row_of(&key), None);
+            }
+        };
+        self.with_each_displaced(partition, drop_it).await
+    }
+
+    async fn with_each_displaced(
+        &self,
+        partition: PartitionId,
+        change: impl Fn(&mut Txn, Key, Content) + Send + Sync + 'static,
+    ) -> Result<(), Refusal> {
+        let (mut rest, change) = (rows::all_with(Keyspace::Displaced.key(&[&partition.0.to_be_bytes()])), Arc::new(change));
+        loop {
+            let scan = Scan { from: rest.start, until: rest.end.clone(), max_rows: PAGE.get(), max_bytes: usize::MAX };
+            let page = self.replica.store.background().scan(scan).await?;
+            let Some((last, _)) = page.last() else { return Ok(()) };
+            rest.start = rows::successor(last);
+            let key_of = move |row: &Bytes| Key { partition, name: row.slice(rows::PREFIX..) };
+            let archived = page.iter().map(|(row, _)| key_of(row));
+            let keys = archived.flat_map(|key| head_and_number(&key).map(|(head, _)| head).into_iter().chain([key]));
+            let (keys, change) = (keys.collect(), change.clone());
+            let change_all = move |txn: &mut Txn| {
+                for (row, value) in page {
+                    match rows::CONTENT.decode(&value) {
+                        _ if is_hidden(txn.state(), &key_of(&row)) => {}
+                        Ok(Some(content)) => change(txn, key_of(&row), content),
+                        _ => txn.set_row(row, None),
+                    }
+                }
+            };
+            self.replica.update_unguarded(super::SyncPriority::Now, keys, change_all).await?;
+        }
+    }
+}
