@@ -13,6 +13,7 @@ pub(crate) mod catch_up;
 pub(crate) mod expulsions;
 mod from_registers;
 mod grantors;
+mod late_records;
 pub(crate) mod leases;
 mod map;
 mod most_sites;

@@ -26,7 +26,7 @@ const NOT_GOSSIPED: &[u8] = b"stored/";
 
 /// How the names begin of the registers that are [changed quietly](Cluster::change_quietly). One that is missing here may be
 /// taken into the gossip map, which only costs memory.
-const QUIET: [&[u8]; 4] = [b"account name/", b"answered/", b"identity/", b"last use/"];
+const QUIET: [&[u8]; 5] = [b"account name/", b"answered/", b"identity/", b"last use/", super::late_records::MARK];
 
 pub(super) fn is_quiet(name: &[u8]) -> bool {
     QUIET.iter().any(|prefix| name.starts_with(prefix))
@@ -74,6 +74,12 @@ impl Cluster {
             self.save_soon(self.remember_certain(&vec![(Bytes::copy_from_slice(name), gossiped(name, &record))]));
         }
         Ok(Some(record.value).filter(is_a_value))
+    }
+
+    /// Gives a register this node's record, unless it has a newer one, although the node may not have caught up.
+    pub(super) async fn put_back(&self, name: &[u8]) -> Result<Option<GossipRecord>> {
+        let known = self.known(name).map(|known| Known { is_in_doubt: false, ..known });
+        Ok(self.table.agree_after(name, known, |_| None).await?.map(|changed| record(changed.agreed)))
     }
 
     fn known(&self, name: &[u8]) -> Option<Known> {

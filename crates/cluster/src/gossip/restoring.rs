@@ -138,10 +138,16 @@ impl Cluster {
         let (layout, mut known) = (self.layout().ok_or(Error::NoLayout)?, Recollection::default());
         let nodes: Vec<NodeId> = self.nodes().into_iter().map(|node| node.id).collect();
         let mut answers = stream::iter(nodes).map(|node| self.copies_on(node, &lost)).buffer_unordered(NODES_AT_ONCE);
+        let mut dropped_through = 0;
         while let Some(copies) = answers.next().await {
-            copies?.into_iter().for_each(|copies| known.add(copies));
+            if let Some((copies, dropped_at_last)) = copies? {
+                dropped_through = dropped_through.max(dropped_at_last);
+                known.add(copies);
+            }
         }
-        let (records, layout) = (&known.into_records(), &layout);
+        let mut records = known.into_records();
+        records.extend(self.marks_of_loss(lost.clone(), dropped_through));
+        let (records, layout) = (&records, &layout);
         let fill = |&node: &NodeId| async move {
             let is_its_own = |name: &Bytes| {
                 let placement = layout.placement(PartitionId::of(name, self.partitions()));
@@ -158,20 +164,22 @@ impl Cluster {
         try_join_all(replicas.iter().map(fill)).await.map(drop)
     }
 
-    /// `None` if the node is away.
-    async fn copies_on(self: &Arc<Self>, node: NodeId, lost: &BTreeSet<PartitionId>) -> Result<Option<Copies>> {
+    /// `None` if the node is away. Also returns how far it had dropped tombstones by its last page.
+    async fn copies_on(self: &Arc<Self>, node: NodeId, lost: &BTreeSet<PartitionId>) -> Result<Option<(Copies, u64)>> {
         let is_away = || node != self.id() && self.peers.is_away(node);
         let mut all =
             Copies { records: Vec::new(), next: Some(Bytes::new()), dropped_through: u64::MAX, is_caught_up: true };
+        let mut dropped_at_last = 0;
         while let Some(from) = all.next.take() {
             let call = AskCopies { partitions: lost.clone(), from: from.clone() };
             let Some(page) = self.insist(node, &call, is_away).await? else { return Ok(None) };
             all.records.extend(page.records);
             all.next = page.next.filter(|next| *next > from);
             all.dropped_through = all.dropped_through.min(page.dropped_through);
+            dropped_at_last = page.dropped_through;
             all.is_caught_up &= page.is_caught_up;
         }
-        Ok(Some(all))
+        Ok(Some((all, dropped_at_last)))
     }
 
     /// `None` if the node does not have the call, or `is_excused`.

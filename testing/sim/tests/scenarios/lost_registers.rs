@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_cluster::{DELETED, Tuning};
 use cobble_model::NodeId;
 use cobble_objects::AccountState;
-use cobble_sim::{Calls, Setup, Shows, World, fake::Image, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
 
 use crate::staging::{accept_loss, outsider, stop_anti_entropy};
 
@@ -197,10 +197,9 @@ fn no_bucket_is_acknowledged_that_only_a_minority_of_the_sites_knows_of() {
     });
 }
 
-/// Known issue 671.
 #[test]
 fn a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_deleted_later() {
-    known_issue(Shows::Always, "its record is gone", || {
+    needs_rule("record_newer_than_the_loss_is_put_back", || {
         one_partition(3).run(async |w| {
             let (replicas @ [a, _, c], late) = (w.replicas("k"), w.add_node(3).await);
             w.crash(c);
@@ -212,6 +211,7 @@ fn a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_delete
             w.restart(late).await;
             w.wait(60).await;
             assert!(live(w, late, "made").await.flatten().is_some(), "its record is gone");
+            assert_everywhere(w, "made", Some("new")).await;
         })
     });
 }
