@@ -46,11 +46,11 @@ pub async fn watch(machine: &RealMachine) -> Error {
 }
 
 /// Lets the store delete the values whose rows it has lost, once nothing is left to mend. The cluster has started, and
-/// so has taken in all those losses.
+/// so has taken in all those losses. A full node may need their room to mend itself, so it only waits until it knows that it can.
 pub async fn release_orphans(machine: RealMachine, cluster: Arc<Cluster>) {
     while machine.rows().keeps_orphans() {
         sleep(CHECK_EVERY).await;
-        if cluster.recovering_partitions() == 0 {
+        if cluster.recovering_partitions() == 0 || (!cluster.room().takes_objects() && cluster.can_be_mended().await) {
             let machine = machine.clone();
             let _ = tokio::task::spawn_blocking(move || machine.rows().release_orphans()).await;
         }

@@ -242,9 +242,8 @@ async fn many_bad_blocks_in_one_table_cost_only_their_own_rows() {
     assert!(model.len() - rows.len() <= SPOTS * ROWS_IN_A_BLOCK, "{} of {} are left", rows.len(), model.len());
 }
 
-/// Known issue 672. A full node reclaims.
+/// A full node reclaims.
 #[tokio::test]
-#[should_panic(expected = "the values whose rows are lost were let go")]
 async fn reclaiming_room_keeps_the_values_whose_rows_are_lost() {
     let dir = tempfile::tempdir().unwrap();
     fill(dir.path(), &[1.0, 0.3], &mut StdRng::seed_from_u64(0)).await;

@@ -44,6 +44,19 @@ struct DamageReport {
     names: BTreeMap<PartitionId, Ranges>,
 }
 
+impl DamageReport {
+    /// `None` if the node has forgotten the whole partition.
+    fn damaged_names(&self, partition: PartitionId) -> Option<Ranges> {
+        (!self.joining.as_ref()?.contains(&partition)).then(|| self.names.get(&partition).cloned().unwrap_or_default())
+    }
+
+    /// A partition is listed without names until its rows are rebuilt, and any of them may then turn out damaged.
+    fn is_sound_at(&self, partition: PartitionId, names: &Ranges) -> bool {
+        self.names.get(&partition).is_none_or(|damaged| !damaged.is_empty())
+            && self.damaged_names(partition).is_some_and(|damaged| damaged.intersection(names).is_empty())
+    }
+}
+
 impl Call for AskDamage {
     const ID: u8 = 40;
     type Reply = DamageReport;
@@ -147,11 +160,8 @@ impl LossSurvey {
     /// The names of a partition that this node no longer knows about, unless it has forgotten them all.
     fn damaged_names(&self, node: NodeId, partition: PartitionId) -> Option<Ranges> {
         match self.answers.get(&node) {
-            Some(DamageReport { joining: Some(joining), names, .. }) if !joining.contains(&partition) => {
-                Some(names.get(&partition).cloned().unwrap_or_default())
-            }
-            None if !self.gone.contains(&node) => Some(Ranges::default()),
-            _ => None,
+            Some(report) => report.damaged_names(partition),
+            None => (!self.gone.contains(&node)).then(Ranges::default),
         }
     }
 
@@ -192,6 +202,24 @@ impl Cluster {
         let missing = nodes.into_iter().filter(|node| !answers.contains_key(node));
         let (silent, gone) = missing.partition(|&node| self.is_wanted(&layout, node));
         Ok(LossSurvey { goal: self.goal_after(&layout), layout, answers, gone, silent })
+    }
+
+    /// Whether both other replicas say that they are sound wherever this node has lost anything.
+    pub async fn can_be_mended(self: &Arc<Self>) -> bool {
+        let (state, mut wanted) = (self.table.replica.state(), Vec::new());
+        for (partition, placement) in state.own_partitions() {
+            let own = state.partition(partition);
+            let is_known = !own.joining && own.damage.salvaged.is_none() && self.blocks.has_all_readable(partition);
+            let names = if is_known { own.damage.names() } else { ALL_NAMES.into() }.without(&own.accepted_loss);
+            let others = placement.owners().into_iter().filter(|&node| node != self.id() && !names.is_empty());
+            wanted.extend(others.map(|node| (node, partition, names.clone())));
+        }
+        let others: BTreeSet<NodeId> = wanted.iter().map(|(node, ..)| *node).collect();
+        if !state.is_sound() || others.iter().any(|&node| !self.is_up(node)) {
+            return false;
+        }
+        let answers = BTreeMap::from_iter(self.poll(others, &AskDamage).await);
+        wanted.iter().all(|(node, it, names)| answers.get(node).is_some_and(|report| report.is_sound_at(*it, names)))
     }
 
     /// The change of layout that accepting makes, if any node is gone.

@@ -171,8 +171,7 @@ impl Worker {
             Task::Compact(job) => self.compact(job).inspect_err(|_| self.large_rows = None),
             Task::Reclaim(tell) => {
                 self.engine.log.lock().seal(&self.engine.files);
-                // A full node may need their room to close the very damage that they wait for.
-                let outcome = self.engine.release_orphans().and(self.survey(TOLERANCE_WHEN_FULL));
+                let outcome = self.survey(TOLERANCE_WHEN_FULL);
                 self.engine.room.measure();
                 // RocksDB may write all of the index again before it frees any of it.
                 if self.engine.room.available() > 2 * self.engine.index_size() {
