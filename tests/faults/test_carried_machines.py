@@ -3,7 +3,7 @@
 import os
 import time
 
-from harness import each, eventually, known_issue, need, slow
+from harness import each, eventually, need, slow
 from steps import FOUR_SITES, cut_off, failures, run
 
 
@@ -39,7 +39,6 @@ def test_no_write_is_acknowledged_by_one_site_alone(new_cluster):
 
 
 @slow
-@known_issue(320, "no packet left gent", by_chance=True)
 def test_nor_before_the_gateway_has_heard_of_the_move(new_cluster):
     """Gent's own node hears nobody while the machine starts there. Then it hears only that machine, amid writes."""
     lyon, gent, _, carried = new_cluster(zones=FOUR_SITES, delays_ms=(60, 0, 60, 0)).nodes

@@ -52,7 +52,14 @@ digest_id! {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Site(pub Arc<str>);
 
+crate::fixture!("digest of a site", bytes Site("gent".into()).digest().to_be_bytes());
+
 impl Site {
+    /// Stands for it in a vote.
+    pub fn digest(&self) -> u32 {
+        short_hash(&[self.0.as_bytes()]) as u32
+    }
+
     /// Whether the two differ only in case, accents or punctuation, and so most likely mean one place.
     pub fn is_respelling_of(&self, other: &Self) -> bool {
         let bare =

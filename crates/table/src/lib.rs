@@ -96,7 +96,7 @@ impl Table {
         let replica = Replica::open(
             &peers.runtime,
             store,
-            peers.id(),
+            (peers.id(), peers.site().clone()),
             settings.has_served,
             (observer.clone(), split_head),
             peers.formats.clone(),

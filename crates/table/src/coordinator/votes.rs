@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use cobble_model::{
-    Layout, NodeId, PartitionId, Placement, Site,
+    Layout, NodeId, PartitionId, Placement,
     mutation::rule,
     quorum::{is_quorum, is_void},
 };
@@ -30,8 +30,8 @@ pub struct Vote<A> {
 pub struct Votes<A> {
     layout: Arc<Layout>,
     partition: PartitionId,
-    /// Where the voters say that they are. It is empty if no two are in one site.
-    sites: Vec<(NodeId, Site)>,
+    /// The digests of the sites where the voters say that they are. It may be empty if no two are in one site.
+    sites: Vec<(NodeId, u32)>,
     pub votes: Vec<Vote<A>>,
     /// Every node that was sent the request, once for each time, under whatever placement.
     pub asked: Vec<NodeId>,
@@ -114,8 +114,20 @@ impl<A> Votes<A> {
         Votes { votes: votes.collect(), sites: self.sites.clone(), ..Votes::new(self.layout.clone(), self.partition) }
     }
 
+    /// Gossip may not have told of it yet. A voter that names no site is where the layout has it.
+    fn hear_site(&mut self, voter: NodeId, site: u32) {
+        let site_of = |node| {
+            let known = self.sites.iter().copied().find(|(id, _)| *id == node);
+            (node == voter).then_some((node, site)).or(known).or_else(|| Some((node, self.layout.node(node)?.site.digest())))
+        };
+        self.sites = self.placement().voters().filter_map(site_of).collect();
+    }
+
     /// Adds a vote, and removes and returns the voters that now turn out to have lost their disks since they voted.
     pub fn add(&mut self, node: NodeId, Voted { incarnations, answer, .. }: Voted<A>) -> Vec<NodeId> {
+        if let Some(&site) = incarnations.get(self.placement().voters().count()) {
+            self.hear_site(node, site);
+        }
         self.votes.push(Vote { node, incarnations, answer });
         let is_stale = |(index, node): &(usize, NodeId)| {
             let own = self.votes.iter().find(|vote| vote.node == *node).and_then(|vote| vote.incarnations.get(*index));
@@ -133,6 +145,7 @@ impl Table {
         let layout =
             self.newest_layout().filter(|layout| layout.placement(partition).is_some()).ok_or(Error::NoLayout)?;
         let votes = Votes::new(layout, partition);
-        Ok(Votes { sites: self.peers.sites_unless_all_differ(votes.placement().voters()), ..votes })
+        let sites = self.peers.sites_unless_all_differ(votes.placement().voters());
+        Ok(Votes { sites: sites.into_iter().map(|(node, site)| (node, site.digest())).collect(), ..votes })
     }
 }

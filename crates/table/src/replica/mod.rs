@@ -38,7 +38,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_host::{DiskError, Runtime, Store};
 use cobble_model::{
-    Entry, Key, Kind, NodeId, PartitionId,
+    Entry, Key, Kind, NodeId, PartitionId, Site,
     format::{FormatState, leading_fields},
     mutation::{Limit, rule},
     position::LogPosition,
@@ -86,14 +86,14 @@ impl Replica {
     pub async fn open(
         runtime: &Arc<dyn Runtime>,
         store: Arc<dyn Store>,
-        id: NodeId,
+        node: (NodeId, Site),
         has_served: bool,
         (observer, split_head): (Arc<dyn Observer>, SplitHead),
         formats: Arc<Formats>,
         calendar: Arc<Calendar>,
     ) -> Result<Self, DiskError> {
         let store: Arc<dyn Store> = Arc::new(promise_filter::PromiseFilter::new(store));
-        let state = State::load(&*store, id, has_served).await?;
+        let state = State::load(&*store, node, has_served).await?;
         let batches = load_batches(&*store, &formats).await?;
         calendar::load(&*store, &calendar).await;
         let position = Arc::new(Mutex::new(state.disk.history.position(batches)));

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Epoch, Key, Layout, NodeId, PartitionId, Placement, Stamp, Watermark, Watermarks,
+    Epoch, Key, Layout, NodeId, PartitionId, Placement, Site, Stamp, Watermark, Watermarks,
     damage::Damage,
     fast_write::ReplacedStamps,
     mutation::rule,
@@ -109,6 +109,10 @@ pub struct State {
     pub layout: Option<Arc<Layout>>,
     /// The partitions in which `layout` makes this node a voter. They are kept since many tasks ask at every change.
     own: Arc<[PartitionId]>,
+    /// Where the machine stands, by its own settings.
+    site: Site,
+    /// The other nodes that `layout` puts there, or `None` if it does not put this one there.
+    mates: Option<Arc<[NodeId]>>,
     pub(super) partitions: BTreeMap<PartitionId, Arc<PartitionState>>,
     untouched: Arc<PartitionState>,
     pub(super) acceptances: Arc<BTreeMap<PartitionId, Acceptance>>,
@@ -119,7 +123,7 @@ pub struct State {
 
 impl State {
     /// A node that `has_served` before and has no history has lost its disk.
-    pub(super) async fn load(store: &dyn Rows, id: NodeId, has_served: bool) -> Result<Self, DiskError> {
+    pub(super) async fn load(store: &dyn Rows, (id, site): (NodeId, Site), has_served: bool) -> Result<Self, DiskError> {
         let layout = rows::get(store, Keyspace::Layout.key(&[]), rows::LAYOUT).await?;
         let partitions = rows::whole_table(store, Keyspace::Partitions).await?;
         let partitions = partitions.iter().map(|(_, value)| PARTITION.decode(value)).collect::<Result<_, _>>()?;
@@ -133,7 +137,7 @@ impl State {
         });
         let (own, untouched) = Default::default();
         let acceptances = Arc::new(accepted::load(store).await?);
-        let mut state = Self { id, layout: None, own, partitions, untouched, acceptances, disk, confirmed: false };
+        let mut state = Self { id, layout: None, own, site, mates: None, partitions, untouched, acceptances, disk, confirmed: false };
         if let Some(layout) = layout {
             state.set_layout(layout);
         }
@@ -143,6 +147,9 @@ impl State {
     pub(super) fn set_layout(&mut self, layout: Arc<Layout>) {
         let own = layout.partitions().filter(|(_, placement)| placement.voters().any(|node| node == self.id));
         self.own = own.map(|(partition, _)| partition).collect();
+        let mates = layout.nodes.iter().filter(|node| node.site == self.site && node.id != self.id);
+        let is_at_home = layout.node(self.id).is_some_and(|node| node.site == self.site);
+        self.mates = is_at_home.then(|| mates.map(|node| node.id).collect());
         self.layout = Some(layout);
     }
 
@@ -268,7 +275,9 @@ impl State {
         if placement.since < partition_epoch.since || !self.counts(partition_epoch.partition) {
             return Err(Refusal::NotCounting);
         }
-        Ok(placement.voters().map(|node| state.incarnation(node)).collect())
+        let is_alone = self.mates.as_ref().is_some_and(|mates| !placement.voters().any(|node| mates.contains(&node)));
+        let site = (!is_alone && rule("carried_voter_names_its_site")).then(|| self.site.digest());
+        Ok(placement.voters().map(|node| state.incarnation(node)).chain(site).collect())
     }
 }
 

@@ -406,3 +406,26 @@ fn two_replicas_that_say_they_are_in_one_site_save_no_block_and_no_entry_alone()
         });
     }
 }
+
+#[test]
+fn nor_do_they_before_gossip_has_told_the_gateway() {
+    for is_block in [true, false] {
+        needs_rule("carried_voter_names_its_site", || {
+            Setup::default().run(async |w| {
+                let [gateway, carried, far] = w.replicas("k");
+                let home = (0..w.setup().sites).find(|&site| w.site(site).contains(&gateway)).unwrap();
+                let gossip = [Calls::named("Missing").from(gateway), Calls::named("PushRecords").to(gateway)];
+                let _unaware = gossip.map(|calls| w.net().lose(calls));
+                w.move_to_site(carried, home).await;
+                w.wait(30).await;
+                let is_saved = async || match is_block {
+                    true => Draft::begin(w, gateway, "k").put(&noise(w, 1, SMALL)).await.is_ok(),
+                    false => w.put(gateway, "k").await.is_ok(),
+                };
+                assert!(is_saved().await);
+                w.isolate(&[far]);
+                assert!(!is_saved().await);
+            })
+        });
+    }
+}
