@@ -2,7 +2,7 @@
 
 import time
 
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from injector import hold_the_same
 from layouts import await_absence
 from losses import accept_loss
