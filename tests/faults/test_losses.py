@@ -1,10 +1,12 @@
 """Several disks that are lost or damaged at about the same time. That must cost no more than they held."""
 
 import os
+import re
 import shutil
 import time
 from itertools import product
 
+import pytest
 from harness import Node, each, eventually, finish, known_issue, need, slow, with_control
 from injector import hold_the_same
 from steps import MB, add_setting, done, enable_versioning, move, stage, version_of
@@ -129,12 +131,17 @@ def test_flipped_bits_at_different_places_on_two_nodes_lose_no_write(new_cluster
     assert not wrong, f"wrong reads of 2000 acknowledged objects: {wrong}. {porto.headline()}"
 
 
-def test_values_whose_rows_are_lost_stay_until_the_damage_is_closed(new_cluster):
+@pytest.mark.parametrize("is_full", [False, True])
+def test_values_whose_rows_are_lost_stay_until_the_damage_is_closed(new_cluster, is_full):
     """Every table of gent's index is gone while porto is away."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
-    objects = lyon.store("small", 30, 5000)
+    objects = lyon.store("small", 30, 5000) | (lyon.store("large", 8, MB) if is_full else {})
     need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
+    if is_full:
+        need(eventually(cluster.is_whole, 60), "three copies of the blocks")
+        settings = gent.dir / "cobble.toml"
+        settings.write_text(re.sub(r"(?m)^capacity = .*$", 'capacity = "5MB"', settings.read_text()))
     gent.restart()
     values = gent.dir / "meta/rows/values"
     sorted_files = lambda: set(values.glob("*.values"))

@@ -223,12 +223,13 @@ impl Blocks {
 
     /// Releases those of the references that a quorum proves dead, and returns their keys.
     async fn release_dead(self: &Arc<Self>, references: Vec<Reference>, uncollected: &AtomicU64) -> BTreeSet<Key> {
+        let relieved = self.relieved(&references).await;
         let by_node = batches(references, |reference| self.nearest_replica(reference.claim.object.partition));
         let screened = stream::iter(by_node).map(|(node, batch)| self.screen(node, batch)).buffer_unordered(MAX_CALLS);
         let by_partition = batches(screened.concat().await, |reference| Some(reference.claim.object.partition));
         let proving =
             stream::iter(by_partition).map(|(partition, batch)| self.prove_dead(partition, batch, uncollected));
-        let dead = proving.buffer_unordered(MAX_CALLS).concat().await;
+        let dead = [relieved, proving.buffer_unordered(MAX_CALLS).concat().await].concat();
         for batch in dead.chunks(MAX_BATCH.get()) {
             self.release(batch.iter().map(Reference::key).collect()).await;
         }

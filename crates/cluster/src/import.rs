@@ -22,8 +22,16 @@ pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
 ) -> Result<()> {
     let blocks = Arc::new(Backlog::new(Tuning::default().collection_delay));
     let formats = Arc::new(Formats::new(Format::OLDEST, Format::NEWEST));
-    let replica =
-        Replica::open(&(Arc::new(RealRuntime) as _), store, (id, cobble_model::Site("".into())), false, (blocks, |_, _| None), formats, Arc::default()).await?;
+    let replica = Replica::open(
+        &(Arc::new(RealRuntime) as _),
+        store,
+        (id, cobble_model::Site("".into())),
+        false,
+        (blocks, |_, _| None),
+        formats,
+        Arc::default(),
+    )
+    .await?;
     let mut entries = entries(replica.state().own_partitions().map(|(partition, _)| partition).collect()).peekable();
     while entries.peek().is_some() {
         let some: Vec<(Key, Entry)> = entries.by_ref().take(ENTRIES_PER_CHANGE).collect();

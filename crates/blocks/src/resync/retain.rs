@@ -6,8 +6,14 @@
 //! references. [Rebuilding](super::rebuilding) them takes long, and such a block may have one copy left. So each replica
 //! first takes a reference that never runs out to every block that it holds whose references lay among the lost names.
 //! Repair spreads these as any others, which gives each such block its three copies back.
+//!
+//! Once the references are rebuilt, a block that has another no longer needs this one. A block without another keeps it,
+//! since it may be all that is left of an object whose entry was lost.
 
-use std::sync::Arc;
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+};
 
 use cobble_model::{
     BLOCK_SIZE, BlockHash, BlockRef, Key, Kind, PartitionId, mutation,
@@ -17,6 +23,7 @@ use cobble_model::{
 use cobble_peers::{Result, rpc::Refusal};
 use cobble_table::replica::{Txn, rows};
 
+use super::marks::is_open;
 use crate::{Blocks, calls::MAX_BATCH, store::references::record};
 
 fn lasting_reference(partition: PartitionId, hash: BlockHash) -> Reference {
@@ -28,6 +35,27 @@ fn lasting_reference(partition: PartitionId, hash: BlockHash) -> Reference {
 }
 
 impl Blocks {
+    /// The lasting ones among these references whose work others have taken over.
+    pub(crate) async fn relieved(&self, references: &[Reference]) -> Vec<Reference> {
+        let is_lasting = |it: &&Reference| it.claim == lasting_reference(it.block.partition, it.block.hash).claim;
+        let (store, mut rebuilt, mut relieved) = (self.table.replica.store.background(), BTreeMap::new(), Vec::new());
+        for reference in references.iter().filter(is_lasting).filter(|_| mutation::rule("rebuilt_reference_takes_over"))
+        {
+            let BlockRef { partition, hash, .. } = reference.block;
+            if let Entry::Vacant(unknown) = rebuilt.entry(partition) {
+                let is_closed = |mark: Option<_>| mark.is_some() && !is_open(mark);
+                unknown.insert(!self.owes_mark(partition) && self.mark(partition).await.is_ok_and(is_closed));
+            }
+            let names = Key::new(partition, Kind::REFERENCE, &[&hash.0]).name;
+            if rebuilt[&partition]
+                && rows::scan_heads(&*store, partition, &[], &names, 2).await.is_ok_and(|all| all.len() > 1)
+            {
+                relieved.push(reference.clone());
+            }
+        }
+        relieved
+    }
+
     /// Takes a lasting reference to each block. Nothing is freed in the partition until this has succeeded. A node that
     /// is leaving it may be gone before anybody pulls from it, so it places each block as an upload does.
     pub(super) async fn refer_to_all(

@@ -13,7 +13,11 @@
 //! | operator's act | one for all | its [place in the log](crate::ActId) |
 
 use bytes::Bytes;
-use cobble_model::{Key, Kind, PartitionId, UploadId, id::short_hash, versions::{self, Number}};
+use cobble_model::{
+    Key, Kind, PartitionId, UploadId,
+    id::short_hash,
+    versions::{self, Number},
+};
 
 use crate::{Bucket, Error, MultipartId, Result};
 

@@ -118,7 +118,10 @@ impl<A> Votes<A> {
     fn hear_site(&mut self, voter: NodeId, site: u32) {
         let site_of = |node| {
             let known = self.sites.iter().copied().find(|(id, _)| *id == node);
-            (node == voter).then_some((node, site)).or(known).or_else(|| Some((node, self.layout.node(node)?.site.digest())))
+            (node == voter)
+                .then_some((node, site))
+                .or(known)
+                .or_else(|| Some((node, self.layout.node(node)?.site.digest())))
         };
         self.sites = self.placement().voters().filter_map(site_of).collect();
     }

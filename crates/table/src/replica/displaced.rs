@@ -125,7 +125,8 @@ impl Txn {
     }
 
     fn still_lacks(&self, archived: &Key) -> bool {
-        let awaited = head_and_number(archived).and_then(|(key, it)| self.awaited(self.held(&key), it, self.held(archived)));
+        let awaited =
+            head_and_number(archived).and_then(|(key, it)| self.awaited(self.held(&key), it, self.held(archived)));
         awaited.is_some_and(|awaited| awaited > self.state().partition(archived.partition).watermarks.resolved)
     }
 }
@@ -163,7 +164,8 @@ impl Table {
         partition: PartitionId,
         change: impl Fn(&mut Txn, Key, Content) + Send + Sync + 'static,
     ) -> Result<(), Refusal> {
-        let (mut rest, change) = (rows::all_with(Keyspace::Displaced.key(&[&partition.0.to_be_bytes()])), Arc::new(change));
+        let (mut rest, change) =
+            (rows::all_with(Keyspace::Displaced.key(&[&partition.0.to_be_bytes()])), Arc::new(change));
         loop {
             let scan = Scan { from: rest.start, until: rest.end.clone(), max_rows: PAGE.get(), max_bytes: usize::MAX };
             let page = self.replica.store.background().scan(scan).await?;

@@ -123,7 +123,11 @@ pub struct State {
 
 impl State {
     /// A node that `has_served` before and has no history has lost its disk.
-    pub(super) async fn load(store: &dyn Rows, (id, site): (NodeId, Site), has_served: bool) -> Result<Self, DiskError> {
+    pub(super) async fn load(
+        store: &dyn Rows,
+        (id, site): (NodeId, Site),
+        has_served: bool,
+    ) -> Result<Self, DiskError> {
         let layout = rows::get(store, Keyspace::Layout.key(&[]), rows::LAYOUT).await?;
         let partitions = rows::whole_table(store, Keyspace::Partitions).await?;
         let partitions = partitions.iter().map(|(_, value)| PARTITION.decode(value)).collect::<Result<_, _>>()?;
@@ -137,7 +141,18 @@ impl State {
         });
         let (own, untouched) = Default::default();
         let acceptances = Arc::new(accepted::load(store).await?);
-        let mut state = Self { id, layout: None, own, site, mates: None, partitions, untouched, acceptances, disk, confirmed: false };
+        let mut state = Self {
+            id,
+            layout: None,
+            own,
+            site,
+            mates: None,
+            partitions,
+            untouched,
+            acceptances,
+            disk,
+            confirmed: false,
+        };
         if let Some(layout) = layout {
             state.set_layout(layout);
         }

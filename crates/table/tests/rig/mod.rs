@@ -41,7 +41,9 @@ pub async fn open_table(rig: &Rig, id: NodeId, observer: Arc<dyn Observer>) -> (
         least_read_time: Duration::ZERO,
     };
     let disks = host.clone();
-    let table = Table::open(peers, host.store.clone(), settings, move || disks.room(1 << 40), observer, |_, _| None).await.unwrap();
+    let table = Table::open(peers, host.store.clone(), settings, move || disks.room(1 << 40), observer, |_, _| None)
+        .await
+        .unwrap();
     let nodes = NODES.map(|node| LayoutNode::from(&peers::record(node)));
     table.adopt_layout(Arc::new(layout::plan(None, &nodes, PARTITIONS, 0).unwrap().layout)).await.unwrap();
     (host, table)

@@ -1,6 +1,6 @@
 //! An old version that has just moved between its key's head and the archive, when two replicas are lost.
 
-use cobble_sim::Calls;
+use cobble_sim::{Calls, Shows, known_issue};
 use cobble_table::replica::rows::Keyspace;
 
 use super::*;
@@ -20,13 +20,17 @@ impl Scene<'_> {
         self.w.wait(2).await;
         self.w.replicas("")[..2].iter().for_each(|&node| self.w.wipe(node));
         drop(behind);
+        self.accept().await;
+    }
+
+    async fn accept(&self) {
         self.w.heal().await;
         self.w.wait(30).await;
         accept_loss(self.w, self.survivor(), true).await.unwrap();
         self.w.wait(2 * SEVERAL_COLLECTIONS).await;
     }
 
-    async fn has(&self, id: VersionId) -> bool {
+    async fn finds(&self, id: VersionId) -> bool {
         let bucket = self.bucket.clone();
         let found = self.w.as_member(self.near, move |it| async move { it.get_version(&bucket, "k", Some(id)).await });
         found.await.unwrap().is_some()
@@ -34,11 +38,11 @@ impl Scene<'_> {
 
     /// It is a version like any other: every byte can be read, and it can be deleted for good.
     async fn assert_whole(&self, old: VersionId) {
-        assert!(self.has(old).await, "the old version is gone");
+        assert!(self.finds(old).await, "the old version is gone");
         assert_eq!(self.w.get_version(self.near, &self.bucket, "k", Some(old)).await.unwrap(), Some(old));
         self.delete(&[old]).await;
         self.put().await;
-        assert!(!self.has(old).await && self.displaced() == 0);
+        assert!(!self.finds(old).await && self.displaced() == 0);
     }
 }
 
@@ -90,7 +94,7 @@ fn a_survivor_that_has_only_the_archives_tombstone_keeps_a_promoted_version_and_
                 });
                 deleting.await.unwrap();
                 s.lose_two(behind).await;
-                if is_promoted { s.assert_whole(old).await } else { assert!(!s.has(old).await) }
+                if is_promoted { s.assert_whole(old).await } else { assert!(!s.finds(old).await) }
             })
         }
     });
@@ -114,4 +118,44 @@ fn a_replica_that_catches_up_keeps_nothing_aside() {
             assert_eq!(s.versions().await.contains(&old), !ends_between);
         })
     }
+}
+
+#[test]
+fn blocks_that_were_held_at_a_loss_go_with_their_versions() {
+    needs_rule("rebuilt_reference_takes_over", || {
+        scene(async |s| {
+            let [old, new] = [s.put().await, s.put().await];
+            s.w.converge().await;
+            s.lose_two(()).await;
+            s.delete(&[old]).await;
+            s.until_blocks_are(1).await;
+            s.w.wait(2 * SEVERAL_COLLECTIONS).await;
+            assert_eq!(s.versions().await, [new]);
+            s.delete(&[new]).await;
+            s.until_blocks_are(0).await;
+        })
+    });
+}
+
+/// Known issue 701.
+#[test]
+fn those_of_a_version_that_was_deleted_by_then_go_too() {
+    known_issue(Shows::Always, "blocks are kept", || {
+        scene(async |s| {
+            let old = s.put().await;
+            s.w.converge().await;
+            s.w.wait(SEVERAL_COLLECTIONS).await;
+            let blocks = s.w.disk(s.survivor()).image().blocks;
+            s.delete(&[old]).await;
+            s.until_blocks_are(0).await;
+            s.w.wait(2 * SEVERAL_COLLECTIONS).await;
+            // Two nodes lose their rows, and have older data disks.
+            for &node in &s.w.replicas("")[..2] {
+                s.w.wipe(node);
+                s.w.disk(node).tamper(|image| image.blocks = blocks.clone());
+            }
+            s.accept().await;
+            s.until_blocks_are(0).await;
+        })
+    });
 }
