@@ -352,6 +352,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-652-plan-of-a-loss.md](bug-652-plan-of-a-loss.md): `accept-loss` applied another layout than it had shown
 - [bug-658-lost-holds.md](bug-658-lost-holds.md): after a loss amid a move, later deletions were undone
 - [bug-671-674-cannot-tell.md](bug-671-674-cannot-tell.md): "cannot tell" was taken for "no"
+- [bug-701-room-after-a-loss.md](bug-701-room-after-a-loss.md): blocks that were held at an accepted loss kept their room for good
+- [remainders-losses.md](remainders-losses.md): what became of the gaps around lost disks that release 0.4 had left
 - [bug-469-580-581-smaller-faults-of-the-page.md](bug-469-580-581-smaller-faults-of-the-page.md): a drop took over a tool's upload, and the page's smaller faults
 - [bug-410-415-new-system-and-stalled-log.md](bug-410-415-new-system-and-stalled-log.md): a node was stopped by its user's number, or by its logger
 - [bug-342-domain-that-stayed.md](bug-342-domain-that-stayed.md): removing a domain succeeded, and removed nothing

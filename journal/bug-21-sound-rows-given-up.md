@@ -17,7 +17,7 @@ lost rows had named. And a full disk got no parity at all.
 - Parity may use the reserve, down to 2 MiB. A table that finds no room is tried again every second.
 
 **What is left.** A bad footer still makes the table's whole range untrusted, so two such nodes need `accept-loss`, which now loses nothing. A node that is full lets the kept files
-go early: it may need their room to mend itself, and no program can find a value whose row is gone.
+go early, but [only if the others are sound](bug-671-674-cannot-tell.md).
 
 **The cost.** A salvage that meets damage reads every table once more. We now read a format that is not ours. Its version is pinned, and the tests fail if RocksDB changes it.
 Until damage is closed, deletions free nothing in the older files.

@@ -30,3 +30,13 @@ If that was not all, it lists its values as lost and starts again, and the repli
 **Cost.** One read from the page cache for each commit, and one link for each log. A node that goes back to 0.4 keeps the room of its last logs until it is upgraded again.
 
 **What remains.** Older bytes of an emptied file are gone from this node, as after damage. Only writing each value twice could keep them. `test_older_values_that_are_emptied_need_no_other_replica` shows it, and is expected to fail.
+
+We then tried to keep the file from being emptied at all.
+
+| Way | Outcome |
+|---|---|
+| Mode 0400 | Tried: root empties it all the same, and `logrotate` runs as root |
+| `chattr +a` | Needs `CAP_LINUX_IMMUTABLE`, which the service lacks, and would stop an operator's `rm` and `mv` |
+| A lease on the file, and a copy while the kernel holds the other process up | Tried: it does hold up a truncation. But a file that is open for writing can only have a write lease, which a mere `cat` breaks too, and which cannot be lowered. `copytruncate` reads first |
+
+So it stays a disk that loses part of one copy. No answer is wrong, and the 503 needs a second fault.

@@ -15,4 +15,17 @@ A round that waits for more votes is one that the models already allow, so they 
 
 **Cost.** Every round looks up its voters' sites, under a read lock. Until the layout is applied, partitions with two replicas in one site take no writes while their third is away.
 
-**What remains.** A gateway knows of the move only once gossip has brought the node's new record.
+## Before gossip has told the gateway
+
+The carried node knows at once that it is not where the layout has it. So it now names its site in each vote, by a digest after the incarnations (`State::admit`), and the gateway goes by that.
+It does the same where the layout has another voter in its site, which covers the move that follows. Release 0.4 reads incarnations by their index, and passes over it.
+
+| Rejected, on paper | Why |
+|---|---|
+| The node pushes its record to each caller before it votes | A round under way has looked the sites up already, and votes on blocks are relayed |
+| It does not count until all have heard | The gateway that matters is the one that it cannot reach |
+| It refuses writes where it shares a site | Its vote still saves them beside the third's |
+
+**Cost.** Each vote compares three ids with those of its site's nodes, and is up to five bytes longer in those two cases.
+
+**Tests.** `nor_do_they_before_gossip_has_told_the_gateway`, and `test_nor_before_the_gateway_has_heard_of_the_move`.

@@ -1,6 +1,6 @@
 # Bugs 651 and 670: `accept-loss` took old objects that had just been rewritten
 
-A model found 651 by testing real nodes, and suspected 670 from the code. 651 is mended, and **670 is open**.
+A model found 651 by testing real nodes, and suspected 670 from the code. Both are mended.
 
 ## 651: a bucket's move
 
@@ -28,13 +28,25 @@ A second model found that the move now stalls if the copies fill even one replic
 ## 670: an archived version
 
 A new version is two writes: the old one goes to the archive, and then the head is swapped. A replica that is behind may get the head first, from a read's write-back or from repair. It then holds the old version nowhere.
-If the other two are lost in that time, so is the version, however old or locked. By reading, a promotion has the same gap if the archive's tombstone arrives before the head.
+If the other two are lost in that time, so is the version, however old or locked. A promotion has the same gap if the archive's tombstone arrives before the head.
 
-| Considered, not built | What stands in the way |
+**The fix** (`table/src/replica/displaced.rs`). A replica whose head shows a version that its archive lacks keeps that version in a table of its own, in the batch that takes it out of its entry.
+
+- The next write of that name in the archive drops it. So does the purge, once the resolved watermark has passed both the head's token and the tombstone. The token alone is not enough, as the model shows.
+- A promotion's tombstone now has the writer 0. That tells it from a deletion's, so nothing is kept that is known to be deleted.
+- `accept-loss` puts such versions into the archive before anybody joins. Their stamp is just above the closed watermark, so every later write wins. The review then claims their blocks.
+
+Nothing else reads the table, so a mistake here cannot change an answer without a loss. Release 0.4 ignores both the table and the writer, so they wait for no format.
+
+**The cost.** Each replica of a versioned write reads one small row more, and deletes one. A conditional write decodes two heads. A replica that is behind also copies up to 16 KiB. Plain writes and reads pay nothing.
+
+**What is not covered:** a promotion through a gateway of 0.4, and a survivor that was itself joining, absent or damaged when the write came.
+
+| Rejected, on paper | What stands in the way |
 |---|---|
 | The step waits for three copies | Every versioned write would fail with a site away |
 | The write-back brings the archive along | Swaps, pulls and the filling of gaps deliver heads too |
 | The replica archives the head that it replaces | The token may lie below its resolved watermark, so a purged version would come back |
-| The replica keeps what it replaces in a local table, until its resolved watermark has passed the new head, and the review of a loss puts it back | Nothing that we know of. It needs a new stored format, and a change of every versioned write |
+| The review of a loss puts the version back, by a step | The partition answers 404 until then, and a deletion that is acknowledged meanwhile would be undone |
 
-**The tests,** both marked: `versions/accepted_losses.rs`, and the last of `test_losses_of_old_objects.py`.
+**The tests.** The model `displaced.rs`, the scenarios of `versions/accepted_losses.rs`, and the last of `test_losses_of_old_objects.py`.

@@ -14,6 +14,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 |---|---|---|
 | A write is on two replicas before it is acknowledged | `two_copies` | `an_acknowledged_write_survives_the_loss_of_its_gateways_site` |
 | They are in two sites, also before a layout follows a machine | `write_leaves_its_site` | `two_replicas_that_say_they_are_in_one_site_save_no_block_and_no_entry_alone` |
+| Also before the gateway has heard of that | `carried_voter_names_its_site` | `nor_do_they_before_gossip_has_told_the_gateway` |
 | A stamp passes all that was heard, whatever the clock says | `stamp_above_what_was_heard` | `a_later_write_wins_although_every_clock_has_jumped_back` |
 | A failed write undoes no later one | `stamp_clock_never_goes_back`, `start_passes_the_reservation` | `nor_once_all_clocks_have_been_set_back`, `nor_after_a_blackout_of_the_other_sites_that_leaves_their_clocks_slow` |
 | Its stamp has witnesses before it leaves | `stamp_is_covered`, `fast_write_is_covered` | `nor_when_its_gateway_alone_has_seen_most_clocks_ahead` |
@@ -329,6 +330,9 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A refilled disk counts its newest blocks as missing | `refilled_disk_has_lost_its_newest_blocks` | `an_operator_who_follows_the_assessment_loses_nothing_under_load` |
 | A block that nobody can read holds up no recovery | `recovery_ends_without_unreadable_blocks` | `a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery` |
 | Nobody counts before the heir has all that is left | `only_the_heir_joins_from_nobody`, `heir_gathers`, `damaged_range_is_gathered` | those of `accepted_losses.rs` |
+| A loss takes no version that was moving between head and archive | `displaced_version_is_kept`, `removed_copy_is_no_deletion` | those of `versions/accepted_losses.rs` |
+| Nor a record that only a stopped node has | `record_newer_than_the_loss_is_put_back` | `a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_deleted_later` |
+| Blocks that were held at a loss go with their objects | `rebuilt_reference_takes_over` | `blocks_that_were_held_at_a_loss_go_with_their_versions` |
 | An accepted loss applies only the layout that was shown | `loss_applies_what_was_shown` | `a_removal_that_is_staged_after_the_survey_is_left_for_the_next_change` |
 | Nothing purged comes back with it | `heir_takes_nothing_dead`, `old_disk_keeps_its_resolved_watermark` | `the_older_of_two_backups_brings_back_nothing_that_the_newer_has_purged` |
 | Its order is saved, and covers no later loss | `acceptance_is_saved`, `acceptance_is_not_restored`, `acceptance_ends_with_its_place` | those of `accepted_losses.rs` |

@@ -140,14 +140,15 @@ def test_values_whose_rows_are_lost_stay_until_the_damage_is_closed(new_cluster,
     need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
     if is_full:
         need(eventually(cluster.is_whole, 60), "three copies of the blocks")
-        settings = gent.dir / "cobble.toml"
-        settings.write_text(re.sub(r"(?m)^capacity = .*$", 'capacity = "5MB"', settings.read_text()))
     gent.restart()
     values = gent.dir / "meta/rows/values"
     sorted_files = lambda: set(values.glob("*.values"))
     need(eventually(sorted_files, 60), "a file of values")
     porto.stop()
     gent.stop()
+    if is_full:
+        settings = gent.dir / "cobble.toml"
+        settings.write_text(re.sub(r"(?m)^capacity = .*$", 'capacity = "5MB"', settings.read_text()))
     files = sorted_files()
     for table in (gent.dir / "meta/rows/index").glob("*.sst"):
         table.unlink()

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_cluster::{DELETED, Tuning};
 use cobble_model::NodeId;
 use cobble_objects::AccountState;
-use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, fake::Image, known_issue, needs_rule};
 
 use crate::staging::{accept_loss, outsider, stop_anti_entropy};
 
@@ -212,6 +212,21 @@ fn a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_delete
             w.wait(60).await;
             assert!(live(w, late, "made").await.flatten().is_some(), "its record is gone");
             assert_everywhere(w, "made", Some("new")).await;
+        })
+    });
+}
+
+/// Known issue 700.
+#[test]
+fn nor_is_it_called_absent_until_that_node_returns() {
+    known_issue(Shows::Always, "it is called absent", || {
+        one_partition(3).run(async |w| {
+            let (replicas @ [a, _, c], late) = (w.replicas("k"), w.add_node(3).await);
+            w.crash(c);
+            set(w, a, "made", b"new").await;
+            w.crash(late);
+            lose_and_accept(w, replicas).await;
+            assert_ne!(live(w, a, "made").await, Some(None), "it is called absent");
         })
     });
 }
