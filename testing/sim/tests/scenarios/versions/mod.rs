@@ -130,7 +130,7 @@ fn a_versions_blocks_stay_wherever_it_lies_and_go_with_it() {
 
 #[test]
 fn a_version_that_was_promoted_is_archived_again() {
-    needs_rule("token_stamps_each_entry_once", || {
+    crate::staging::needs_rule_without("removed_copy_is_no_deletion", "token_stamps_each_entry_once", || {
         scene_in(calm(), async |s| {
             let first = s.put().await;
             s.delete(&[s.mark("k").await]).await;
