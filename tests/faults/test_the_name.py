@@ -289,7 +289,7 @@ def test_a_closed_account_is_replaced_when_a_renewal_is_asked_for(named_cluster,
 def test_an_order_outlasts_an_authority_that_refuses_half_of_all_nonces(named_cluster, authority):
     cluster = named_cluster()
     authority(cluster, life=3600, refuses=50)
-    assert not any("badNonce" in node.log.read_text() for node in cluster.nodes)
+    assert not any("acme:error" in node.log.read_text() for node in cluster.nodes)
 
 
 @with_control

@@ -20,7 +20,7 @@ const OLD_TEXTS_EXPIRE: Duration = Duration::from_secs(6);
 /// An authority may refuse any nonce. The library sends a request three times, and then the step is taken again.
 macro_rules! despite_bad_nonces {
     ($step:expr) => {{
-        let mut tries = 0..3;
+        let mut tries = 0..9;
         loop {
             match $step.await.map_err(Failure::from) {
                 Err(failure) if failure.is("badNonce") && tries.next().is_some() => {}
@@ -142,7 +142,9 @@ async fn set_ready(order: &mut Order, kind: &ChallengeType) -> Result<(), Failur
     let mut authorizations = order.authorizations();
     while let Some(mut authorization) = authorizations.next().await.transpose()? {
         if authorization.status == AuthorizationStatus::Pending {
-            authorization.challenge(kind.clone()).ok_or_else(no_challenge)?.set_ready().await?;
+            // Each is repeated alone, since an authority may refuse to hear twice that a challenge is ready.
+            let mut challenge = authorization.challenge(kind.clone()).ok_or_else(no_challenge)?;
+            despite_bad_nonces!(challenge.set_ready())?;
         }
     }
     Ok(())
