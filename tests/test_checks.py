@@ -10,7 +10,7 @@ import pytest
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "testing/checks"))
 from edits import wrong_edits
-from history import ABSENT, Request, Trouble, differences, wrong_answers, wrong_outcomes
+from history import ABSENT, Request, Trouble, differences, widen_windows, wrong_answers, wrong_outcomes
 from retries import wrong_stories
 from rights import obeyed
 from swappers import wrong_ids
@@ -34,6 +34,11 @@ def refused(write):
     return replace(write, ok=False, status=503)
 
 
+def given_up(start, moment):
+    """The earliest end of a write without an answer that takes effect at that moment."""
+    return max(start, moment - 0.5)
+
+
 def listing(shown, start, end):
     return Request("LIST", "", start, end, True, listed=[(key, etag, 0) for key, etag in shown])
 
@@ -51,6 +56,8 @@ LIES = [
     ("undone by a failed write", [refused(put("a", 0, 1)), put("b", 2, 3), get("a", 4, 5)]),
     ("undone by a failed write", [refused(put("a", 0, 1)), delete(2, 3), listing([("k", "a")], 4, 5)]),
     ("undone by a failed write", [refused(delete(0, 1)), put("a", 2, 3), get(ABSENT, 4, 5)]),
+    ("undone by a failed write", [put("a", 0, 1, ok=False), put("b", 1.6, 3), get("a", 4, 5)]),
+    ("undone by a failed write", [delete(0, 1, ok=False), put("a", 1.6, 3), get(ABSENT, 4, 5)]),
     ("torn body", [put("a", 0, 1), put("b", 0, 1), get("a", 2, 3, digest="half of each")]),
     ("read from the future", [get("a", 0, 1), put("a", 2, 3)]),
     ("invented key", [listing([("other", "a")], 0, 1)]),
@@ -67,10 +74,23 @@ def test_a_failed_write_may_show_late_and_replace_one_that_began_before_its_erro
     for history in [
         [put("a", 0, 1), refused(put("b", 2, 3)), get("a", 4, 5), get("b", 6, 7)],
         [refused(put("a", 0, 3)), put("b", 2, 4), get("a", 5, 6)],
-        [put("a", 0, 1, ok=False), put("b", 2, 3), get("a", 4, 5)],
+        [put("a", 0, 1, ok=False), put("b", 1.4, 3), get("a", 4, 5)],
+        [put("a", 0, 0.1, ok=False), put("b", 0.9, 3), get("a", 4, 5)],
         [refused(delete(0, 1)), put("a", 2, 3), refused(delete(4, 5)), get(ABSENT, 6, 7)],
     ]:
         assert not list(wrong_answers(history))
+
+
+@pytest.mark.parametrize("away, later, is_excused", [("a", 7, False), ("ab", 7, True), ("ab", 9, False)])
+def test_a_write_without_an_answer_has_a_longer_window_only_beside_a_second_fault(away, later, is_excused):
+    history = [put("a", 0, 1, ok=False), put("b", later, 10), get("a", 11, 12)]
+    widen_windows(history, [Trouble(zone, 0, 2) for zone in away], 3, false_clocks=False)
+    assert (not list(wrong_answers(history))) == is_excused
+
+
+def test_a_change_of_tags_that_was_broken_off_explains_an_expiry():
+    change = replace(side("PUT tags", 2, 3, tag="doomed-2"), ok=False, status=0)
+    assert not list(wrong_edits([tagged("a", "kept-1", 0, 1), change, miss(20, 21)], Counter()))
 
 
 def test_the_histories_of_a_true_register_pass():
@@ -83,7 +103,7 @@ def test_the_histories_of_a_true_register_pass():
                 history.append(get(value, start, end))
                 continue
             ok = draw.random() < 0.8
-            end = end if ok else start
+            end = end if ok else given_up(start, moment)
             history.append(put(str(moment), start, end, ok) if verb < 0.8 else delete(start, end, ok))
             if ok or draw.random() < 0.5:
                 value = history[-1].etag
@@ -160,7 +180,7 @@ def test_the_histories_of_a_true_object_with_edits_pass():
                 after = held | {part: new[part]} if "PUT" in verb else held
                 request = side(verb, start, end, **{part: after[part]})
             if after != held and draw.random() < 0.15:
-                request, after = replace(request, ok=False, end=start), draw.choice([held, after])
+                request, after = replace(request, ok=False, end=given_up(start, moment)), draw.choice([held, after])
             held = after
             history.append(request)
         assert not list(wrong_edits(history, Counter()))
@@ -322,7 +342,7 @@ def test_the_histories_of_a_true_stack_of_versions_pass():
                     request = made(new * ok, put(str(moment), start, end) if verb < 0.9 else delete(start, end))
                     after = [(new, str(moment) if verb < 0.9 else MARKER), *(row for row in stack if row[0] != new)]
                     told += [new] * ok
-                history.append(request if ok else replace(request, ok=False, end=start))
+                history.append(request if ok else replace(request, ok=False, end=given_up(start, moment)))
                 stack = after if ok or draw.random() < 0.5 else stack
         assert not list(wrong_versions(history + [put("first", 99, 99, ok=False)], Counter()))
 

@@ -6,6 +6,7 @@ there, and whether it may expire each have only two values, and need a rule of t
 
 import bisect
 import itertools
+import math
 from collections import defaultdict
 from dataclasses import replace
 
@@ -26,7 +27,7 @@ def doomed(request):
 
 def wrong_edits(requests, tally):
     """Yields (kind, evidence) for every wrong answer, those of `wrong_answers` included."""
-    expiries = [replace(write, verb="DELETE", ok=False, status=0) for write in requests if doomed(write)]
+    expiries = [replace(write, verb="DELETE", ok=False, status=0, window=math.inf) for write in requests if doomed(write)]
     misses = [replace(read, verb="GET", etag=ABSENT) for read in requests if missed(read) and read.verb != "COPY"]
     plain = [r for r in requests if r.verb in ("PUT", "DELETE", "GET", "LIST") and not missed(r)]
     yield from wrong_answers(plain + expiries + misses + _copies(requests))

@@ -23,7 +23,7 @@ import rights  # noqa: F401  (adds its scenarios)
 import wide  # noqa: F401  (adds its scenarios)
 from editors import editing_crew
 from edits import doomed
-from history import ABSENT, differences, report, wrong_outcomes
+from history import ABSENT, differences, report, widen_windows, wrong_outcomes
 from rig import ZONES, Rig, Stuck
 from scenarios import CALM, SCENARIOS
 from swappers import SWITCHED, VERSIONED, wrong_anywhere
@@ -77,6 +77,7 @@ def play(name, cobble, out, rig_class=Rig, scenarios=SCENARIOS):
         node.kill()
     rig.load.save(out / "requests.jsonl")
     (out / "troubles.json").write_text(json.dumps([vars(trouble) for trouble in rig.troubles]))
+    widen_windows(rig.load.requests, rig.troubles, len(set(sites)), false_clocks)
     breaches += wrong_anywhere(rig.load.requests, rig.tally)
     breaches += wrong_outcomes(rig.load.requests, rig.troubles, ZONES, rig.tally, homes if rig.layouts == 1 else None)
     (out / "breaches.txt").write_text("".join(f"{kind}: {evidence}\n" for kind, evidence in breaches))

@@ -3,7 +3,7 @@
 Every PUT has a body of its own, so a read names the write that it saw. A write and its reads must then fit in one
 stretch of time that nothing else on that key enters (Gibbons and Korach, 1997). Deletions all look alike, so the reads
 that found nothing are matched with deletions instead. A write that failed may take effect at any later time,
-but if it was answered with an error, not over a write that began after that.
+but not over a write that began after its error, or after the window of known issue 310 if it got no answer.
 """
 
 import bisect
@@ -45,6 +45,7 @@ class Request:
     version: str = ""  # the id that it named or was told
     pages: int = 0  # of a listing of versions
     split: list = field(default_factory=list)  # the keys at which one of those pages ended, and another followed
+    window: float = 0.5  # seconds after its end in which a write without an answer may replace others: known issue 310
 
     @property
     def latest(self):
@@ -54,7 +55,7 @@ class Request:
     @property
     def deadline(self):
         """It replaces no write that begins after this moment."""
-        return self.end if self.ok or self.status >= 400 else math.inf
+        return self.end if self.ok or self.status >= 400 else max(self.end + self.window, self.start + 1)
 
     def __str__(self):
         etag = "" if self.verb.startswith("LIST") else self.etag[:8]
@@ -72,6 +73,15 @@ class Trouble:
     start: float
     end: float = math.inf
     alone: bool = False
+
+
+def widen_windows(requests, troubles, sites, false_clocks):
+    """Known issue 310 has a longer bound just after most clocks have jumped, or nodes have restarted with a site away."""
+    window = 4 + sites
+    for request in requests:
+        away = {t.zone for t in troubles if t.start <= request.end + window and request.start <= t.end + window}
+        if false_clocks or len(away) > 1:
+            request.window = window
 
 
 def wrong_answers(requests):

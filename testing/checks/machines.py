@@ -10,7 +10,7 @@ from pathlib import Path
 
 from clients import Endpoint, Load, upload_crew
 from editors import Editor, editing_crew
-from history import report
+from history import Trouble, report, widen_windows
 from swappers import begin_swaps, wrong_anywhere
 
 # A power cut closes no connection. Its clients must give up in time to load the node again before the next one.
@@ -39,6 +39,8 @@ def main():
     load.stop()
     breaches = list(load.sweep([endpoint for endpoint in endpoints if endpoint.address not in options.lost]))
     load.save(options.record)
+    # You may have cut the power of any node at any time.
+    widen_windows(load.requests, [Trouble(node, 0) for node in options.nodes], len(options.nodes), false_clocks=False)
     tally = Counter("acknowledged writes" for r in load.requests if r.ok and r.verb in ("PUT", "DELETE"))
     return report("machines", load.requests, [*breaches, *wrong_anywhere(load.requests, tally)], tally)
 

@@ -115,7 +115,8 @@ class Key:
                     yield "invented version", f"{request} showed {version} {etag[:8]}"
                     continue
                 # Any failed deletion may have made a marker that nobody was told of, so take the earliest start.
-                self.makers[name] = maker if maker.ok or etag != MARKER else replace(self.failed_deletions[0], status=0)
+                is_known = maker.ok or etag != MARKER
+                self.makers[name] = maker if is_known else replace(self.failed_deletions[0], status=0, window=math.inf)
                 self.lives[name] = Life(self.makers[name].start, request.end)
                 self.markers |= {name} if etag == MARKER else set()
             self.lives[name].born = min(self.lives[name].born, request.end)

@@ -1,6 +1,6 @@
 //! The record of what clients sent and got back, as the judge wants it.
 
-use std::{fmt::Display, sync::Arc};
+use std::{fmt::Display, sync::Arc, time::Duration};
 
 use cobble_judge::{Action, History, List, Op, Value, Verdict, VersionAction, VersionOp};
 use cobble_model::NodeId;
@@ -10,6 +10,9 @@ use tracing::debug;
 
 pub(crate) struct Record {
     began: Instant,
+    /// Known issue 310: a write that got no answer may replace those that begin within this time after it was given up. It is
+    /// the longer of that issue's two bounds, since any scenario may set clocks and restart nodes.
+    window: Duration,
     last_event: u64,
     last_value: Value,
     pub has_only_small_bodies: bool,
@@ -20,9 +23,10 @@ pub(crate) struct Record {
 }
 
 impl Record {
-    pub fn new(began: Instant) -> Arc<Mutex<Self>> {
+    pub fn new(began: Instant, sites: usize) -> Arc<Mutex<Self>> {
         Arc::new(Mutex::new(Self {
             began,
+            window: Duration::from_secs(4 + sites as u64),
             last_event: 0,
             last_value: 0,
             has_only_small_bodies: false,
@@ -58,6 +62,18 @@ fn failed(value: Option<Value>) -> Action {
     value.map_or(Action::FailedDelete, Action::FailedPut)
 }
 
+/// Ends a write that is dropped before its answer, as when its node crashes.
+struct Unanswered<'a>(&'a Mutex<Record>, usize);
+
+impl Drop for Unanswered<'_> {
+    fn drop(&mut self) {
+        let record = &mut *self.0.lock();
+        if let Some((_, op)) = record.writes[self.1].as_mut().filter(|(_, op)| op.end == op.start) {
+            op.end = (record.began.elapsed() + record.window).as_micros() as u64;
+        }
+    }
+}
+
 /// One request, from its start.
 pub(crate) struct Request {
     record: Arc<Mutex<Record>>,
@@ -91,6 +107,7 @@ impl Request {
         write: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
         let index = self.begin_write(key, value);
+        let _unanswered = Unanswered(&self.record, index);
         let written = write.await.inspect_err(|error| debug!("a write of {} failed: {error}", self.key(key)));
         let action = if written.is_ok() { value.map_or(Action::Delete, Action::Put) } else { failed(value) };
         self.end_write(key, index, Some(action));
@@ -148,5 +165,19 @@ impl Request {
             let (client, start, end) = (self.client, self.start, record.now());
             record.reads.record_list(List { client, start, end, prefix, after, through, found });
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_got_no_answer_may_replace_only_those_within_its_window() {
+    use futures::FutureExt;
+    for (seconds, is_excused) in [(6, true), (8, false)] {
+        let record = Record::new(Instant::now(), 3);
+        let begin = || Request::begin(&record, NodeId(Default::default()), "photos");
+        assert!(begin().write("k", Some(1), std::future::pending::<Result<(), &str>>()).now_or_never().is_none());
+        tokio::time::sleep(Duration::from_secs(seconds)).await;
+        begin().write("k", Some(2), async { Ok::<_, &str>(()) }).await.unwrap();
+        begin().read("k", Action::Read(Some(1)));
+        assert_eq!(record.lock().verdict().is_clean(), is_excused);
     }
 }

@@ -65,7 +65,7 @@ impl World {
         let dice = Dice::new(setup.seed);
         let net = Network::new(dice.of("network"), cobble_cluster::message_name);
         let began = Instant::now();
-        let record = Record::new(began);
+        let record = Record::new(began, setup.sites);
         Self {
             setup: setup.into(),
             dice,
