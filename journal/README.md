@@ -370,6 +370,10 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-759-ends-of-http2.md](bug-759-ends-of-http2.md): over HTTP/2, long downloads lost their last bytes
 - [remainders-clocks-and-rights.md](remainders-clocks-and-rights.md): what became of 0.4's known faults of clocks and rights
 - [remainders-upgrades.md](remainders-upgrades.md): what became of the known faults of the upgrade from 0.3
+- [remainders-checks.md](remainders-checks.md): what became of loosened tests, the judges' excuses and untraced failures
+- [bug-790-new-links-after-a-jump.md](bug-790-new-links-after-a-jump.md): a new link is refused while most clocks are ahead
+- [bug-791-794-what-loosened-tests-hid.md](bug-791-794-what-loosened-tests-hid.md): four faults that showed when assertions were restored
+- [bug-795-refused-nonces.md](bug-795-refused-nonces.md): refused nonces failed an order of a certificate
 - [bug-464-468-tunnels-and-names.md](bug-464-468-tunnels-and-names.md): IPv6 over tunnels, and slips in names
 - [bug-411-slow-mail-server.md](bug-411-slow-mail-server.md): a slow mail server got the same alert every minute
 - [bug-654-655-656-657-browsers-and-slow-clocks.md](bug-654-655-656-657-browsers-and-slow-clocks.md): four side effects of earlier fixes, in browsers and behind proxies

@@ -22,6 +22,6 @@ Its other archives of formats 6 and 7 have been through 0.4.
 
 Those scenarios plant the entries. The model of completions keeps its format 7, which is how it reaches such uploads.
 
-**A wrong guess:** that the scenario of `write_waits_out_a_lead` needed that rule in every format. Only format 7 reached it. The rule stays, since a ballot can still lead by 400 ms, but no test now fails without it.
+**A wrong guess:** that the scenario of `write_waits_out_a_lead` needed that rule in every format. Only format 7 reached it. The rule stays, since a ballot can still lead by 400 ms. `leads.rs` plants such a ballot, and fails without it.
 
 **The cost.** Empty disks of 0.4 and 0.5 have different formats, so a new cluster cannot be founded with both.

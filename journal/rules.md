@@ -158,6 +158,7 @@ The scenarios are in `swaps.rs` and `swaps_in_moves.rs`, and the model is `swaps
 | Promises and plain writes are taken in the order of their times | `promise_waits_for_earlier_writes`, `write_waits_for_an_earlier_promise` | `plain_writes_take_two_trips_beside_swaps_and_changes_of_tags`, `a_far_change_of_tags_gets_its_turn_among_near_writers_who_never_pause` |
 | A read does not chase swaps | `replica_repeats_its_vote` | `a_read_ends_with_its_write_back_although_the_key_has_been_swapped_again` |
 | No gateway spreads a recent swap without its lineage | `swap_travels_with_its_lineage` | `a_swap_whose_only_witness_is_cut_off_gets_a_verdict` |
+| No plain write is stamped ahead of right clocks | `write_waits_out_a_lead` | `a_write_that_was_given_up_during_a_lead_undoes_no_later_one` |
 | Settling changes nothing | `settling_keeps_the_date`, `claim_covers_a_settled_entry` | `an_object_that_is_settled_keeps_its_date_and_its_blocks` |
 | Blocks stay while a swap may name them | `swap_within_deadline`, `late_entry_frees_nothing` | `a_swap_that_arrives_very_late_under_a_stamp_in_the_future_still_has_its_blocks`, `a_write_that_is_late_proves_no_block_dead` |
 | A promise survives its disk | - | `a_promise_outlives_a_disk_that_is_emptied_or_rolled_back`, and the model |

@@ -91,11 +91,11 @@ def seal_on_disk(node, ticket):
     return next((key for key in near if len(key) == 32 and sealed(key, ticket[32:]) == ticket), None)
 
 
-@pytest.mark.parametrize("trick", ["dated_anew", "dated_ahead"])
+@pytest.mark.parametrize("trick", ["replayed", "dated_anew", "dated_ahead"])
 def test_a_stolen_disk_and_an_old_answer_of_a_passkey_sign_nobody_in_after_the_guides_steps(new_cluster, trick):
     """A thief has porto's files, and has seen one sign-in. Once the account is rotated, he sends that answer again
-    under a ticket that he has sealed himself. Or he has had her answer such a ticket, and uses that after the
-    expulsion."""
+    under its old ticket, or under one that he has sealed himself. Or he has had her answer such a ticket, and uses
+    that after the expulsion."""
     cluster = new_cluster(zones=FOUR_SITES)
     lyon, _, porto, _ = cluster.nodes
     allow_passkeys(cluster)
@@ -121,6 +121,7 @@ def test_a_stolen_disk_and_an_old_answer_of_a_passkey_sign_nobody_in_after_the_g
     if trick == "dated_ahead":
         need(call(lyon, None, "SignIn", **her_answer_to(forged(2))).status == 200, "his tickets to be good at first")
         proof = her_answer_to(forged(1))
+    if trick != "dated_anew":
         need(lyon.cli("expel", id_of(porto), "--yes"), "step 1")
         need(eventually(lambda: lyon.cli("layout", "apply", "--yes"), 30), "step 3")
     else:

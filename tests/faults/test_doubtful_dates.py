@@ -6,8 +6,9 @@ from email.utils import formatdate
 import botocore.auth
 from botocore.awsrequest import AWSRequest
 from harness import STRANGER, eventually, known_issue, need, slow, with_control
-from machine import Machine
-from steps import kill
+from iam_calls import call, key_in
+from machine import Machine, restarted_on_a_machine
+from steps import answered, kill
 from test_tools import client
 
 
@@ -57,3 +58,18 @@ def test_an_upload_in_parts_is_unmodified_since_its_own_date(lyon, control):
     date = formatdate(s3.head_object(**name)["LastModified"].timestamp(), usegmt=True)
     status = lyon.s3("GET", "/photos/film", headers={"If-Unmodified-Since": date}).status
     assert status == 200, f"its own date gets {status}"
+
+
+@known_issue(790, "the new link gets 403")
+@with_control
+def test_a_new_link_works_while_most_clocks_have_jumped_ahead(new_cluster, control):
+    cluster = new_cluster()
+    lyon = cluster.nodes[0]
+    (path,) = lyon.store("wedding", 1, 100)
+    for machine in [restarted_on_a_machine(node) for node in cluster.nodes[:2]]:
+        need(eventually(cluster.is_whole, 60), "the nodes to restart")
+        machine.shift_clock(0 if control else 3 * 86400)
+    need(control or eventually(lambda: "clocks have jumped" in (lyon.cli("status") or ""), 60), "the jump to show")
+    link = key_in(answered(lambda: call(lyon, cluster.key, "CreateLink", Bucket="photos", Path="", Seconds=3600)))
+    status = answered(lambda: lyon.s3("GET", path, key=link)).status
+    assert status == 200, f"the new link gets {status}"

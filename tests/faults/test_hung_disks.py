@@ -11,7 +11,7 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 import pytest
 from absences import id_of
 from data_disks import QUICK_COLLECTION, BadDisk, packed
-from harness import eventually, need, slow, with_control
+from harness import eventually, known_issue, need, slow, with_control
 from injector import hold_the_same
 from steps import FOUR_SITES, doctors_findings, entries, kill, run
 
@@ -50,6 +50,7 @@ def two_data_disks(node, cleanup):
 
 @slow
 @with_control
+@known_issue(794, "is called safe while", by_chance=True)
 def test_a_node_refills_after_its_hung_disk_is_let_go_by_force(new_cluster, control):
     """One of gent's two data disks hangs during uploads, or in the control answers with errors."""
     cluster = new_cluster(partitions=64)
@@ -64,9 +65,11 @@ def test_a_node_refills_after_its_hung_disk_is_let_go_by_force(new_cluster, cont
         lyon.store("during", 60, 300_000)
         time.sleep(12)
         need(gent.cli("disk", "drain", bad, "--force"), "the disk to be let go")
-        missing = lambda: sum(entry["blocks_missing"] for entry in entries(gent))
-        is_refilled = eventually(lambda: cluster.is_whole() and not missing(), 45)
+        missing, limit = lambda: sum(entry["blocks_missing"] for entry in entries(gent)), time.monotonic() + 45
+        when_safe = eventually(cluster.is_whole, 45) and missing()
+        is_refilled = eventually(lambda: cluster.is_whole() and not missing(), limit - time.monotonic())
         assert is_refilled, f"45 s later gent lacks {missing()} of 120 blocks. {lyon.headline()}"
+        assert not when_safe, f"the cluster is called safe while gent lacks {when_safe} of 120 blocks"
 
 
 @slow

@@ -6,8 +6,11 @@ import time
 from collections import Counter
 from contextlib import contextmanager
 
+import pytest
+from absences import id_of
+from blake3 import blake3
 from botocore.credentials import Credentials
-from harness import each, eventually, need, slow, with_control
+from harness import each, eventually, known_issue, need, slow, with_control
 
 ROUTER = "198.51.100.1"
 
@@ -50,21 +53,47 @@ def new_key(node, *args):
     return Credentials(made["access_key_id"], made["secret_access_key"])
 
 
-@slow
-@with_control
-def test_a_node_that_reaches_one_other_site_obeys_no_revoked_key(new_cluster, control):
-    """One of gent's nodes reaches only porto. Porto reaches both of gent's nodes, and in the control also lyon.
+def rank_as_voter(node):
+    """As in `Voters::choose`: of two nodes in a new site, the higher one votes."""
+    return int.from_bytes(blake3(bytes.fromhex(id_of(node))).digest()[:8], "little")
+
+
+@contextmanager
+def stray_node(new_cluster, is_voter, porto_reaches_lyon):
+    """One of gent's nodes reaches only porto. Porto reaches both of gent's nodes.
     Only lyon can be reached from outside, so no other node is a relay."""
     cluster = new_cluster(zones=("lyon", "gent", "gent", "porto"), delays_ms=(20, 20, 20, 20))
-    lyon, gent, stray, porto = cluster.nodes
+    lyon, *in_gent, porto = cluster.nodes
+    stray, gent = sorted(in_gent, key=rank_as_voter, reverse=is_voter)
     keys = [new_key(lyon, f"guest{number}") for number in range(10)]
     for key in keys:
         need(lyon.cli("bucket", "grant", "photos", key.access_key, "--write"), "a grant")
     objects = lyon.store("diary", 16, 100)
     put_behind_routers(gent, stray, porto)
     time.sleep(8)
-    with apart(([stray], [lyon, gent]), *([] if control else [([lyon], [porto])])):
+    with apart(([stray], [lyon, gent]), *([] if porto_reaches_lyon else [([lyon], [porto])])):
         time.sleep(15)
+        yield lyon, stray, keys, objects
+
+
+@slow
+@known_issue(793, "is served for no object")
+@with_control
+def test_a_node_that_reaches_one_other_site_serves_the_objects_that_the_two_hold(new_cluster, control):
+    """In the control it is its site's voter."""
+    with stray_node(new_cluster, is_voter=control, porto_reaches_lyon=False) as (_, stray, keys, objects):
+        for key in keys:
+            got = Counter(each(lambda path: stray.s3("PUT", path, b"new", key=key).status, objects, 16))
+            assert got[200], f"a good key is served for no object: {dict(got)}"
+
+
+@slow
+@with_control
+@pytest.mark.parametrize("is_voter", [True, False], ids=["voter", "other"])
+def test_a_node_that_reaches_one_other_site_obeys_no_revoked_key(new_cluster, is_voter, control):
+    with stray_node(new_cluster, is_voter, porto_reaches_lyon=control) as (lyon, stray, keys, objects):
+        if is_voter:  # For the other, see known issue 793.
+            need(200 in each(lambda path: stray.s3("GET", path).status, objects, 16), "an object that it can read")
         got = Counter()
         for key in keys:
             if lyon.cli("key", "revoke", key.access_key):  # Lyon has a quorum of about half of the accounts.

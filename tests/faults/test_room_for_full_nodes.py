@@ -75,7 +75,7 @@ def test_a_new_node_gives_room_to_two_full_ones(new_cluster, control):
     time.sleep(2)
     need(lyon.cli("layout", "apply", "--yes"), "the new layout")
     # So they still lack a block in every partition once those are collected.
-    later = {f"/photos/later{number}": os.urandom(100_000) for number in range(0 if control else 80)}
+    later = {f"/photos/later{number}": os.urandom(100_000) for number in range(80)}
     each(lambda path: need(eventually(lambda: lyon.s3("PUT", path, later[path]).status == 200, 30), "uploads"), later)
     objects |= later
     is_done = eventually(lambda: lyon.status()["moving_partitions"] == 0 and cluster.is_whole(), 75)

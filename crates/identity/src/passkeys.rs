@@ -213,7 +213,9 @@ mod tests {
     fn a_ticket_opens_only_unchanged_in_time_and_for_its_purpose() {
         let seal = Seal { key: [1; 32], now: Date::from_seconds(1 << 30) };
         let ticket = seal.close("ada", b"state");
-        assert_eq!(Seal { now: seal.now + CHALLENGE_LASTS / 2, ..seal }.open("ada", &ticket).unwrap(), b"state");
+        let later = Seal { now: seal.now + CHALLENGE_LASTS / 2, ..seal };
+        assert_eq!(later.open("ada", &ticket).unwrap(), b"state");
+        assert_ne!(challenge_of(&later.close("ada", b"state")), challenge_of(&ticket), "an answer fits only one date");
         assert!(Seal { now: seal.now + CHALLENGE_LASTS, ..seal }.open("ada", &ticket).is_err());
         assert!(Seal { key: [2; 32], ..seal }.open("ada", &ticket).is_err());
         assert!(seal.open("bob", &ticket).is_err());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::{Error, Tuning};
-use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
@@ -36,7 +36,10 @@ fn cost_in_partitions(partitions: u16, missed: u64, stored: u64, meanwhile: impl
         let (before, pulled) = (repair_bytes(w), w.cluster(c).entry_backlog().pulled);
         w.heal().await;
         meanwhile(w).await;
-        w.until("it has caught up", async || w.cluster(c).entry_backlog().pulled >= pulled + missed).await;
+        // A page that is being stored when a cut ends its pull is not counted.
+        let has_pulled = |count| w.cluster(c).entry_backlog().pulled >= pulled + count;
+        let is_done = || has_pulled(missed * 3 / 4) && w.cluster(c).recovering_partitions() == 0;
+        w.until("it has caught up", async || has_pulled(missed) || is_done()).await;
         w.wait(60).await;
         for (partition, _) in w.layout().partitions() {
             assert!(w.entries(a, partition).await == w.entries(c, partition).await);
@@ -138,13 +141,29 @@ fn nobody_pulls_old_entries_from_a_replica_that_takes_a_moment_to_resume() {
 
 #[test]
 fn the_backlog_shows_between_two_partitions_too() {
+    watch_a_catch_up(|_, _| {});
+}
+
+/// Known issue 791.
+#[test]
+fn so_does_the_time_that_is_left() {
+    known_issue(Shows::OnSomeDraws, "it shows no time left", || {
+        watch_a_catch_up(|done, time_left| assert!(time_left.is_some(), "it shows no time left after {done}"));
+    });
+}
+
+/// `look` is given how many of 10,000 entries have been pulled, and the estimate for the rest.
+fn watch_a_catch_up(look: impl Fn(u64, Option<Duration>)) {
     cost_of_missing(10_000, 10_000, async |w| {
         let c = w.cluster(w.replicas("k")[2]);
         let before = c.entry_backlog().pulled;
         w.net().choke(c.site(), Some(100_000));
         while let done @ ..10_000 = c.entry_backlog().pulled - before {
             let backlog = c.entry_backlog();
-            assert!(done < 2000 || (backlog.missing > 0 && c.recovering_partitions() > 0), "after {done}: {backlog:?}");
+            if done >= 2000 {
+                assert!(backlog.missing > 0 && c.recovering_partitions() > 0, "after {done}: {backlog:?}");
+                look(done, backlog.time_left);
+            }
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     });
@@ -157,8 +176,10 @@ fn interrupt_a_catch_up(seconds_to_resume: u64) {
         w.net().choke(&w.site_of(c), Some(100_000));
         w.until("half is done", async || w.cluster(c).entry_backlog().pulled > before + 5000).await;
         let backlog = w.cluster(c).entry_backlog();
+        // Known issue 791: no time is shown once the count of each partition is used up.
+        let shows_time = backlog.time_left.is_some() || backlog.missing <= w.setup().partitions.into();
         assert!(
-            backlog.missing > 0 && backlog.time_left.is_some() && w.cluster(c).recovering_partitions() > 0,
+            backlog.missing > 0 && shows_time && w.cluster(c).recovering_partitions() > 0,
             "it shows no backlog: {backlog:?}"
         );
 

@@ -40,6 +40,7 @@ mod large_buckets;
 mod last_counts;
 mod last_look;
 mod late_copies;
+mod leads;
 mod leases;
 mod lines;
 mod listings;

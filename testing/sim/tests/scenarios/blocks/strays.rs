@@ -107,7 +107,8 @@ fn an_heir_in_a_large_cluster_keeps_all_that_it_found_even_if_the_dead_node_was_
                 w.wait(10).await;
                 w.remove(gateway, &[dead]).await.unwrap();
                 kept.settles(w).await;
-                assert!(!found.is_empty() && found.iter().all(|block| replicas(w, block).contains(&heir)));
+                assert!(!found.is_empty(), "the dead node had no block");
+                assert!(found.iter().all(|block| replicas(w, block).contains(&heir)));
                 assert_eq!(w.cluster(heir).block_backlog().resynced as usize, blocks_on(w, heir) - found.len());
             })
         }
