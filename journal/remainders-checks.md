@@ -19,7 +19,7 @@ Models listed these for release 0.4. A model that had changed none of those test
 | T18 | About twelve scenarios were staged anew | As strict: they add waits and remove no assertion. Jitter only adds time, so rounding down hides no trip. A world without a layout has no verdict to test |
 | T19 | The seeds that find planted bugs were picked anew | No bug: a seed is only tried first, and the test fails unless some seed finds the bug |
 | T22 | Marks with `by_chance` pass either way | Those of 60, 156 and 199 are gone. **Nine newer marks are of that kind,** and were not staged anew |
-| T24 | Two tests of lines are `should_panic` | The marks hid three further cases and all bounds on use. Those are now asserted apart. One more case fails, and is marked: 130 |
+| T24 | Two tests of lines are `should_panic` | The marks hid three further cases and all bounds on use. Those are now asserted apart. Two of those cases fail too, and are marked: 130 |
 | T25, U3 | Tests of neighbours and revocations bound waits in real time, and one failed on a busy machine | Unchanged, since the wait is the bug. Its control has failed too, so the policy is not the cause. **It can still fail under load** |
 | T26, U7 | Each of ten shifts failed some tests, two of them untraced | **Open:** the whole gate was not run under new shifts. The test of seeks passes under 41010 and eight more. That of an heir failed under 41009 until other changes drew it anew, and is still untraced. Two catch-up scenarios failed under 7000 by 791, and one under 1000, where it waited for a counter that stayed short although the replicas were equal. Both now pass |
 | T27 | Seven of Ceph's tests are expected to fail | No bug: there Cobble follows Amazon. The suite was not run again |

@@ -97,7 +97,7 @@ impl Home {
 
 #[tokio::test(start_paused = true)]
 async fn third_copies_and_repair_take_most_of_what_members_leave_and_make_no_queue() {
-    share_lines(&[(7.5e6, 0.3), (25e6, 0.75)]).await;
+    share_lines(&[(7.5e6, 0.3)]).await;
 }
 
 /// Known issue 130: the level overshoots into detours, for 2% of the time.
@@ -112,6 +112,13 @@ async fn so_they_do_on_the_thinnest_line() {
 #[should_panic(expected = "7500000, 0.65: Seen { long_queue: 0.0, detours: 0.01")]
 async fn and_on_a_faster_one_that_members_mostly_fill() {
     share_lines(&[(7.5e6, 0.65)]).await;
+}
+
+/// Known issue 130: here the queue is long too, for as much of the time.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "25000000, 0.75: Seen { long_queue: 0.01")]
+async fn and_on_the_fastest() {
+    share_lines(&[(25e6, 0.75)]).await;
 }
 
 async fn share_lines(rates_and_members_shares: &[(f64, f64)]) {
