@@ -26,7 +26,7 @@ def test_a_sign_in_that_switched_its_key_off_keeps_nothing_past_the_revocation(l
     if control or later.status == 200:
         his.append(key_in(later))
     else:
-        assert b"sign in with another" in later.body
+        assert 400 <= later.status < 500 and b"sign in with another" in later.body
     need(lyon.cli("key", "revoke", stolen.access_key), "a revocation")
     reads = [lyon.s3("GET", "/photos/diary", key=key).status for key in his]
     assert set(reads) == {403}, f"after the revocation, his sign-in and his links get {reads}"

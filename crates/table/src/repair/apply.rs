@@ -41,11 +41,14 @@ impl Table {
             let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE.get()));
             let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
             let table = self.clone();
-            let change =
-                move |txn: &mut Txn| terms.check_for(mode, txn.state()).map(|()| take(&table, txn, mode, some));
+            let change = move |txn: &mut Txn| {
+                terms.check_for(mode, txn.state())?;
+                // Here, since the change is made even if the pull is dropped meanwhile.
+                table.repair.backlog.pulled(terms.partition_epoch.partition, count);
+                table.repair.late.pulled(terms.partition_epoch.partition, count);
+                Ok::<_, PullError>(take(&table, txn, mode, some))
+            };
             let mut refused = self.update_in_background(keys, change).await??;
-            self.repair.backlog.pulled(terms.partition_epoch.partition, count);
-            self.repair.late.pulled(terms.partition_epoch.partition, count);
             if matches!(mode, Mode::Join { .. }) {
                 outranked.append(&mut refused);
             } else if let Some((key, stamp)) = refused.pop() {

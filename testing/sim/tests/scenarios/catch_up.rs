@@ -36,10 +36,7 @@ fn cost_in_partitions(partitions: u16, missed: u64, stored: u64, meanwhile: impl
         let (before, pulled) = (repair_bytes(w), w.cluster(c).entry_backlog().pulled);
         w.heal().await;
         meanwhile(w).await;
-        // A page that is being stored when a cut ends its pull is not counted.
-        let has_pulled = |count| w.cluster(c).entry_backlog().pulled >= pulled + count;
-        let is_done = || has_pulled(missed * 3 / 4) && w.cluster(c).recovering_partitions() == 0;
-        w.until("it has caught up", async || has_pulled(missed) || is_done()).await;
+        w.until("it has caught up", async || w.cluster(c).entry_backlog().pulled >= pulled + missed).await;
         w.wait(60).await;
         for (partition, _) in w.layout().partitions() {
             assert!(w.entries(a, partition).await == w.entries(c, partition).await);
