@@ -330,7 +330,11 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-316-563-leavers-blocks.md](bug-316-563-leavers-blocks.md): a removed node erased the last copies of blocks
 - [bug-333-347-659-what-status-calls-safe.md](bug-333-347-659-what-status-calls-safe.md): `status` spared sites and nodes that were needed
 - [bug-170-210-figures-that-showed-nothing.md](bug-170-210-figures-that-showed-nothing.md): late blocks and a backlog of entries vanished from `status`
-- [bug-680-two-copies-beside-a-stand-in.md](bug-680-two-copies-beside-a-stand-in.md): open: blocks that a stand-in does without are not counted as late
+- [bug-680-two-copies-beside-a-stand-in.md](bug-680-two-copies-beside-a-stand-in.md): blocks that a stand-in does without were not counted as late
+- [bug-349-refill-that-never-ended.md](bug-349-refill-that-never-ended.md): a refill did not end while members uploaded
+- [bug-770-crawling-data-disk.md](bug-770-crawling-data-disk.md): a data disk that crawled was never named
+- [bug-771-node-that-runs-twice.md](bug-771-node-that-runs-twice.md): two machines ran one node, and nothing said so
+- [remainders-disks.md](remainders-disks.md): what became of 0.4's known faults of disks and reports
 - [bug-740-uploads-in-doubt.md](bug-740-uploads-in-doubt.md): open: an upload from format 7 stays in doubt
 - [bug-332-507-safety-beside-stand-ins.md](bug-332-507-safety-beside-stand-ins.md): `status` could spare a site that had the last copy of blocks
 - [bug-348-403-404-versions-of-the-layout.md](bug-348-403-404-versions-of-the-layout.md): changes of the layout took quorums away, filled stand-ins, or differed from what was shown

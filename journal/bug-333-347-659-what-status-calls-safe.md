@@ -20,7 +20,20 @@ A lost quorum also hid blocks at risk from the headline. It now says both. Hung 
 **Tests.** `tests/faults/test_spare_sites.py`, `test_absent_leavers.py`, the simulator's `blocks/safety.rs`, and unit tests beside the code.
 
 **Cost.** One more call to each site in a survey. While surveys go on, each site sends each other one echo in 30 s: by arithmetic 12 kB/s among 12 sites. So a path that has just turned narrow shows up to 30 s late.
-Only one pair of nodes is tried for two other sites, and a node of 0.4 tries none. A full node that lacks blocks now makes its partners needed, however few partitions it has.
+A node of 0.4 tries no paths. A full node that lacks blocks now makes its partners needed, however few partitions it has.
 
-**What stays open.** A second model showed three remainders on real nodes, and no fix was tried. A site that gives no paths counts as needing no relay (347, `test_removed_relays.py`). Only one pair of nodes is tried between two sites (333, `test_spare_sites_beside_narrow_paths.py`).
-The third was that claims waited for their bytes, which [is mended](bug-63-versions-waited-for-their-bytes.md).
+## What a second model found
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A narrow path to a site's second node was not seen (333) | One pair of nodes was tried for two sites | Every node tries its own paths, and one node gathers them for its site |
+| A removed relay was safe to stop while the site behind it was off, or ran 0.4 (347) | A site that said nothing counted as needing no relay | No removed node that runs is safe to stop until every site has said what it needs. From 0.4 it is enough that it is not relayed |
+
+All pairs of 120 nodes at once would put 3 MB on each uplink, and the echoes would time out behind each other. So a node tries at most 16 others in 30 s, those that failed first.
+Up to five nodes in each of three sites, that is all. Among 120, the first round tries every node from every site, and a fault of one single pair can take ten rounds to show.
+
+**Cost.** By arithmetic, 11 kB/s on each uplink among 120 nodes, only while surveys go on. One narrow pair counts as if its two sites could not talk. An operator must wait for an absent site before he stops a removed node.
+
+**Tests.** The simulator's `blocks/reports.rs`, `test_removed_relays.py` and `test_spare_sites_beside_narrow_paths.py`.
+
+A replica that merely lacked blocks also made claims wait for their bytes (`test_spare_sites_beside_a_backlog.py`). That is bug 63.

@@ -10,7 +10,7 @@ from urllib.request import ProxyHandler, build_opener
 
 import pytest
 from checked_load import fill, make_buckets
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from layouts import join
 from small_machines import limit_uplinks, set_disk, small_cluster  # noqa: F401
 from steps import answered, entries
@@ -49,7 +49,6 @@ def with_a_far_site(new_cluster):
 
 
 @slow
-@known_issue(349, "porto is recovering", by_chance=True)
 @with_control
 def test_a_refill_ends_while_members_keep_uploading(new_cluster, control):
     """There are up to 40 small uploads a second, or in the control one in three seconds."""

@@ -3,7 +3,7 @@
 import shutil
 import time
 
-from harness import STRANGER, each, eventually, finish, need, slow, with_control
+from harness import STRANGER, each, eventually, finish, known_issue, need, slow, with_control
 from steps import failures, run
 
 
@@ -40,3 +40,19 @@ def test_reads_and_restarts_leave_a_full_node_room_to_delete(new_cluster, contro
     time.sleep(3)
     failed = failures(each(lambda path: lyon.s3("DELETE", path), old, 100))
     assert not failed, f"deletions failed with {failed}: {lyon.headline()}"
+
+
+@slow
+@known_issue(773, "reads get .*507")
+@with_control
+def test_what_a_full_node_has_missed_can_be_read_while_a_site_is_away(new_cluster, control):
+    lyon, gent, porto = new_cluster(disk="400m").nodes
+    if not control:
+        run("fallocate", "-l", shutil.disk_usage(porto.dir).free - (20 << 20), porto.dir / "junk")
+    time.sleep(2)
+    missed = lyon.store("missed", 3000, 15_000)
+    gent.stop()
+    lyon.stop()  # It forgets which writes were acknowledged.
+    lyon.start()
+    need(eventually(lambda: lyon.s3("GET", "/photos/none").status == 404, 30), "lyon")
+    assert not (wrong := lyon.wrong_reads(missed)), f"reads get {wrong}"

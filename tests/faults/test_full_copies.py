@@ -3,7 +3,7 @@
 import subprocess
 import time
 
-from harness import eventually, slow, with_control
+from harness import eventually, known_issue, slow, with_control
 from steps import run
 
 
@@ -27,3 +27,20 @@ def test_a_copied_folder_starts_on_a_disk_without_a_free_byte(new_cluster, contr
     eventually(lambda: lyon.process.poll() is not None or lyon.status(), 20)
     assert lyon.process.poll() is None, lyon.log.read_text().splitlines()[-1]
     assert eventually(lambda: not lyon.wrong_reads(dict(list(objects.items())[:50])), 20)
+
+
+@slow
+@known_issue(774, "start number [2-9] failed")
+@with_control
+def test_a_folder_that_is_copied_again_starts_on_a_disk_that_stays_full(new_cluster, control):
+    lyon = new_cluster(disk="200m").nodes[0]
+    lyon.store("small", 1000, 15_000)
+    for start in range(1, 4):
+        time.sleep(3)
+        lyon.stop()
+        subprocess.run(f"cat /dev/zero >> {lyon.dir}/junk", shell=True, capture_output=True)
+        if not control:
+            run("chmod", "-R", "go-rwx", lyon.dir)
+        lyon.start()
+        eventually(lambda: lyon.process.poll() is not None or lyon.status(), 20)
+        assert lyon.process.poll() is None, f"start number {start} failed: {lyon.log.read_text().splitlines()[-1]}"

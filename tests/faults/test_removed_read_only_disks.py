@@ -2,15 +2,14 @@
 
 import time
 
+import pytest
 from absences import id_of
 from data_disks import QUICK_COLLECTION, BadDisk, packed
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow
 from steps import FOUR_SITES, kill
 
 
-@slow
-@known_issue(621, "keep it running")
-@with_control
+@pytest.mark.parametrize("control", [False, pytest.param(True, marks=slow)], ids=["fault", "control"])
 def test_a_removed_node_with_a_read_only_data_disk_becomes_safe_to_stop(new_cluster, control):
     """In the control the disk answers every call with an error."""
     cluster = new_cluster(zones=FOUR_SITES, tuning=QUICK_COLLECTION)

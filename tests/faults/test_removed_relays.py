@@ -5,7 +5,7 @@ import time
 
 import pytest
 from absences import id_of, row_of
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from steps import FOUR_SITES, run
 
 
@@ -30,7 +30,6 @@ def stop_if_told_so(node, operator):
 
 
 @slow
-@known_issue(347, "graz was safe to stop")
 @with_control
 def test_a_removed_relay_is_not_safe_to_stop_while_the_site_behind_it_restarts(new_cluster, control):
     """Porto reaches lyon and gent only through graz, except in the control. Graz is removed, and porto restarts."""
@@ -49,7 +48,6 @@ def test_a_removed_relay_is_not_safe_to_stop_while_the_site_behind_it_restarts(n
 
 
 @slow
-@known_issue(347, "graz was safe to stop")
 @with_control
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 def test_a_removed_relay_is_not_safe_to_stop_for_a_site_of_the_last_release(new_cluster, monkeypatch, control):

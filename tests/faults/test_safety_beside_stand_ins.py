@@ -4,7 +4,7 @@ import os
 import time
 
 from absences import await_stand_ins, row_of
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from layouts import await_absence
 from steps import add_setting, answered, done, kill
 
@@ -75,7 +75,6 @@ def test_a_site_that_status_can_spare_beside_a_stand_in_has_no_last_copy(new_clu
 
 
 @slow
-@known_issue(680, "nothing is counted")
 def test_blocks_that_a_stand_in_does_without_count_as_having_two_copies(new_cluster):
     cluster = new_cluster(zones=("lyon", "gent", "porto", "porto"), tuning=QUICK_STAND_INS)
     lyon, *_, dead = cluster.nodes

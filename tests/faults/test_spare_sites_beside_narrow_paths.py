@@ -4,13 +4,12 @@ import os
 import time
 
 from absences import id_of
-from harness import each, known_issue, slow, with_control
+from harness import each, slow, with_control
 from layouts import await_absence
 from steps import failures, kill, run
 
 
 @slow
-@known_issue(333, "without lyon 40 uploads get")
 @with_control
 def test_status_calls_no_site_spare_beside_a_narrow_path_to_the_second_node_of_a_site(new_cluster, control):
     """Packets of over 1,300 bytes are dropped between gent and porto's second node. In the control it is the first."""

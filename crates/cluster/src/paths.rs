@@ -1,7 +1,7 @@
 //! The paths between other sites, which the node that makes a [survey](crate::survey) cannot try itself.
 //!
-//! One node of each site says where its full packets do not get through, and whether it depends on removed nodes as relays.
-//! Release 0.4 refuses the question.
+//! One node of each site says whether it depends on removed nodes as relays. It also asks every node of its site where
+//! that one's full packets do not get through. Release 0.4 refuses both questions.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,21 +14,47 @@ use cobble_model::{
     layout::{SitePair, site_pair},
 };
 use cobble_peers::rpc::{Call, Failure, Router};
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use crate::{Cluster, survey::WAN_TIMEOUT};
+use crate::{
+    Cluster,
+    survey::{LAN_TIMEOUT, Trial, WAN_TIMEOUT},
+};
+
+/// The nodes that one node tries in half a minute. Among 120, all pairs at once would put 3 MB on each uplink. The nodes of a
+/// site begin with different ones, so the first round tries every node from every site.
+const TRIED_AT_ONCE: usize = 16;
 
 /// How one node gets to the nodes of the layout in other sites.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Paths {
-    /// The sites with which it exchanges no full packets, or none at all.
+    /// The sites of which it hears no node.
     pub unreached: BTreeSet<Site>,
-    relayed: BTreeSet<Site>,
+    /// What the nodes of its site have found.
+    pub flaws: Flaws,
+    pub relayed: BTreeSet<Site>,
     /// The sites in which a node of the layout could relay for it.
     lasting_relays: BTreeSet<Site>,
     /// The nodes outside the layout that could.
     other_relays: BTreeSet<NodeId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Flaws {
+    /// Each node that has sent full packets in vain, with the one that it sent them to.
+    pub narrow: Vec<[NodeId; 2]>,
+    /// See [`cobble_host::Transport::has_twin`].
+    pub twins: BTreeSet<NodeId>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct AskFlaws;
+
+impl Call for AskFlaws {
+    const ID: u8 = 235;
+    type Reply = Flaws;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +67,7 @@ impl Call for AskPaths {
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskPaths| async move { Ok(cluster.own_paths().await) });
+    router.on(|cluster, _, AskFlaws| async move { Ok(cluster.own_flaws().await) });
 }
 
 /// The nodes outside the layout that can relay between two sites for which no node of the layout can, each with such a pair.
@@ -61,28 +88,22 @@ impl Cluster {
         self.layout().is_some_and(|layout| layout.node(node).is_some())
     }
 
-    /// The node of the layout through which this one would call a site.
-    fn contact_in(&self, site: &Site) -> Option<NodeId> {
-        self.peers.relays(site).into_iter().find(|&node| self.is_up(node) && self.is_in_layout(node))
-    }
-
-    /// `None` if the node stays silent. One outside the layout is not asked.
-    pub(crate) async fn paths_of(self: &Arc<Self>, node: NodeId) -> Option<Paths> {
+    /// `None` if the node stays silent, and `Some(None)` if it cannot say. One outside the layout is not asked.
+    pub(crate) async fn paths_of(self: &Arc<Self>, node: NodeId) -> Option<Option<Paths>> {
         if !self.is_in_layout(node) {
-            return Some(Paths::default());
+            return Some(None);
         }
         // It may have to wait for an echo of its own.
         match timeout(2 * WAN_TIMEOUT, self.peers.call(node, &AskPaths)).await {
             Err(_) | Ok(Err(Failure::Unreachable)) => None,
-            Ok(reply) => Some(reply.unwrap_or_default()),
+            Ok(reply) => Some(reply.ok()),
         }
     }
 
     async fn own_paths(self: &Arc<Self>) -> Paths {
-        let (mut paths, mut sites) = (Paths::default(), BTreeSet::new());
+        let mut paths = Paths::default();
         for node in self.nodes().into_iter().filter(|node| node.id != self.id()) {
             let (stays, way) = (self.is_in_layout(node.id), self.host.net.way_to(node.id));
-            sites.extend((stays && node.site != *self.site()).then(|| node.site.clone()));
             match way {
                 Some(Way::Direct { can_relay: true }) if stays => paths.lasting_relays.insert(node.site),
                 Some(Way::Direct { can_relay: true }) => paths.other_relays.insert(node.id),
@@ -90,12 +111,45 @@ impl Cluster {
                 _ => continue,
             };
         }
-        let contacts: Vec<_> = sites.into_iter().map(|site| (self.contact_in(&site), site)).collect();
-        let tried: Vec<NodeId> = contacts.iter().filter_map(|(node, _)| *node).collect();
-        let choked = self.choked(tried.into_iter()).await;
-        let unreached = contacts.into_iter().filter(|(node, _)| node.is_none_or(|node| choked.contains(&node)));
-        Paths { unreached: unreached.map(|(_, site)| site).collect(), ..paths }
+        paths.unreached.extend(self.partners().into_iter().filter(|(_, up)| up.is_empty()).map(|(site, _)| site));
+        let here = self.peers.membership.in_site(self.site()).into_iter();
+        let here = here.filter(|&node| self.is_up(node) && self.is_in_layout(node));
+        let ask = async |node| timeout(WAN_TIMEOUT + LAN_TIMEOUT, self.peers.call(node, &AskFlaws)).await.ok()?.ok();
+        for Flaws { narrow, twins } in join_all(here.map(ask)).await.into_iter().flatten() {
+            paths.flaws.narrow.extend(narrow);
+            paths.flaws.twins.extend(twins);
+        }
+        paths
     }
+
+    /// Each other site of the layout, with those of its nodes in the layout that are up.
+    fn partners(&self) -> BTreeMap<Site, Vec<NodeId>> {
+        let of_site = |site: Site| {
+            let mut nodes = self.peers.relays(&site);
+            nodes.retain(|&node| node != self.id() && self.is_in_layout(node));
+            (!nodes.is_empty()).then(|| (site, nodes.into_iter().filter(|&node| self.is_up(node)).collect()))
+        };
+        self.peers.membership.sites().into_iter().filter_map(of_site).collect()
+    }
+
+    async fn own_flaws(self: &Arc<Self>) -> Flaws {
+        let partners = self.partners();
+        let share = (TRIED_AT_ONCE / partners.len().max(1)).max(1);
+        let with_trials = |nodes: Vec<NodeId>| nodes.into_iter().map(|node| (self.last_trial(node), node)).collect();
+        let due = Vec::from_iter(partners.into_values().flat_map(|nodes| next_to_try(with_trials(nodes), share)));
+        Flaws {
+            narrow: self.choked(due.into_iter()).await.into_iter().map(|node| [self.id(), node]).collect(),
+            twins: self.nodes().into_iter().map(|node| node.id).filter(|&node| self.host.net.has_twin(node)).collect(),
+        }
+    }
+}
+
+/// Of one site's nodes: those that have failed, and then those that have waited longest, until `share` have passed lately.
+fn next_to_try(mut nodes: Vec<(Trial, NodeId)>, share: usize) -> impl Iterator<Item = NodeId> {
+    nodes.sort_by_key(|&(trial, _)| trial);
+    let failed = nodes.iter().filter(|(trial, _)| *trial == Trial::Failed).count();
+    let passed = nodes.iter().filter(|(trial, _)| trial.has_passed_lately()).count();
+    nodes.into_iter().take(share.saturating_sub(passed).max(failed.min(share))).map(|(_, node)| node)
 }
 
 #[test]
@@ -114,4 +168,16 @@ fn removed_relays_are_all_needed_unless_a_node_of_the_layout_can_relay_for_both_
     assert_eq!(found(true, [true, false]), removed);
     assert_eq!(found(true, [true, true]), []);
     assert_eq!(found(false, [false, false]), []);
+}
+
+#[test]
+fn a_node_tries_what_has_failed_first_and_no_more_than_its_share() {
+    let due = |trials: &[Trial]| {
+        let nodes = trials.iter().zip(0..).map(|(&trial, id)| (trial, NodeId([id; 32])));
+        Vec::from_iter(next_to_try(nodes.collect(), 2).map(|node| node.0[0]))
+    };
+    let (passed, failed, untried) = (Trial::Passed(tokio::time::Instant::now()), Trial::Failed, Trial::Untried);
+    assert_eq!(due(&[untried, untried, failed]), [2, 0]);
+    assert_eq!(due(&[passed, untried, untried]), [1]);
+    assert_eq!(due(&[passed, passed, untried, failed]), [3]);
 }

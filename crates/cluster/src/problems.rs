@@ -23,7 +23,7 @@ impl Cluster {
         let mut lacking = self.blocks.lacking_blocks();
         let disks = self.host.blocks.health();
         let has_no_disk = disks.working == 0 && disks.failed > 0;
-        let refuses_blocks = !room.takes_blocks() || has_no_disk;
+        let refuses_blocks = !room.takes_blocks() || has_no_disk || disks.crawls;
         lacking.retain(|&partition, holders| {
             let has_them = |node: &NodeId| if *node == self.id() { !refuses_blocks } else { holders.contains(node) };
             state.placement(partition).is_some_and(|placement| !placement.replicas.iter().all(has_them))

@@ -29,7 +29,10 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{Cluster, paths::outside_relays};
+use crate::{
+    Cluster,
+    paths::{Paths, outside_relays},
+};
 
 /// How long a site's answers are shared.
 const FRESH_FOR: Duration = Duration::from_millis(500);
@@ -83,8 +86,28 @@ pub struct WeakPaths {
     pub only_relays: BTreeMap<Site, SitePair>,
     /// Each node outside the layout that relays, or could, for a pair of sites that have no relay within it.
     pub outside_relays: BTreeMap<NodeId, SitePair>,
-    /// For each site, those with which it exchanges no full packets, although both answer here.
+    /// The sites of the layout that have not said which relays they need, so that it may be any node.
+    pub with_unknown_relays: BTreeSet<Site>,
+    /// For each site, those with which some node of it exchanges no full packets, although both answer here.
     pub unreached: BTreeMap<Site, BTreeSet<Site>>,
+    /// The nodes between which that was found.
+    pub narrow_pairs: Vec<[NodeId; 2]>,
+    /// The nodes that run on two machines at once.
+    pub twins: BTreeSet<NodeId>,
+}
+
+/// What came of the last full packets to a node. The least is the most due.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Trial {
+    Failed,
+    Untried,
+    Passed(Instant),
+}
+
+impl Trial {
+    pub(crate) fn has_passed_lately(self) -> bool {
+        matches!(self, Self::Passed(when) if when.elapsed() < WIDE_FOR)
+    }
 }
 
 /// How one node gets to the other sites.
@@ -115,8 +138,7 @@ pub(crate) struct Surveys {
     /// The other nodes of this site, as last asked at each depth.
     recent: [Mutex<Option<(Instant, Survey)>>; 2],
     weak_paths: parking_lot::Mutex<WeakPaths>,
-    /// When each node last passed full packets, if that was lately.
-    passed: parking_lot::Mutex<BTreeMap<NodeId, Instant>>,
+    trials: parking_lot::Mutex<BTreeMap<NodeId, Trial>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -184,24 +206,48 @@ impl Cluster {
             narrow.extend(is_narrow.then(|| site.clone()));
             if let Some((its_ways, its_paths)) = tried {
                 ways.extend(its_ways.map(|its_ways| (site, its_ways)));
-                paths.insert(site, its_paths);
+                paths.extend(its_paths.map(|its_paths| (site, its_paths)));
             }
         }
-        let mut unreached = BTreeMap::<Site, BTreeSet<Site>>::new();
-        for (&from, its_paths) in &paths {
-            for to in its_paths.unreached.iter().filter(|to| paths.contains_key(to)) {
-                unreached.entry(from.clone()).or_default().insert(to.clone());
-            }
-        }
-        *self.surveys.weak_paths.lock() =
-            WeakPaths { narrow, only_relays: only_relays(&ways), outside_relays: outside_relays(&paths), unreached };
         let mut survey = Survey::default();
-        for (answer, nodes) in answers.into_iter().zip(sites.into_values()) {
-            let part = answer.unwrap_or(Survey { reports: Vec::new(), silent: nodes });
+        for (answer, nodes) in answers.into_iter().zip(sites.values()) {
+            let part = answer.unwrap_or(Survey { reports: Vec::new(), silent: nodes.clone() });
             survey.reports.extend(part.reports);
             survey.silent.extend(part.silent);
         }
+        *self.surveys.weak_paths.lock() = WeakPaths { narrow, ..self.weak_paths_given(&ways, &paths, &survey.silent) };
         survey
+    }
+
+    fn weak_paths_given(
+        &self,
+        ways: &BTreeMap<&Site, Ways>,
+        paths: &BTreeMap<&Site, Paths>,
+        silent: &[NodeId],
+    ) -> WeakPaths {
+        // Release 0.4 says whether it is relayed, but not which nodes could do that.
+        let needs_no_relay = |site: &Site| {
+            ways.get(site).is_some_and(|it| it.relayed.is_empty())
+                && paths.values().all(|it| !it.relayed.contains(site))
+        };
+        let sites = self.nodes().into_iter().filter(|node| self.is_in_layout(node.id)).map(|node| node.site);
+        let mut found = WeakPaths {
+            only_relays: only_relays(ways),
+            outside_relays: outside_relays(paths),
+            with_unknown_relays: sites.filter(|site| !paths.contains_key(site) && !needs_no_relay(site)).collect(),
+            ..WeakPaths::default()
+        };
+        let answers = |site: &Site| self.peers.membership.in_site(site).iter().any(|node| !silent.contains(node));
+        for (&from, Paths { unreached, flaws, .. }) in paths {
+            let pairs = flaws.narrow.iter().filter(|pair| pair.iter().all(|node| !silent.contains(node)));
+            let narrow = pairs.clone().filter_map(|&[_, to]| self.peers.site_of(to));
+            for to in unreached.iter().filter(|to| answers(to)).cloned().chain(narrow) {
+                found.unreached.entry(from.clone()).or_default().insert(to);
+            }
+            found.narrow_pairs.extend(pairs);
+            found.twins.extend(&flaws.twins);
+        }
+        found
     }
 
     /// `None` if full packets do not get there and back.
@@ -214,15 +260,18 @@ impl Cluster {
 
     /// Those of the nodes that seem up, and pass no full packets.
     pub(crate) async fn choked(self: &Arc<Self>, nodes: impl Iterator<Item = NodeId>) -> Vec<NodeId> {
-        let passed = &self.surveys.passed;
-        passed.lock().retain(|_, when| when.elapsed() < WIDE_FOR);
-        let due = nodes.filter(|&node| self.is_up(node) && !passed.lock().contains_key(&node));
+        let due = nodes.filter(|&node| self.is_up(node) && !self.last_trial(node).has_passed_lately());
         let fails = async |node| {
             let has_passed = self.echo(node).await.is_some();
-            passed.lock().extend(has_passed.then(|| (node, Instant::now())));
+            let trial = if has_passed { Trial::Passed(Instant::now()) } else { Trial::Failed };
+            self.surveys.trials.lock().insert(node, trial);
             (!has_passed).then_some(node)
         };
         join_all(due.map(fails)).await.into_iter().flatten().collect()
+    }
+
+    pub(crate) fn last_trial(&self, node: NodeId) -> Trial {
+        self.surveys.trials.lock().get(&node).copied().unwrap_or(Trial::Untried)
     }
 
     pub fn weak_paths(&self) -> WeakPaths {

@@ -195,6 +195,10 @@ impl Transport for Guarded<dyn Transport> {
     fn way_to(&self, peer: NodeId) -> Option<Way> {
         self.inner.way_to(peer)
     }
+
+    fn has_twin(&self, peer: NodeId) -> bool {
+        self.inner.has_twin(peer)
+    }
 }
 
 impl Service for Guarded<dyn Service> {

@@ -273,7 +273,7 @@ impl Machine for RealMachine {
     }
 
     fn sync_time(&self) -> Duration {
-        self.store.sync_time()
+        self.store.sync_time().max(self.disks.blocks.sync_time())
     }
 
     fn read_time(&self) -> Duration {

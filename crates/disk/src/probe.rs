@@ -1,4 +1,4 @@
-//! Noticing that a disk has died, hung or turned read-only while nothing is asked of it.
+//! Noticing that a disk has died, hung, slowed down or turned read-only while nothing is asked of it.
 //!
 //! A probe reads one of a few small files, past the page cache. Any of them will do, so a bad sector is no dead disk.
 //! Now and then it also syncs a page. If either never returns, the [watchdog](crate::watchdog) notices.
@@ -7,6 +7,7 @@ use std::{
     fs::{self, File},
     io::{self, Read, Write},
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use rustix::{
@@ -20,6 +21,8 @@ use crate::watchdog::next_step;
 const FAILURES_IN_A_ROW: u32 = 3;
 /// A trial takes about 4 of the 1,500 operations that a spinning disk does in this many seconds.
 const LOOKS_PER_TRIAL: u32 = 10;
+/// A trial that takes this long is repeated at once, until it is clear whether the disk is slow or was only busy.
+const SLOW_TRIAL: Duration = Duration::from_secs(1);
 /// RocksDB keeps these in every index.
 const FILES: [&str; 2] = ["CURRENT", "IDENTITY"];
 
@@ -35,17 +38,27 @@ pub struct Probe {
     failures: u32,
     /// Since the last trial write that did not fail.
     looks: u32,
+    last_read: Duration,
+    /// What the last trials took, each with the read before it.
+    trials: [Duration; FAILURES_IN_A_ROW as usize],
 }
 
 impl Probe {
     /// For the disk of this index.
     pub fn new(index: &Path) -> Self {
-        Self { index: index.into(), failures: 0, looks: 0 }
+        Self { index: index.into(), failures: 0, looks: 0, last_read: Duration::ZERO, trials: Default::default() }
+    }
+
+    /// How long reading a page and syncing one have lately taken at best.
+    pub(crate) fn trial_time(&self) -> Duration {
+        self.trials.into_iter().min().unwrap_or_default()
     }
 
     /// Call it every second, from a thread that may block. It fails once nothing could be read for a while.
     pub fn look(&mut self) -> io::Result<()> {
+        let began = Instant::now();
         let outcome = read(&self.index.join(FILES[0])).or_else(|_| read(&self.index.join(FILES[1])));
+        self.last_read = began.elapsed();
         self.failures = if outcome.is_ok() { 0 } else { self.failures.saturating_add(1) };
         if self.failures < FAILURES_IN_A_ROW { Ok(()) } else { outcome }
     }
@@ -56,13 +69,16 @@ impl Probe {
         if self.looks < LOOKS_PER_TRIAL {
             return Ok(());
         }
-        let path = self.index.with_file_name("probe");
+        let (path, began) = (self.index.with_file_name("probe"), Instant::now());
         // It loses its name at once, so that no backup meets it.
         let outcome = File::create(&path)
             .and_then(|mut file| fs::remove_file(&path).and(file.write_all(&[1; 4096])).and(file.sync_data()));
         next_step();
+        self.trials.rotate_right(1);
+        self.trials[0] = self.last_read + began.elapsed();
         if !matches!(outcome.as_ref().err().and_then(Errno::from_io_error), Some(Errno::ROFS | Errno::IO)) {
-            self.looks = 0;
+            let is_unclear = self.trials[0] >= SLOW_TRIAL && self.trial_time() < SLOW_TRIAL;
+            self.looks = if is_unclear { LOOKS_PER_TRIAL - 1 } else { 0 };
         }
         if self.looks < LOOKS_PER_TRIAL + FAILURES_IN_A_ROW - 1 { Ok(()) } else { outcome }
     }

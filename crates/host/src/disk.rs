@@ -208,6 +208,8 @@ pub struct DiskHealth {
     pub failed: usize,
     /// Those of the failed ones that have hung.
     pub hung: usize,
+    /// Whether new blocks can only go to a disk that takes seconds for each write.
+    pub crawls: bool,
 }
 
 impl DiskHealth {

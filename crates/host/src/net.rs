@@ -140,6 +140,11 @@ pub trait Transport: Send + Sync + 'static {
     fn way_to(&self, _peer: NodeId) -> Option<Way> {
         None
     }
+
+    /// Whether two processes have lately taken turns in speaking with the key of `peer`.
+    fn has_twin(&self, _peer: NodeId) -> bool {
+        false
+    }
 }
 
 pub trait Service: Send + Sync + 'static {

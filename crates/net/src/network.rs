@@ -162,6 +162,10 @@ impl Uplink for Network {
 }
 
 impl Transport for Network {
+    fn has_twin(&self, peer: NodeId) -> bool {
+        self.shared.state.lock().engine.has_twin(Instant::now(), peer)
+    }
+
     fn way_to(&self, peer: NodeId) -> Option<cobble_host::net::Way> {
         self.shared.state.lock().engine.way_to(Instant::now(), peer)
     }

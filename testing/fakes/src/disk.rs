@@ -517,7 +517,7 @@ impl BlockStore for Mount {
         let state = self.view.disk.state.lock();
         let has_hung = state.hung_since.is_some_and(|since| since.elapsed() > HUNG_AFTER);
         let has_failed = has_hung || state.blocks_unreadable;
-        DiskHealth { working: (!has_failed).into(), failed: has_failed.into(), hung: has_hung.into() }
+        DiskHealth { working: (!has_failed).into(), failed: has_failed.into(), hung: has_hung.into(), crawls: false }
     }
 
     fn surprises(&self) -> u64 {

@@ -107,7 +107,8 @@ impl LateCopies {
     pub fn sentence(self) -> String {
         let late = [(self.entries, "change"), (self.blocks, "block")].into_iter().filter(|&(count, _)| count > 0);
         let late = listed(late.map(|(count, what)| counted(count, what)));
-        format!("There are at most two copies of {late}. The oldest has waited {} for its third.", about(self.seconds))
+        let age = (self.seconds > 0).then(|| format!(" The oldest has waited {} for its third.", about(self.seconds)));
+        format!("There are at most two copies of {late}.{}", age.unwrap_or_default())
     }
 }
 

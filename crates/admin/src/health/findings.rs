@@ -25,8 +25,13 @@ const MIN_FREE: u64 = 1_000_000_000;
 /// Between two homes, a round trip takes at least twice this.
 const LAN_ROUND_TRIP_MS: f64 = 5.0;
 
-/// The gravest come first.
-pub fn diagnose(status: &Status, vitals: &BTreeMap<String, Vitals>, links: &[Link]) -> Vec<Finding> {
+/// The gravest come first. The `refusing` nodes take no blocks.
+pub fn diagnose(
+    status: &Status,
+    vitals: &BTreeMap<String, Vitals>,
+    links: &[Link],
+    refusing: &[String],
+) -> Vec<Finding> {
     let mut found = Findings::default();
     found.of_formats(status);
     found.of_safety(status);
@@ -39,6 +44,7 @@ pub fn diagnose(status: &Status, vitals: &BTreeMap<String, Vitals>, links: &[Lin
         }
     }
     found.of_cluster(status, vitals);
+    found.0.extend(of_missing_blocks(status, vitals, refusing));
     found.0.sort_by_key(|finding| finding.severity);
     found.0
 }
@@ -47,7 +53,35 @@ pub fn diagnose(status: &Status, vitals: &BTreeMap<String, Vitals>, links: &[Lin
 pub(super) fn of_all_nodes(status: &Status, vitals: &BTreeMap<String, Vitals>) -> Vec<Finding> {
     let mut found = Findings::default();
     found.of_cluster(status, vitals);
+    found.0.extend(of_missing_blocks(status, vitals, &[]));
     found.0
+}
+
+fn of_missing_blocks(status: &Status, vitals: &BTreeMap<String, Vitals>, refusing: &[String]) -> Option<Finding> {
+    let answered = status.nodes.iter().filter_map(|node| Some((node, vitals.get(&node.id)?)));
+    let lacking: Vec<_> = answered.filter(|(_, vitals)| vitals.blocks_missing > 0).collect();
+    let stuck: Vec<_> = lacking.iter().copied().filter(|(node, _)| refusing.contains(&node.id)).collect();
+    let advice = if stuck.is_empty() {
+        "Repair is fetching them: follow it with `cobble wait`. If the number does not fall, look for a cut link."
+            .into()
+    } else {
+        format!(
+            "No sound disk has room for them on {}. Look at `cobble disk list` there, and free some space, raise \
+             `capacity`, or run `cobble disk add`.",
+            names(&stuck)
+        )
+    };
+    let blocks = counted(lacking.iter().map(|(_, vitals)| vitals.blocks_missing).sum::<u64>(), "block");
+    (!lacking.is_empty()).then(|| Finding {
+        name: "blocks_short".into(),
+        severity: Severity::Warning,
+        problem: format!("A copy of {blocks} is missing on {}.", names(&lacking)),
+        advice,
+    })
+}
+
+fn names(nodes: &[(&NodeStatus, &Vitals)]) -> String {
+    listed(nodes.iter().map(|(node, _)| format!("{} in {}", short(&node.id), node.site)))
 }
 
 #[derive(Default)]
@@ -197,7 +231,7 @@ impl Findings {
                 Severity::Warning,
                 format!("slow_disk:{id}"),
                 format!("A synced write takes {:.0} ms on {who}.", vitals.sync_ms),
-                "Check the disk with `smartctl -a`, and move `meta/` to an SSD if there is one.",
+                "Check its disks with `smartctl -a`, and move `meta/` to an SSD if there is one.",
             );
         }
         if vitals.disk_is_the_limit {
@@ -278,9 +312,6 @@ impl Findings {
 
     fn of_cluster(&mut self, status: &Status, vitals: &BTreeMap<String, Vitals>) {
         let answered = || status.nodes.iter().filter_map(|node| Some((node, vitals.get(&node.id)?)));
-        let names = |nodes: &[(&NodeStatus, &Vitals)]| {
-            listed(nodes.iter().map(|(node, _)| format!("{} in {}", short(&node.id), node.site)))
-        };
 
         let unproven: BTreeSet<_> = vitals.values().flat_map(|vitals| &vitals.unproven).collect();
         if !unproven.is_empty() {
@@ -319,17 +350,6 @@ impl Findings {
                 late.sentence(),
                 "`cobble status` shows which nodes are behind. If this lasts, their line is too thin for what they \
                  hold: lower their `capacity`, or give busy buckets another home.",
-            );
-        }
-        let short_of_blocks: Vec<_> = answered().filter(|(_, vitals)| vitals.blocks_missing > 0).collect();
-        if !short_of_blocks.is_empty() {
-            let blocks = counted(short_of_blocks.iter().map(|(_, vitals)| vitals.blocks_missing).sum::<u64>(), "block");
-            self.add(
-                Severity::Warning,
-                "blocks_short",
-                format!("A copy of {blocks} is missing on {}.", names(&short_of_blocks)),
-                "Repair is fetching them: follow it with `cobble wait`. If the number does not fall, \
-                 look for a full disk or a cut link.",
             );
         }
         if let Some(jump) = status.clock_jump() {

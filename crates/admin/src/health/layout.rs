@@ -85,11 +85,28 @@ pub(super) fn findings(layout: &Layout, members: &[NodeRecord], paths: &WeakPath
         |from: &str, to: &str| links.iter().any(|it| it.from == from && it.to == to && it.round_trip_ms.is_none());
     let pairs = paths.unreached.iter().flat_map(|(from, sites)| sites.iter().map(move |to| site_pair(from, to)));
     for [a, b] in BTreeSet::from_iter(pairs.filter(|[a, b]| !is_cut(&a.0, &b.0) && !is_cut(&b.0, &a.0))) {
+        let joins_them =
+            |pair: &&[NodeId; 2]| [&a, &b].iter().all(|site| pair.iter().any(|it| sites.get(it) == Some(site)));
+        let pair = paths.narrow_pairs.iter().find(joins_them);
+        let nodes = pair.map(|pair| {
+            format!(" It shows between the nodes {}.", listed(pair.map(|id| short(&id.to_string()).to_owned())))
+        });
         found.push(warning(
             format!("narrow_path:{a}:{b}"),
             format!("Only small packets pass between {a} and {b}, so neither can store an upload at the other."),
-            "Look for a tunnel, or a lossy or overloaded line.",
+            &format!("Look for a tunnel, or a lossy or overloaded line.{}", nodes.unwrap_or_default()),
         ));
+    }
+    for node in members.iter().filter(|node| paths.twins.contains(&node.id)) {
+        let id = node.id.to_string();
+        found.push(Finding {
+            name: format!("node_runs_twice:{}", short(&id)),
+            severity: Severity::Critical,
+            problem: format!("Two machines run node {} of {}, and keep displacing each other.", short(&id), node.site),
+            advice: "Its folder was copied or restored. On the machine that is no longer meant to run it, run \
+                     `systemctl disable --now cobble`. This clears two minutes later."
+                .into(),
+        });
     }
     found
 }

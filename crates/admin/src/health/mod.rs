@@ -82,12 +82,16 @@ impl Admin {
             Some(report.tail.ailing_disks.iter().map(|disk| disk.finding(node)).collect::<Vec<_>>())
         };
         let ailing: Vec<Finding> = status.nodes.iter().filter_map(of_disks).flatten().collect();
+        let refusing =
+            reports.iter().filter(|(_, report)| report.as_ref().is_some_and(|it| it.problems.refuses_blocks));
+        let refusing: Vec<String> = refusing.map(|(node, _)| node.to_string()).collect();
         let vitals = reports
             .into_iter()
             .filter_map(|(node, report)| Some((node.to_string(), report?.details?.vitals)))
             .collect();
         let mut findings =
-            [findings::diagnose(&status, &vitals, &links), self.front_findings(&status, &vitals), ailing].concat();
+            [findings::diagnose(&status, &vitals, &links, &refusing), self.front_findings(&status, &vitals), ailing]
+                .concat();
         let layout = self.cluster.layout().unwrap_or_default();
         findings.extend(layout::findings(&layout, &self.cluster.nodes(), &self.cluster.weak_paths(), &links));
         findings.extend(layout::absent_leavers(&status));
@@ -165,7 +169,8 @@ impl Admin {
         let is_cut_off = !nodes.iter().any(|node| node.site != *here && self.cluster.is_up(node.id));
         let seen = nodes.into_iter().map(|node| {
             // A node that has just died still seems up for a few seconds, and must not be counted on meanwhile.
-            let up = self.cluster.is_up(node.id) && reports.get(&node.id).is_none_or(Option::is_some);
+            let answers = self.cluster.is_up(node.id) && reports.get(&node.id).is_none_or(Option::is_some);
+            let up = answers && !paths.twins.contains(&node.id);
             let report = reports.get(&node.id).and_then(Option::as_ref);
             let problems = report.map(|it| it.problems.clone()).unwrap_or_default();
             let is_only_relay = paths.only_relays.contains_key(&node.site);
@@ -181,7 +186,10 @@ impl Admin {
         let layout = self.cluster.layout();
         let Verdict { safety, mut summary, partitions, sites, quorums_needing, .. } =
             self.verdict(layout.as_deref(), reports, &self.cluster.weak_paths());
-        let narrow = self.cluster.weak_paths().narrow;
+        let WeakPaths { narrow, twins, .. } = self.cluster.weak_paths();
+        for id in twins {
+            summary += &format!(" Node {} counts as away, since two machines run it.", short(&id.to_string()));
+        }
         if !narrow.is_empty() && safety != Safety::Safe {
             summary +=
                 &format!(" Only small packets get through to {}: look for a tunnel or a lossy line.", listed(narrow));
@@ -239,7 +247,9 @@ impl Admin {
         let is_gone = |id| retired.contains(&id) || !held.contains_key(&id) && was_never_needed(id);
         let holders = BTreeSet::from_iter(layout.placements.iter().flat_map(|placement| placement.holders()));
         nodes.retain(|node| !is_gone(node.id) || self.cluster.is_up(node.id) || holders.contains(&node.id));
-        let relays = self.cluster.weak_paths().outside_relays;
+        let WeakPaths { outside_relays, with_unknown_relays, .. } = self.cluster.weak_paths();
+        let may_relay =
+            |id| outside_relays.contains_key(&id) || self.cluster.is_up(id) && !with_unknown_relays.is_empty();
         nodes.sort_by(|a, b| a.site.cmp(&b.site));
         let failed_disks =
             |node| reports.get(&node).and_then(|it| Some(it.as_ref()?.failed_disks())).unwrap_or_default();
@@ -254,9 +264,7 @@ impl Admin {
             last_seen: self.last_seen(node.id).map(date),
             in_layout: held.contains_key(&node.id),
             removed: retired.contains(&node.id),
-            safe_to_stop: may_leave(node.id)
-                && !relays.contains_key(&node.id)
-                && self.cluster.safe_to_stop(node.id).await,
+            safe_to_stop: may_leave(node.id) && !may_relay(node.id) && self.cluster.safe_to_stop(node.id).await,
             newest_format: node.release.as_ref().map(|release| release.newest_format.0),
             release: node.release.map(|release| release.version),
             capacity: node.capacity,

@@ -46,7 +46,9 @@ pub(super) struct AuditFindings {
     mendable: Vec<BlockRef>,
     /// No sample shows that all the missing blocks are lost, and a move waits for that.
     names_all: bool,
-    /// Whether a missing block was left out since it may still be on its way, or is not wanted yet.
+    /// The old blocks that a stand-in does without.
+    pub deferred: u64,
+    /// Whether a missing block may have been left out since it is not wanted or not known yet.
     pub awaits_more: bool,
     /// When there will be more to do even if nothing else happens.
     pub again_in: Option<Duration>,
@@ -126,19 +128,21 @@ impl Blocks {
 
     /// `awaited_since` is the time of its reference, unless the block has arrived before and is damaged.
     fn note_missing(&self, findings: &mut AuditFindings, block: BlockRef, awaited_since: Option<u64>) {
-        if findings.duty.defers && awaited_since.is_some() {
-            findings.awaits_more = true;
-            return;
-        }
         // A block that was lost with the disk is not on its way, however new it is.
         let doubted = self.backlog.ledger(block.partition, |ledger| ledger.doubted);
         let may_be_lost = doubted.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY))
             && mutation::rule("refilled_disk_has_lost_its_newest_blocks");
         let may_be_on_its_way =
             awaited_since.is_some_and(|time| self.peers.now().micros().abs_diff(time) < ON_ITS_WAY) && !may_be_lost;
+        if findings.duty.defers && awaited_since.is_some() {
+            findings.deferred += u64::from(!may_be_on_its_way);
+            findings.awaits_more = true;
+            return;
+        }
         // While draining replicas wait to be dismissed, even the newest block may be one that they hold.
         if may_be_on_its_way && !findings.duty.has_draining_replicas {
-            findings.awaits_more = true;
+            // While members upload, some block always is.
+            findings.awaits_more |= !mutation::rule("refill_waits_for_no_new_block");
             return findings.look_again_in(Duration::from_micros(ON_ITS_WAY));
         }
         findings.missing += 1;

@@ -263,6 +263,7 @@ impl Blocks {
                     Ok(findings) => {
                         backlog.ledger(partition, |ledger| {
                             (ledger.missing, ledger.missing_bytes) = (findings.missing, findings.missing_bytes);
+                            ledger.deferred = findings.deferred;
                             ledger.has_unnamed = findings.missing > findings.named.len() as u64;
                             if findings.missing == 0 {
                                 (ledger.holders, ledger.unreadable, ledger.lost_objects, ledger.unwanted) =

@@ -62,6 +62,7 @@ impl Blocks {
             *watch = Watch { from: next.unwrap_or_default(), short_since: None };
         } else if watch.short_since.get_or_insert_with(Instant::now).elapsed() >= self.settings.stand_in_after {
             self.fetch_last_copies(partition).await?;
+            self.backlog.audit_soon(partition);
         }
         Ok(())
     }

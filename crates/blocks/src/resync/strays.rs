@@ -38,6 +38,8 @@ pub(crate) struct Strays {
     waiting: Mutex<BTreeSet<PartitionId>>,
     /// The same, with those that are being looked at.
     known: Mutex<BTreeSet<PartitionId>>,
+    /// Those whose strays were all found to be unneeded, but could not all be freed.
+    unerased: Mutex<BTreeSet<PartitionId>>,
     found: Notify,
 }
 
@@ -45,6 +47,7 @@ impl Strays {
     pub(super) fn note(&self, partition: PartitionId) {
         self.waiting.lock().insert(partition);
         self.known.lock().insert(partition);
+        self.unerased.lock().remove(&partition);
         self.found.notify_one();
     }
 }
@@ -84,6 +87,20 @@ impl Blocks {
         self.strays.known.lock().clone()
     }
 
+    /// Whether this node has freed all its blocks, but for unneeded strays on a disk that takes no writes.
+    pub async fn has_freed_all_it_can(&self) -> bool {
+        if self.stored_bytes() == 0 || self.disk.health().failed == 0 {
+            return self.stored_bytes() == 0;
+        }
+        for partition in (0..self.table.partitions()).map(PartitionId) {
+            let are_unneeded = self.duty(partition).erases && self.strays.unerased.lock().contains(&partition);
+            if !are_unneeded && !self.disk.list(partition).await.is_ok_and(|held| held.is_empty()) {
+                return false;
+            }
+        }
+        true
+    }
+
     /// The partition's placement, if its owners are worth asking now.
     fn placement_to_ask(&self, partition: PartitionId) -> Option<Placement> {
         let layout = self.table.layout().filter(|_| self.table.replica.state().is_sound())?;
@@ -97,12 +114,14 @@ impl Blocks {
     async fn clear_strays(self: &Arc<Self>, partition: PartitionId) -> (usize, bool) {
         let duty = self.duty(partition);
         if !duty.erases {
+            self.strays.unerased.lock().remove(&partition);
             return (0, true);
         }
         let Some(placement) = self.placement_to_ask(partition) else { return (0, false) };
         let Ok(hashes) = self.disk.list(partition).await else { return (0, false) };
         // In a move, other holders may still have the block, or owe a mark.
         let (replicas, is_settled, mut freed) = (placement.owners(), !placement.is_moving(), 0);
+        let mut spare = 0;
         for hashes in hashes.chunks(MAX_BATCH.get()) {
             // The length only sizes transfers.
             let call =
@@ -125,10 +144,18 @@ impl Blocks {
                         && self.is_unneeded(partition, hash, all_lack).await.unwrap_or(false)
                         && all_can_tell
                         && has_all_references;
-                is_spare && self.free(partition, duty, hash).await
+                (is_spare, is_spare && self.free(partition, duty, hash).await)
             };
             let cleared = stream::iter(0..hashes.len()).map(clear).buffer_unordered(AT_ONCE);
-            freed += cleared.fold(0, |count, is_freed| async move { count + usize::from(is_freed) }).await;
+            for (is_spare, is_freed) in cleared.collect::<Vec<_>>().await {
+                spare += usize::from(is_spare);
+                freed += usize::from(is_freed);
+            }
+        }
+        if spare == hashes.len() && freed < spare {
+            self.strays.unerased.lock().insert(partition);
+        } else {
+            self.strays.unerased.lock().remove(&partition);
         }
         (freed, freed == hashes.len())
     }

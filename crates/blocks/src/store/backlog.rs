@@ -72,6 +72,8 @@ pub(crate) struct AuditState {
     pub missing: u64,
     pub missing_bytes: u64,
     pub endangered: u64,
+    /// The old blocks that a stand-in does without. They are not among the missing ones.
+    pub deferred: u64,
     /// How many of the missing blocks, and of their bytes, cannot be had and belong to no object. Nobody is told.
     pub unwanted: (u64, u64),
     /// The missing blocks that no holder can read, and some of the objects that they belong to.
@@ -328,7 +330,8 @@ impl Blocks {
     }
 
     /// The blocks that wait for their third copy here, and for how long the oldest has, as far as this node has known since
-    /// its start. What a move has yet to bring is left out, since it still has its three old copies.
+    /// its start. What a move has yet to bring is left out, since it still has its three old copies. Those that a stand-in
+    /// does without are counted, but have no age: they wait for no line.
     pub fn late_blocks(&self) -> (u64, Duration) {
         let state = self.table.replica.state();
         let notes = self.backlog.notes.lock();
@@ -344,7 +347,11 @@ impl Blocks {
         let is_behind = notes.hinted.len() > BEHIND;
         let hinted = notes.unaudited().map(|(block, &since)| (block.partition, u64::from(is_behind), since));
         let late = audited.chain(hinted).filter(|&(partition, blocks, _)| blocks > 0 && !is_moving_in(partition));
-        late.fold((0, Duration::ZERO), |(sum, age), (_, blocks, since)| (sum + blocks, age.max(since.elapsed())))
+        let defers = |partition| state.placement(partition).is_some_and(|it| it.defers_blocks(state.id));
+        let deferred = notes.ledgers.iter().filter(|&(&partition, _)| defers(partition)).map(|(_, it)| it.deferred);
+        late.fold((deferred.sum(), Duration::ZERO), |(sum, age), (_, blocks, since)| {
+            (sum + blocks, age.max(since.elapsed()))
+        })
     }
 
     /// See [`cobble_model::safety::Problems::lacking`].

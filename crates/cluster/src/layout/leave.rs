@@ -23,7 +23,8 @@ impl Call for AskEmptied {
 pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, _, AskEmptied| async move {
         let has_entries = |partition| cluster.table.replica.holds_any(partition);
-        Ok(cluster.stored_bytes() == 0 && !(0..cluster.partitions()).map(PartitionId).any(has_entries))
+        let has_entries = (0..cluster.partitions()).map(PartitionId).any(has_entries);
+        Ok(!has_entries && cluster.blocks.has_freed_all_it_can().await)
     });
 }
 

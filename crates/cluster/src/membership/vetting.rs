@@ -119,6 +119,9 @@ impl Cluster {
         if token.generation != self.peers.generation {
             return refuse("it has another trust list than the token: both nodes need the latest, and a new token");
         }
+        if self.is_expelled(self.id()) {
+            return refuse("it has been expelled: empty its folder, and run `cobble init --join TOKEN`");
+        }
         if contact.id == self.id() || self.is_expelled(contact.id) {
             return refuse("the token is its own, or an expelled node's: run `cobble invite` on another");
         }

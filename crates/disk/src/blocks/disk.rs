@@ -64,7 +64,7 @@ pub struct DiskState {
     pub used: u64,
     /// Bytes that blocks may still take.
     pub free: u64,
-    /// Why the disk takes no new blocks.
+    /// Why the disk takes no new blocks, or only those that no other takes.
     pub set_aside: Option<String>,
     /// Since the start.
     pub errors: u64,
@@ -252,7 +252,7 @@ impl Disk {
             path: self.path.clone(),
             used: self.used.load(Relaxed),
             free: self.reserve.free_for_blocks(),
-            set_aside: self.refusal().map(|error| error.to_string()),
+            set_aside: self.refusal().map(|error| error.to_string()).or_else(|| self.faults.slowness()),
             errors: self.faults.errors(),
             recent_error: self.faults.recent(),
             is_draining: self.is_draining(),
@@ -371,6 +371,7 @@ impl Disk {
         {
             *self.set_aside.lock() = Some(self.failed(&error));
         }
+        *self.faults.trial_time.lock() = probe.trial_time();
         self.save_drain_mark();
         self.reserve.tend(MAX_BALLAST.min(self.used.load(Relaxed) / 16));
         if retry.is_due(self.refusal().is_some(), LAST_RETRY) {

@@ -11,6 +11,8 @@ use parking_lot::Mutex;
 
 /// How long an error is shown. Its damage is repaired within minutes, and somebody should still see it.
 const SHOWN_FOR: Duration = Duration::from_secs(24 * 3600);
+/// A hundred times what a spinning disk takes. A block needs several such writes, so a few uploads outlast their clients' patience.
+const CRAWLING: Duration = Duration::from_secs(2);
 
 pub struct Faults {
     disk: PathBuf,
@@ -18,11 +20,28 @@ pub struct Faults {
     last: Mutex<Option<(Instant, String)>>,
     /// See [`cobble_host::BlockStore::surprises`].
     surprises: AtomicU64,
+    /// How long the probe has lately taken to read a page and sync one.
+    pub trial_time: Mutex<Duration>,
 }
 
 impl Faults {
     pub fn new(disk: &Path) -> Self {
-        Self { disk: disk.into(), errors: 0.into(), last: None.into(), surprises: 0.into() }
+        Self {
+            disk: disk.into(),
+            errors: 0.into(),
+            last: None.into(),
+            surprises: 0.into(),
+            trial_time: Mutex::default(),
+        }
+    }
+
+    /// A disk that **crawls** gets only the blocks that no other takes, and nothing counts on it for new ones.
+    pub fn crawls(&self) -> bool {
+        *self.trial_time.lock() >= CRAWLING
+    }
+
+    pub fn slowness(&self) -> Option<String> {
+        self.crawls().then(|| format!("it takes {} s to read and write a page", self.trial_time.lock().as_secs()))
     }
 
     /// A dead disk fails every call, so ever fewer of the errors are logged.

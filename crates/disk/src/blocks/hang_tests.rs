@@ -56,7 +56,7 @@ async fn a_hung_disk_is_a_failed_one_until_it_wakes() {
     assert!(matches!(soon(store.get(PARTITION, hash)).await, Err(DiskError::Hung)));
     assert!(soon(store.has(PARTITION, hash)).await.is_err(), "silence must not pass for absence");
     assert_eq!((store.list(PARTITION).await.unwrap(), store.space().used), (vec![], 0));
-    assert_eq!(store.health(), DiskHealth { working: 1, failed: 1, hung: 1 });
+    assert_eq!(store.health(), DiskHealth { working: 1, failed: 1, hung: 1, crawls: false });
     assert!(store.surprises() > surprises);
     store.put(PARTITION, block(2).0, block(2).1).await.unwrap();
 

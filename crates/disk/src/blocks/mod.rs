@@ -37,7 +37,7 @@ use cobble_host::{
     BlockStore, DiskError, Space,
     disk::{DiskFuture, DiskHealth},
 };
-use cobble_model::{BlockHash, PartitionId};
+use cobble_model::{BLOCK_SIZE, BlockHash, PartitionId};
 use futures::{FutureExt, future::join_all};
 use tokio::sync::RwLock;
 
@@ -131,6 +131,12 @@ impl BlockDisks {
         self.all().iter().map(|disk| disk.state()).collect()
     }
 
+    /// How long the slowest disk that takes blocks has lately needed for a synced write.
+    pub fn sync_time(&self) -> Duration {
+        let in_use = self.all().into_iter().filter(|disk| disk.refusal().is_none());
+        in_use.map(|disk| *disk.faults.trial_time.lock()).max().unwrap_or_default()
+    }
+
     /// The bytes of all file systems on which a disk works and is to stay. It blocks its thread.
     pub fn working_size(&self) -> u64 {
         let mut disks = self.all();
@@ -170,7 +176,7 @@ impl BlockStore for BlockDisks {
         async move {
             let (_stays_put, mut refusal) = (lock.read().await, DiskError::Full);
             let mut in_turn: Vec<_> = disks.iter().enumerate().collect();
-            in_turn.sort_by_cached_key(|(_, disk)| disk.is_crowded());
+            in_turn.sort_by_cached_key(|(_, disk)| (disk.faults.crawls(), disk.is_crowded()));
             for (index, disk) in in_turn {
                 if let Err(error) = disk.put(partition, hash, bytes.clone()).await {
                     refusal = error;
@@ -261,6 +267,8 @@ impl BlockStore for BlockDisks {
             working: count(|disk| !disk.has_failed() && !disk.is_draining()),
             failed: count(Disk::has_failed),
             hung: count(Disk::has_hung),
+            crawls: count(|disk| disk.faults.crawls()) > 0
+                && count(|disk| !disk.faults.crawls() && disk.space().1 >= BLOCK_SIZE as u64) == 0,
         }
     }
 

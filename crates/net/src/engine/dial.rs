@@ -324,7 +324,7 @@ impl Engine {
         let (peer_id, dialled, route) = (slot.session.peer, slot.dialled, slot.session.link.route);
         let peer = self.peers.entry(peer_id).or_default();
         let earlier = peer.sessions.clone();
-        let restarted = std::mem::replace(&mut peer.life, life) != life;
+        let restarted = peer.lives.meet(now, peer_id, life);
 
         // The newest session is preferred. Of two that crossed, both ends prefer the one from the lower id.
         let last = earlier.last().and_then(|last| self.sessions.get(last));

@@ -10,6 +10,7 @@ mod dial;
 pub mod fuzz;
 mod hurrying;
 mod line;
+mod lives;
 mod rate_limit;
 mod reach;
 #[cfg(test)]
@@ -97,7 +98,7 @@ struct Slot {
 struct Peer {
     /// Those that are proven, the most preferred last.
     sessions: Vec<SessionId>,
-    life: u64,
+    lives: lives::Lives,
     warm: bool,
     reach: reach::PeerReach,
     dial: Dial,

@@ -181,6 +181,10 @@ impl Engine {
         })
     }
 
+    pub fn has_twin(&self, now: Instant, peer: NodeId) -> bool {
+        self.peers.get(&peer).is_some_and(|peer| peer.lives.has_twin(now))
+    }
+
     /// Where the packets of `peer` come from, or last came from. Behind a router, that is the router's public address.
     pub fn address_of(&self, now: Instant, peer: NodeId) -> Option<SocketAddr> {
         let reach = &self.peers.get(&peer)?.reach;

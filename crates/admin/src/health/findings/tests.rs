@@ -6,7 +6,7 @@ const TB: u64 = 1_000_000_000_000;
 /// The names of the findings in three healthy sites, after `change` to the vitals of gent and its link with porto.
 fn found(change: impl FnOnce(&mut Vitals, &mut Link)) -> Vec<String> {
     let (status, vitals, links) = three_sites(change);
-    diagnose(&status, &vitals, &links).into_iter().map(|finding| finding.name).collect()
+    diagnose(&status, &vitals, &links, &[]).into_iter().map(|finding| finding.name).collect()
 }
 
 fn three_sites(change: impl FnOnce(&mut Vitals, &mut Link)) -> (Status, BTreeMap<String, Vitals>, [Link; 2]) {
@@ -77,7 +77,7 @@ fn a_finding_is_unseen_while_its_node_is_silent_and_ends_when_that_is_well_or_go
     let (mut status, mut vitals, links) = three_sites(|gent, link| {
         (gent.used, gent.disks[0].problem, link.round_trip_ms) = (TB, Some("it failed".into()), None);
     });
-    let (findings, mut last) = (diagnose(&status, &vitals, &links), crate::health::LastReports::default());
+    let (findings, mut last) = (diagnose(&status, &vitals, &links, &[]), crate::health::LastReports::default());
     let mut unseen = |status: &Status, vitals: &BTreeMap<String, Vitals>| {
         let is_unseen = last.unseen(status, vitals);
         assert!(!is_unseen("slow_disk:lyon") && !is_unseen("no_quorum"));
@@ -127,9 +127,18 @@ fn a_removed_node_that_is_off_is_named_only_while_copies_are_short() {
     (status.nodes[2].up, status.nodes[2].removed) = (false, true);
     let mut found = |safety| {
         status.safety = safety;
-        let found = diagnose(&status, &vitals, &[]).into_iter().chain(crate::health::layout::absent_leavers(&status));
+        let found =
+            diagnose(&status, &vitals, &[], &[]).into_iter().chain(crate::health::layout::absent_leavers(&status));
         found.map(|finding| finding.name).collect::<Vec<_>>()
     };
     assert_eq!(found(Safety::Exposed), [""; 0]);
     assert_eq!(found(Safety::Endangered), ["blocks_endangered", "removed_node_needed:porto"]);
+}
+
+#[test]
+fn repair_is_not_said_to_fetch_onto_a_node_that_takes_no_blocks() {
+    let (status, vitals, links) = three_sites(|gent, _| gent.blocks_missing = 3);
+    let advice = |refusing: &str| diagnose(&status, &vitals, &links, &[refusing.into()]).remove(0).advice;
+    assert!(advice("lyon").starts_with("Repair is fetching"));
+    assert!(advice("gent").starts_with("No sound disk has room"));
 }

@@ -10,6 +10,7 @@ mod moving;
 mod one_trip;
 mod pieces;
 mod placing;
+mod reports;
 mod resyncing;
 mod returns;
 mod safety;
