@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Key, Kind, PartitionId};
+use cobble_model::{BlockRef, BucketId, Content, Key, Kind, PartitionId};
 use data_encoding::HEXLOWER;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -12,8 +12,9 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Bucket, Object, Objects, Result,
     schema::{
-        names,
+        body, names,
         object::{Data, Manifest},
+        table::Table,
     },
 };
 
@@ -37,6 +38,16 @@ pub struct Inspected {
 /// Buckets' names by the prefixes of their sets of shards, which never change. Filled only by inspections.
 #[derive(Default)]
 pub(crate) struct BucketNames(Mutex<BTreeMap<BucketId, String>>);
+
+/// The blocks that an entry of an object or an old version names itself. Of a long list, those are only its pages.
+pub fn blocks_named_in(key: &Key, content: &Content) -> Vec<BlockRef> {
+    let is_version = [Kind::OBJECT, names::ARCHIVED].contains(&key.kind());
+    match is_version.then(|| body::decode(&content.body).ok()?.1).flatten().as_deref() {
+        Some(Manifest { blocks: Table::Rows(blocks), .. }) => blocks.clone(),
+        Some(Manifest { blocks, .. }) => blocks.pages().iter().map(|page| page.block).collect(),
+        None => Vec::new(),
+    }
+}
 
 impl Objects {
     /// A page of one partition's object entries. The first page starts from no bytes.

@@ -44,7 +44,7 @@ pub use cobble_cluster::Times;
 pub use cobble_model::{BLOCK_SIZE, Date, Format, lock, shards::MAX_SHARDS};
 pub use error::{Doubt, Error, ProposedKey, Result};
 pub use import::Uploaded;
-pub use inspect::{Inspected, InspectedEntry};
+pub use inspect::{Inspected, InspectedEntry, blocks_named_in};
 pub use reads::listing::{ListRequest, Page};
 pub use record::InForce;
 pub use schema::{

@@ -7,13 +7,13 @@
 //! a node drops, since it may be joining and not vote.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
 };
 
 use bytes::Bytes;
-use cobble_model::{BlockHash, Key, Kind, Layout, NodeId, PartitionId, quorum::is_quorum, verdict::Version};
-use cobble_table::replica::rows::{HEAD, LAYOUT, LAYOUT_ROW, head_key, key_of_head};
+use cobble_model::{BlockHash, BlockRef, Key, Kind, Layout, NodeId, PartitionId, quorum::is_quorum, verdict::Version};
+use cobble_table::replica::rows::{CONTENT, HEAD, LAYOUT, LAYOUT_ROW, head_key, key_of_head, version_key};
 use parking_lot::Mutex;
 
 use crate::fake::{Disk, DiskEvent};
@@ -32,10 +32,14 @@ pub(crate) struct Custody {
     newest: BTreeMap<Key, Newest>,
     /// Whose disk it was, each time.
     tamperings: Vec<NodeId>,
+    /// The newest versions in buckets that are live and were ever saved, with their blocks.
+    pub objects: BTreeMap<Key, (Version, Vec<BlockRef>)>,
+    /// The nodes that were given an old disk, and have not been seen to know it.
+    pub rolled_back: BTreeSet<NodeId>,
     pub first_breach: Option<String>,
 }
 
-fn version_in(row: &Bytes) -> Option<Version> {
+pub(crate) fn version_in(row: &Bytes) -> Option<Version> {
     HEAD.decode(row).ok().map(|head| head.version())
 }
 
@@ -65,7 +69,7 @@ impl Custody {
                 match before.filter(|before| after.is_none_or(|after| after.stamp < before.stamp)) {
                     Some(_) if self.tamperings.contains(&node) => {}
                     Some(dropped) => return self.judge_dropping(&key, dropped),
-                    None => self.note_stored(key, after?),
+                    None => self.note_stored(node, key, after?),
                 }
             }
         }
@@ -80,11 +84,23 @@ impl Custody {
         newest.saved_after == Some(self.tamperings.len())
     }
 
-    fn note_stored(&mut self, key: Key, version: Version) {
+    fn blocks_of(&self, node: NodeId, key: &Key, version: Version) -> Option<Vec<BlockRef>> {
+        let image = self.disks.get(&node)?.upgrade()?.image();
+        let content = CONTENT.decode(image.rows.get(&version_key(key, version.stamp))?).ok()??;
+        Some(cobble_objects::blocks_named_in(key, &content))
+    }
+
+    fn note_stored(&mut self, node: NodeId, key: Key, version: Version) {
         let is_known = |it: &Newest| it.version.stamp > version.stamp || (it.version == version && self.is_saved(it));
         if !self.newest.get(&key).is_some_and(is_known) {
             let holds = |node| self.held(node, &key) == Some(version);
             let is_saved = self.layout.placement(key.partition).is_some_and(|placement| is_quorum(placement, holds));
+            if is_saved && version.live && key.kind().is_in_a_bucket() {
+                let blocks = self.blocks_of(node, &key, version).unwrap_or_default();
+                self.objects.insert(key.clone(), (version, blocks));
+            } else if self.objects.get(&key).is_some_and(|&(saved, _)| saved != version) {
+                self.objects.remove(&key);
+            }
             self.newest.insert(key, Newest { version, saved_after: is_saved.then_some(self.tamperings.len()) });
         }
     }

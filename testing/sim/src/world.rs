@@ -364,6 +364,7 @@ impl World {
     pub fn restore(&self, node: NodeId, image: Image) {
         self.crash(node);
         info!("{node:?} gets another disk, with {} rows", image.rows.len());
+        self.custody.lock().rolled_back.extend((!image.rows.is_empty()).then_some(node));
         self.disk(node).tamper(|current| *current = image);
     }
 

@@ -160,6 +160,11 @@ fn random_runs_find_planted_bugs_in_conditional_writes() {
 }
 
 #[test]
+fn random_runs_find_a_planted_bug_in_the_verdict_on_safety() {
+    find_planted_bugs(&explore::Mix::BROAD, "called safe", &[("safety_counts_missing_blocks", 0)]);
+}
+
+#[test]
 fn a_seed_replays_message_for_message() {
     (0..6).into_par_iter().for_each(|seed| assert_eq!(explore::run(seed), explore::run(seed)));
 }

@@ -66,7 +66,7 @@ impl Keyspace {
 }
 
 record!(pub const HEAD: Head = "head of an entry");
-record!(pub(crate) const CONTENT: Option<Content> = "content of an entry");
+record!(pub const CONTENT: Option<Content> = "content of an entry");
 record!(pub const LAYOUT: std::sync::Arc<Layout> = "layout");
 fixture!("keys of rows", bytes {
     let key = Key { partition: PartitionId(258), name: "name".into() };
@@ -101,7 +101,7 @@ pub fn key_of_head(row: &Bytes) -> Option<Key> {
     (table == Keyspace::Heads as u8).then(|| Key { partition, name: row.slice(PREFIX..) })
 }
 
-pub(crate) fn version_key(key: &Key, stamp: Stamp) -> Bytes {
+pub fn version_key(key: &Key, stamp: Stamp) -> Bytes {
     Keyspace::Versions.key(&[&key.partition.0.to_be_bytes(), &<[u8; 16]>::from(stamp), &key.name])
 }
 

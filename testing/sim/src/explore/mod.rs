@@ -29,6 +29,7 @@ mod mix;
 mod register;
 mod rights;
 mod swappers;
+mod verdict;
 mod versions;
 
 use std::{collections::BTreeMap, fmt, time::Duration};
@@ -182,7 +183,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let faults = async {
         let absence = OptionFuture::from(mix.has_absence.then(|| Absence::begin(world, &weather))).await;
         let watch = OptionFuture::from(absence.as_ref().map(|it| it.end_early_if_needed(world, &weather)));
-        join!(weather.run(), changes.run(), watch);
+        join!(weather.run(), changes.run(), verdict::keep_judging(world, &weather), watch);
         absence
     };
     let (absence, ..) = join!(faults, load.run(), rights, editing, swapping, versioning, completing, expiring);
