@@ -32,8 +32,14 @@ A node of 0.4 tries no paths. A full node that lacks blocks now makes its partne
 All pairs of 120 nodes at once would put 3 MB on each uplink, and the echoes would time out behind each other. So a node tries at most 16 others in 30 s, those that failed first.
 Up to five nodes in each of three sites, that is all. Among 120, the first round tries every node from every site, and a fault of one single pair can take ten rounds to show.
 
-**Cost.** By arithmetic, 11 kB/s on each uplink among 120 nodes, only while surveys go on. One narrow pair counts as if its two sites could not talk. An operator must wait for an absent site before he stops a removed node.
+**Cost.** By arithmetic, 11 kB/s on each uplink among 120 nodes, only while surveys go on. One narrow pair counts as if its two sites could not talk. A removed node waits for an absent site, unless the last survey that reached it found it unrelayed. Our first fix always waited, which kept removed nodes running beside a dead site. That memory can be stale, and a restart loses it.
 
 **Tests.** The simulator's `blocks/reports.rs`, `test_removed_relays.py` and `test_spare_sites_beside_narrow_paths.py`.
 
 A replica that merely lacked blocks also made claims wait for their bytes (`test_spare_sites_beside_a_backlog.py`). That is bug 63.
+
+## The judge
+
+Every random run now looks at the verdict ten times a second (`testing/sim/src/explore/verdict.rs`). Whenever it is "safe", each saved object must have its entry and its blocks on running nodes in two sites.
+It excuses rot and old disks that no node knows of, and of a long list of blocks it checks only the pages. `random_runs_find_a_planted_bug_in_the_verdict_on_safety` plants a survey that counts on silent nodes.
+A verdict that ignores missing blocks passed 40 random runs, since they seldom leave a block with one copy. So that one has a scenario: `the_judge_of_the_verdict_sees_a_block_with_one_copy`.

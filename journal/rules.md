@@ -329,6 +329,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Nor what only its register kept | `dropped_tombstone_stays_in_its_register` | `a_deletion_that_only_the_third_register_missed_outlasts_its_tombstone` |
 | Gossip that was lost was not deleted | `lost_gossip_was_not_deleted` | `a_node_that_has_lost_its_gossip_shows_no_deletion` |
 | A refilled disk counts its newest blocks as missing | `refilled_disk_has_lost_its_newest_blocks` | `an_operator_who_follows_the_assessment_loses_nothing_under_load` |
+| The simulator's survey counts on no silent node | `survey_counts_on_no_silent_node` | `random_runs_find_a_planted_bug_in_the_verdict_on_safety` |
 | A refill ends although new blocks are on their way | `refill_waits_for_no_new_block` | `a_refill_ends_although_some_new_block_is_always_on_its_way` |
 | A block that nobody can read holds up no recovery | `recovery_ends_without_unreadable_blocks` | `a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery` |
 | Nobody counts before the heir has all that is left | `only_the_heir_joins_from_nobody`, `heir_gathers`, `damaged_range_is_gathered` | those of `accepted_losses.rs` |

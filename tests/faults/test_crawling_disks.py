@@ -49,5 +49,7 @@ def test_a_crawling_data_disk_is_named_and_not_relied_on(new_cluster, case):
         return finish(connection, os.urandom(1_500_000))
 
     failed = failures(each(upload, range(8)))
-    assert not (failed and "any one site can be lost" in doctor.stdout), f"uploads got {failed} after: {doctor.stdout!r}"
+    assert not (failed and "any one site can be lost" in doctor.stdout), (
+        f"uploads got {failed} after: {doctor.stdout!r}"
+    )
     assert case == "control" or "smartctl" in doctor.stdout, f"the disk is not named: {doctor.stdout!r}"

@@ -36,6 +36,7 @@ def test_a_folder_that_is_copied_again_starts_on_a_disk_that_stays_full(new_clus
     lyon = new_cluster(disk="200m").nodes[0]
     lyon.store("small", 1000, 15_000)
     for start in range(1, 4):
+        subprocess.run(f"cat /dev/zero >> {lyon.dir}/junk", shell=True, capture_output=True)
         time.sleep(3)
         lyon.stop()
         subprocess.run(f"cat /dev/zero >> {lyon.dir}/junk", shell=True, capture_output=True)

@@ -49,7 +49,9 @@ def test_an_old_machine_does_not_silently_take_out_the_node_that_moved(new_clust
     refills = [it.log.read_text().count("refilling it") for it in (old, new)]
     print(*said, sep="\n")
     quiet = sum(not code for code, _ in said)
-    assert not (any(failed) and quiet), f"with only porto away: {failed}; doctor exited 0 {quiet} of 12 times; refills {refills}"
+    assert not (any(failed) and quiet), (
+        f"with only porto away: {failed}; doctor exited 0 {quiet} of 12 times; refills {refills}"
+    )
 
 
 @slow

@@ -138,6 +138,8 @@ pub(crate) struct Surveys {
     /// The other nodes of this site, as last asked at each depth.
     recent: [Mutex<Option<(Instant, Survey)>>; 2],
     weak_paths: parking_lot::Mutex<WeakPaths>,
+    /// The sites that needed no relay when they last answered.
+    unrelayed: parking_lot::Mutex<BTreeSet<Site>>,
     trials: parking_lot::Mutex<BTreeMap<NodeId, Trial>>,
 }
 
@@ -230,11 +232,14 @@ impl Cluster {
             ways.get(site).is_some_and(|it| it.relayed.is_empty())
                 && paths.values().all(|it| !it.relayed.contains(site))
         };
+        let mut unrelayed = self.surveys.unrelayed.lock();
+        unrelayed.retain(|site| !ways.contains_key(site));
+        unrelayed.extend(ways.keys().copied().filter(|site| needs_no_relay(site)).cloned());
         let sites = self.nodes().into_iter().filter(|node| self.is_in_layout(node.id)).map(|node| node.site);
         let mut found = WeakPaths {
             only_relays: only_relays(ways),
             outside_relays: outside_relays(paths),
-            with_unknown_relays: sites.filter(|site| !paths.contains_key(site) && !needs_no_relay(site)).collect(),
+            with_unknown_relays: sites.filter(|site| !paths.contains_key(site) && !unrelayed.contains(site)).collect(),
             ..WeakPaths::default()
         };
         let answers = |site: &Site| self.peers.membership.in_site(site).iter().any(|node| !silent.contains(node));

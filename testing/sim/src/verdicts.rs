@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_model::{
     NodeId, Site,
+    mutation::rule,
     safety::{Seen, assess},
 };
 
@@ -15,6 +16,7 @@ impl World {
         let seen = |node| {
             let up = self.is_running(node);
             let problems = if up { self.cluster(node).problems() } else { Default::default() };
+            let up = up || !rule("survey_counts_on_no_silent_node");
             (node, Seen { site: self.site_of(node), up, is_only_relay: false, unreached: [].into(), problems })
         };
         self.nodes().into_iter().map(seen).collect()

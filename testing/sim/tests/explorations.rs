@@ -161,7 +161,7 @@ fn random_runs_find_planted_bugs_in_conditional_writes() {
 
 #[test]
 fn random_runs_find_a_planted_bug_in_the_verdict_on_safety() {
-    find_planted_bugs(&explore::Mix::BROAD, "called safe", &[("safety_counts_missing_blocks", 0)]);
+    find_planted_bugs(&explore::Mix::BROAD, "called safe", &[("survey_counts_on_no_silent_node", 1)]);
 }
 
 #[test]

@@ -43,7 +43,7 @@ use self::{
     absences::Absence, changes::Changes, completers::Completers, editors::Editors, expirers::Expirers, faults::Weather,
     load::Load, lockers::Lockers, swappers::Swappers, versions::Versions,
 };
-pub use self::{known::KnownFailure, mix::Mix};
+pub use self::{known::KnownFailure, mix::Mix, verdict::demand_two_sites};
 use crate::{Setup, World, fake::Dice};
 
 /// What one or more runs did.

@@ -33,7 +33,9 @@ pub(super) async fn keep_judging(world: &World, weather: &Weather<'_>) {
     }
 }
 
-fn demand_two_sites(world: &World) {
+/// # Panics
+/// If a saved object lacks its entry or a block in a second site.
+pub fn demand_two_sites(world: &World) {
     let (custody, layout, nodes) = (world.custody.lock(), world.layout(), world.nodes());
     let sites_with = |partition: PartitionId, has: &dyn Fn(Image) -> bool| {
         let holders = layout.placement(partition).into_iter().flat_map(|placement| placement.holders());

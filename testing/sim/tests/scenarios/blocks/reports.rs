@@ -8,7 +8,9 @@ use futures::future::join;
 
 use super::*;
 
-async fn weak_paths(w: &World, asker: NodeId) -> WeakPaths {
+pub(super) async fn weak_paths(w: &World, asker: NodeId) -> WeakPaths {
+    // A node without a reporter counts as silent.
+    w.nodes().into_iter().filter(|&node| w.is_running(node)).for_each(|node| w.cluster(node).report_with(|_| None));
     let survey = w.on(asker, |cluster| async move {
         cluster.survey(Depth::Brief).await;
         Ok::<_, Failure>(cluster.weak_paths())
@@ -43,13 +45,14 @@ fn large_sites_try_all_their_paths_in_turn() {
 }
 
 #[test]
-fn a_site_that_is_away_may_need_any_relay() {
+fn a_site_that_is_away_may_need_any_relay_unless_it_was_seen_to_need_none() {
     Setup::default().run(async |w| {
-        let [asker, _, away] = w.replicas("k");
+        let [asker, other, away] = w.replicas("k");
         w.wait(10).await;
         assert!(weak_paths(w, asker).await.with_unknown_relays.is_empty());
         w.crash(away);
-        assert_eq!(weak_paths(w, asker).await.with_unknown_relays, [w.site_of(away)].into());
+        assert!(weak_paths(w, asker).await.with_unknown_relays.is_empty());
+        assert_eq!(weak_paths(w, other).await.with_unknown_relays, [w.site_of(away)].into());
     })
 }
 
@@ -93,6 +96,31 @@ fn a_refill_ends_although_some_new_block_is_always_on_its_way() {
                 is_over.set(true);
             };
             join(member, operator).await;
+        })
+    });
+}
+
+#[test]
+fn the_judge_of_the_verdict_sees_a_block_with_one_copy() {
+    needs_rule("safety_counts_missing_blocks", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            let bucket = w.create_bucket(a, "photos").await.unwrap();
+            for number in 0..20 {
+                w.put_object(a, &bucket, &format!("k{number}")).await.unwrap();
+            }
+            w.recover().await;
+            cobble_sim::explore::demand_two_sites(w);
+            let _no_resyncing = w.net().lose(Calls::named("FetchBlock"));
+            for node in [b, c] {
+                w.crash(node);
+                w.disk(node).tamper(|image| image.blocks.clear());
+                w.restart(node).await;
+            }
+            w.wait(30).await;
+            if w.needed_sites().is_empty() {
+                cobble_sim::explore::demand_two_sites(w);
+            }
         })
     });
 }

@@ -5,7 +5,6 @@ use std::{
     collections::BTreeMap,
 };
 
-use cobble_cluster::Depth;
 use cobble_sim::{Calls, Failure, needs_rule};
 use futures::future::{join, join_all};
 
@@ -249,13 +248,7 @@ fn the_partners_of_one_dead_data_disk_among_many_are_needed_to_claim_its_blocks_
 fn a_survey_finds_a_path_between_two_other_sites_that_passes_no_full_packets() {
     Setup::default().run(async |w| {
         let [asker, a, b] = w.replicas("k");
-        let unreached = async || {
-            let survey = w.on(asker, |cluster| async move {
-                cluster.survey(Depth::Brief).await;
-                Ok::<_, Failure>(cluster.weak_paths().unreached)
-            });
-            survey.await.unwrap()
-        };
+        let unreached = async || reports::weak_paths(w, asker).await.unreached;
         w.wait(10).await;
         let narrow = w.net().hold(Calls::named("Echo").from(a).to(b));
         assert_eq!(unreached().await, [(w.site_of(a), [w.site_of(b)].into())].into());
