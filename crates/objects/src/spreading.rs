@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use cobble_cluster::Cluster;
 use cobble_model::mutation::rule;
 use parking_lot::Mutex;
 use tokio::{
@@ -15,12 +16,12 @@ use tokio::{
 
 use crate::{Error, Result, Spender};
 
-/// To eleven other sites, they take 0.15 s of a line of 20 Mbit/s. A larger record spreads alone.
-const BYTES_AT_ONCE: u64 = 32 << 10;
+/// To all other sites together. They take 0.15 s of a line of 20 Mbit/s. A larger change spreads alone.
+const BYTES_AT_ONCE: u64 = 11 * (32 << 10);
 /// For the calls around a small record.
 const LEAST_BYTES: u64 = 1 << 10;
-/// Clients usually wait for 30 s.
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
+/// The SDKs wait for 60 s.
+const LONGEST_WAIT: Duration = Duration::from_secs(55);
 /// One for each of a member's buckets.
 const MAX_WAITING: usize = 1024;
 
@@ -30,7 +31,12 @@ pub(crate) struct Spreading(Mutex<BTreeMap<Option<Spender>, Arc<Semaphore>>>);
 
 impl Spreading {
     /// Waits until a record of so many `bytes` may be changed. Hold the result until it has spread.
-    pub(crate) async fn turn(&self, spender: Option<Spender>, bytes: u64) -> Result<OwnedSemaphorePermit> {
+    pub(crate) async fn turn(
+        &self,
+        cluster: &Cluster,
+        spender: Option<Spender>,
+        bytes: u64,
+    ) -> Result<OwnedSemaphorePermit> {
         let queue = {
             let mut queues = self.0.lock();
             queues.retain(|_, queue| Arc::strong_count(queue) > 1);
@@ -39,7 +45,9 @@ impl Spreading {
         if Arc::strong_count(&queue) > MAX_WAITING {
             return Err(Error::ChangedTooOften);
         }
-        let bytes = if rule("members_changes_spread_in_turn") { bytes.clamp(LEAST_BYTES, BYTES_AT_ONCE) } else { 0 };
+        let others = cluster.links().iter().filter(|link| link.site != *cluster.site()).count().max(1);
+        let sent = bytes.max(LEAST_BYTES).saturating_mul(others as u64);
+        let bytes = if rule("members_changes_spread_in_turn") { sent.min(BYTES_AT_ONCE) } else { 0 };
         let turn = timeout(LONGEST_WAIT, queue.acquire_many_owned(bytes as u32)).await;
         turn.ok().and_then(Result::ok).ok_or(Error::ChangedTooOften)
     }

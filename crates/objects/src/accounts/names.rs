@@ -66,7 +66,7 @@ impl Objects {
     ) -> Result<Arc<Account>> {
         first.as_ref().map_or_else(|| check_name(name), NewKey::check)?;
         check_trimmed(name)?;
-        let _turn = self.spreading.turn(None, 0).await?;
+        let _turn = self.spreading.turn(&self.cluster, None, 0).await?;
         let mut id = format!("{ID_PREFIX}{}", BASE32_NOPAD.encode(&self.random::<16>()));
         id.truncate(ID_LENGTH);
         let (id, quota) = futures::try_join!(self.claim(name, &id), self.default_quota())?;

@@ -105,8 +105,10 @@ impl Objects {
             Box::pin(self.cluster.hear_most_sites()).await?;
         }
         let spender = new.spender.clone().unwrap_or_else(|| Spender::Member(owner.into()));
-        let _turn =
-            self.spreading.turn(Some(spender), new.settings.documents.values().map(|it| it.len() as u64).sum()).await?;
+        let _turn = self
+            .spreading
+            .turn(&self.cluster, Some(spender), new.settings.documents.values().map(|it| it.len() as u64).sum())
+            .await?;
         let mut found = self.lookup::<Bucket>(name).await?;
         // A deletion that has failed may have ended on one replica. A ballot either finishes that or buries it.
         let is_in_doubt = |it: &Bucket| it.owner == owner && matches!(it.state, State::Deleting { .. });

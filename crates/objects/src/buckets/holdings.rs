@@ -175,7 +175,7 @@ impl Objects {
             |held: &Bucket| edited(held).record_bytes().saturating_sub(held.held_bytes.max(held.record_bytes()));
         let bytes = edited(bucket).record_bytes();
         self.rate_limits.spend(spender, bytes)?;
-        let _turn = self.spreading.turn(Some(spender.clone()), bytes).await?;
+        let _turn = self.spreading.turn(&self.cluster, Some(spender.clone()), bytes).await?;
         let mut seen = bucket.clone();
         loop {
             let (more, first) = (lacking(&seen), bucket.holding_key(self.cluster.partitions()));
