@@ -41,6 +41,8 @@ On real nodes, with a site away and then one or the other node of a second site 
 
 A version of the layout, and 1.3 kB in the gossip map, when a site or voter of a small cluster fails. A node then asks two grantors in a site in place of one. No request waits for either.
 Nothing changes where the voters that answer can spare any site and any node.
+While a site is away, a change of layout that pairs the voters needs gossip for its handover. With all gossip lost it is refused, and succeeds once gossip is back.
+`a_version_that_only_its_proposer_knows_of_is_not_made_again` allows that refusal.
 
 ## Still open
 

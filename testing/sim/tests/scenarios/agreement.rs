@@ -7,7 +7,9 @@ use cobble_model::NodeId;
 use cobble_sim::{Calls, Failure, Setup, World, fake::Trap, needs_rule};
 use futures::join;
 
-use crate::staging::outsider;
+use crate::staging::{needs_rule_without, outsider};
+
+const PAIRS: &str = "voters_pair_up_while_a_site_is_away";
 
 fn sites(sites: usize) -> Setup {
     Setup { sites, ..Setup::default() }
@@ -112,21 +114,29 @@ async fn a_version_is_chosen_in_secret(w: &World) -> ([NodeId; 3], [Trap; 2]) {
 
 #[test]
 fn a_version_that_only_its_proposer_knows_of_is_not_made_again() {
-    // Pairs would need a handover, which fails while gossip is hushed.
-    let _same_voters = cobble_model::mutation::without("voters_pair_up_while_a_site_is_away");
-    needs_rule("adopt_pending_step", || {
+    needs_rule_without(PAIRS, "adopt_pending_step", || {
         sites(3).run(async |w| {
-            let ([a, _, c], _hush) = a_version_is_chosen_in_secret(w).await;
-            assert_eq!(w.apply_layout(c).await.unwrap(), 3, "version 2 is {:?}", nodes_in_layout(w, a));
+            let ([a, _, c], hush) = a_version_is_chosen_in_secret(w).await;
+            let mut made = w.apply_layout(c).await;
+            // Pairs need a handover, which fails while gossip is hushed.
+            if made.is_err() && cobble_model::mutation::rule(PAIRS) {
+                eprintln!("While gossip is hushed: {made:?}");
+                for node in w.nodes().into_iter().filter(|&it| w.cluster(it).layout().unwrap_or_default().version == 2)
+                {
+                    assert_eq!(nodes_in_layout(w, node), nodes_in_layout(w, a), "version 2 was made twice");
+                }
+                drop(hush);
+                w.wait(5).await;
+                made = w.apply_layout(c).await;
+            }
+            assert_eq!(made.unwrap(), 3, "version 2 is {:?}", nodes_in_layout(w, a));
         })
     });
 }
 
 #[test]
 fn a_voter_with_an_empty_disk_has_no_vote_until_the_others_give_it_back() {
-    // Pairs would need a handover, which fails while gossip is hushed.
-    let _same_voters = cobble_model::mutation::without("voters_pair_up_while_a_site_is_away");
-    needs_rule("vote_dies_with_disk", || {
+    needs_rule_without(PAIRS, "vote_dies_with_disk", || {
         sites(3).run(async |w| {
             let ([a, b, c], hush) = a_version_is_chosen_in_secret(w).await;
             let secret = w.net().lose(Calls::named("PushRecords"));

@@ -37,6 +37,7 @@ fn a_dead_node_is_replaced_does_no_harm_when_it_returns_and_can_be_taken_back() 
         assert!(w.is_safe_to_stop(through, dead).await);
 
         let version = w.layout().version;
+        assert!(version <= 3, "an absence and a replacement led to version {version}");
         w.delete(through, "k").await.unwrap();
         w.restart(dead).await;
         assert_eq!(w.get(dead, "k").await.unwrap(), None);
@@ -192,6 +193,7 @@ fn a_third_site_is_never_replaced() {
         w.isolate(&w.site(0));
         w.wait(2 * SITE_DELAY).await;
         assert_eq!((&w.layout().nodes, &w.layout().placements), (&first.nodes, &first.placements));
+        assert!(w.layout().version <= 2, "one absence led to version {}", w.layout().version);
     })
 }
 

@@ -14,6 +14,7 @@ use crate::{
     most_sites::{keys, revoke_and_try},
     replacement::{NODE_DELAY, impatient, retired},
     returning::{all_catch_up, new_key, revoke, works},
+    staging::needs_rule_without,
 };
 
 fn voter_of(w: &World, site: usize) -> NodeId {
@@ -341,8 +342,7 @@ fn a_new_site_is_not_proposed_on_the_word_of_an_absent_node() {
 
 #[test]
 fn with_four_sites_a_dead_one_is_replaced_although_another_has_had_a_new_disk() {
-    let _as_in_format_8 = mutation::without("absent_site_has_no_vote");
-    needs_rule("reborn_voter_breaks_a_tie", || {
+    needs_rule_without("absent_site_has_no_vote", "reborn_voter_breaks_a_tie", || {
         let mut setup = Setup { nodes_per_site: 1, ..prompt(4) };
         setup.tuning.replace_site_after = Duration::from_secs(5 * DELAY);
         setup.run(async |w| {

@@ -47,7 +47,9 @@ fn by_default_a_node_that_died_an_hour_ago_and_any_absent_site_cost_no_request()
             let first = w.layout();
             w.crash(dead);
             w.wait(14 * 60).await;
-            assert_eq!(w.layout().placements, first.placements, "a reboot moves nothing");
+            let now = w.layout();
+            assert_eq!((&now.nodes, &now.placements), (&first.nodes, &first.placements), "a reboot moves nothing");
+            assert!(now.version <= 2, "one absence led to version {}", now.version);
             w.wait(5 * 60).await;
             for site in 0..4 {
                 let through = w.nodes_except(&[w.site(site), vec![dead]].concat())[0];
@@ -233,7 +235,9 @@ fn a_site_gets_stand_ins_later_and_none_while_two_are_away() {
         w.wait(DELAY).await;
         w.isolate(&w.site(0));
         w.wait(3 * DELAY).await;
-        assert_eq!(w.layout().placements, first.placements);
+        let now = w.layout();
+        assert_eq!((&now.nodes, &now.placements), (&first.nodes, &first.placements));
+        assert!(now.version <= 3, "two absences led to version {}", now.version);
         for node in w.site(0) {
             is_relieved(w, node).await;
         }

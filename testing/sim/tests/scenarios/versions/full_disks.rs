@@ -96,10 +96,14 @@ fn a_move_ends_although_its_copies_pass_the_capacity() {
     });
 }
 
+/// A move that erases what it has copied may end by itself.
+fn must_stall() -> bool {
+    !mutation::rule("stalled_move_erases_what_is_copied")
+}
+
 #[test]
 fn deletions_make_room_for_a_move_that_has_filled_the_disks() {
-    let _as_before_format_9 = mutation::without("stalled_move_erases_what_is_copied");
-    needs_rule("stalled_move_erases_what_is_deleted", || {
+    needs_rule_without("stalled_move_erases_what_is_copied", "stalled_move_erases_what_is_deleted", || {
         unversioned(collecting(), async |s| {
             s.store_many("small", 200, 4000).await;
             let keys: Vec<_> = (0..6).map(|number| format!("large{number}")).collect();
@@ -109,10 +113,12 @@ fn deletions_make_room_for_a_move_that_has_filled_the_disks() {
             s.begin_move().await;
             s.fill_disks(100_000);
             s.w.wait(90).await;
-            s.until_stage_is(Stage::Copying).await;
+            if must_stall() {
+                s.until_stage_is(Stage::Copying).await;
+                let progress = s.w.objects(s.near).progress_of_move(&s.w.known_record(s.near, &s.bucket)).await;
+                assert!(matches!(progress, Ok(Some((1..100, 207)))), "{progress:?}");
+            }
             assert!(s.w.disk(s.near).available() > 50_000);
-            let progress = s.w.objects(s.near).progress_of_move(&s.w.known_record(s.near, &s.bucket)).await;
-            assert!(matches!(progress, Ok(Some((1..100, 207)))), "{progress:?}");
             for key in keys {
                 let bucket = s.bucket.clone();
                 s.w.as_member(s.near, |it| async move { it.delete(&bucket, &key).await }).await.unwrap();
@@ -127,8 +133,7 @@ fn deletions_make_room_for_a_move_that_has_filled_the_disks() {
 
 #[test]
 fn full_disks_let_versions_be_deleted_while_a_move_is_stalled() {
-    let _as_before_format_9 = mutation::without("stalled_move_erases_what_is_copied");
-    needs_rule("deletion_copies_without_room", || {
+    needs_rule_without("stalled_move_erases_what_is_copied", "deletion_copies_without_room", || {
         scene(async |s| {
             // These come first, and take all that the move may have.
             s.store_many("z", 140, 4000).await;
@@ -138,7 +143,9 @@ fn full_disks_let_versions_be_deleted_while_a_move_is_stalled() {
             s.begin_move().await;
             s.fill_disks(100_000);
             s.w.wait(60).await;
-            s.until_stage_is(Stage::Copying).await;
+            if must_stall() {
+                s.until_stage_is(Stage::Copying).await;
+            }
             for id in [ids[0], ids[2], ids[1]] {
                 s.delete(&[id]).await;
             }
