@@ -364,7 +364,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-780-781-inexact-counts.md](bug-780-781-inexact-counts.md): quotas and `bucket delete` took a bound for the count
 - [bug-782-two-latest-versions.md](bug-782-two-latest-versions.md): pages of versions showed two latest ones
 - [bug-783-784-work-of-a-dead-gateway.md](bug-783-784-work-of-a-dead-gateway.md): a first pass and the freeing of room died with their gateway
-- [bug-345-null-version-between-pages.md](bug-345-null-version-between-pages.md): two pages of versions showed no `null` version
+- [bug-345-null-version-between-pages.md](bug-345-null-version-between-pages.md): two pages of versions show no `null` version (open; two fixes were withdrawn)
 - [bug-349-empty-bucket-called-not-empty.md](bug-349-empty-bucket-called-not-empty.md): an empty bucket got `BucketNotEmpty`
 - [bug-504-unnamed-rules.md](bug-504-unnamed-rules.md): rules were refused for an id that Cobble had given
 - [bug-466-equal-changes.md](bug-466-equal-changes.md): equal changes used up an account's room for buckets

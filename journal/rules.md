@@ -476,8 +476,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | | `head_shows_its_amendment` | `new_tags_that_never_reached_the_archive_are_read_and_promoted` |
 | | `housekeeping_completes_deletions` | `housekeeping_frees_the_blocks_of_a_deletion_that_never_reached_the_archive` |
 | No reader misses a version | `reader_follows_a_promotion` | `a_read_finds_a_version_that_is_promoted_between_its_two_trips`, `a_listing_shows_once_a_version_that_is_promoted_or_archived_between_its_trips` |
-| Nor a listing the null version | `listing_follows_the_null_version` | `a_listing_shows_a_null_version_that_is_replaced_between_its_trips` |
-| Also between two pages | `marker_remembers_the_null_version` | `a_listing_shows_one_null_version_between_whichever_pages_it_is_replaced` |
+| Nor a page the null version (between two pages, known issue 345) | `listing_follows_the_null_version` | `a_listing_shows_a_null_version_that_is_replaced_between_its_trips` |
 | A key has one null version | `null_version_replaces_the_last` | `while_versioning_is_suspended_a_key_has_one_null_version` |
 | LIST shows no marker | `listing_hides_delete_markers` | `a_delete_marker_hides_its_key_and_its_folder_but_keeps_its_bucket` |
 | Versions move | `move_copies_old_versions` | `versions_move_with_their_bucket` |

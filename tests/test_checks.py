@@ -354,11 +354,8 @@ def test_a_null_version_that_is_replaced_between_two_pages_must_keep_its_place()
         assert any(wrong_versions([*writes, listing], Counter())) == is_wrong
 
 
-def test_a_listing_may_lack_the_null_version_only_if_it_was_replaced_between_two_pages_of_its_key(monkeypatch):
+def test_a_listing_may_lack_the_null_version_only_if_it_was_replaced_between_two_pages_of_its_key():
     before, replacing = [made(NULL, put("a", 0, 1)), B], [made(NULL, put("c", 4, 5))]
-    lacking = replace(versions([("2", "b")], 4, 5), pages=2, split=["k"])
-    assert any(wrong_versions([*before, *replacing, lacking], Counter())), "only in an upgrade"
-    monkeypatch.setattr("versions.Key.meets_release_0_4", True)
     for writes, split, is_wrong in ((replacing, ["k"], False), (replacing, ["j"], True), ([], ["k"], True)):
         lacking = replace(versions([("2", "b")], 4, 5), pages=2, split=split)
         assert any(wrong_versions([*before, *writes, lacking], Counter())) == is_wrong

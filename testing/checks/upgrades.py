@@ -19,7 +19,6 @@ from editors import Editor
 from faults import play
 from rig import Node, Rig, wait_for
 from swappers import bucket_of
-from versions import Key
 
 MEDIA_TYPE = "image/heic"
 SLOW_START = 3  # seconds added to a start, which then takes as long as with ten million objects on a spinning disk
@@ -184,7 +183,6 @@ def main():
         wan = [options.binaries / "cobble-lab", "wan", "--sites", "3", "--round-trip-ms", str(ROUND_TRIP_MS)]
         return subprocess.run([*wan, "--", sys.executable, *sys.argv]).returncode == 0
     UpgradeRig.previous = options.previous and options.previous.resolve()
-    Key.meets_release_0_4 = bool(options.previous)
     rig_class = RIGS[SCENARIOS[options.scenario][0]]
     return play(options.scenario, options.binaries.resolve() / "cobble", options.out, rig_class, SCENARIOS)
 

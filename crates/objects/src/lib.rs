@@ -65,7 +65,6 @@ pub use uploads::multipart::{MAX_OBJECT_SIZE, MAX_PARTS, PartDraft};
 pub use versions::{
     changes::Removal,
     listing::{ListedVersion, VersionPage},
-    markers::VersionMarker,
 };
 pub use writes::{
     condition::{Condition, Etags},

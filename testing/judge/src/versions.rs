@@ -41,6 +41,8 @@ pub enum VersionAction {
     Current(Option<Version>),
     /// All the key's versions, newest first.
     Listed(Vec<Version>),
+    /// The same, where a page ended at one of them and another followed.
+    ListedInPages(Vec<Version>),
 }
 
 /// Like an [`Op`].
@@ -61,7 +63,7 @@ impl VersionOp {
         match &self.action {
             VersionAction::Made(version) => std::slice::from_ref(version),
             VersionAction::Read(_, found) | VersionAction::Current(found) => found.as_slice(),
-            VersionAction::Listed(versions) => versions,
+            VersionAction::Listed(versions) | VersionAction::ListedInPages(versions) => versions,
             _ => &[],
         }
     }
@@ -87,10 +89,14 @@ pub(crate) fn check(key: &str, ops: &[VersionOp]) -> Vec<Violation> {
     };
     let (mut violations, mut null) = (Vec::new(), Vec::new());
     for op in ops {
-        null.extend(as_null(op).map(|action| op.with(action)));
+        null.extend(as_null(op, ops).map(|action| op.with(action)));
         let wrong = match &op.action {
-            VersionAction::Listed(versions) if versions.iter().filter(|it| it.id == NULL).count() > 1 => Some(NULL),
-            VersionAction::Listed(versions) => misplaced(versions, &lives),
+            VersionAction::Listed(versions) | VersionAction::ListedInPages(versions)
+                if versions.iter().filter(|it| it.id == NULL).count() > 1 =>
+            {
+                Some(NULL)
+            }
+            VersionAction::Listed(versions) | VersionAction::ListedInPages(versions) => misplaced(versions, &lives),
             _ => None,
         };
         if let Some(id) = wrong {
@@ -148,7 +154,7 @@ fn lives(ops: &[VersionOp]) -> Result<BTreeMap<&str, Life<'_>>, (&str, Kind, Vec
                 let life = lives.get_mut(id.as_str()).filter(|life| life.born < op.start);
                 life.into_iter().for_each(|life| life.gone = life.gone.min(op.end));
             }
-            VersionAction::Listed(versions) => {
+            VersionAction::Listed(versions) | VersionAction::ListedInPages(versions) => {
                 let ids: Vec<&str> = versions.iter().map(|it| it.id.as_str()).filter(|id| *id != NULL).collect();
                 for pair in ids.windows(2) {
                     lives.entry(pair[1]).and_modify(|life| _ = life.below.insert(pair[0]));
@@ -161,7 +167,7 @@ fn lives(ops: &[VersionOp]) -> Result<BTreeMap<&str, Life<'_>>, (&str, Kind, Vec
 }
 
 /// What a request means for the null version. A null delete marker counts as its absence.
-fn as_null(op: &VersionOp) -> Option<Action> {
+fn as_null(op: &VersionOp, all: &[VersionOp]) -> Option<Action> {
     let shown = op.shown().iter().find(|version| version.id == NULL).map(|version| version.value);
     match &op.action {
         VersionAction::Made(_) => Some(shown?.map_or(Action::Delete, Action::Put)),
@@ -172,8 +178,19 @@ fn as_null(op: &VersionOp) -> Option<Action> {
         VersionAction::Kept(_) => None,
         VersionAction::Current(None) => Some(Action::Read(None)),
         VersionAction::Current(Some(_)) => shown.map(Action::Read),
-        VersionAction::Listed(_) => Some(Action::Listed(shown.flatten())),
+        // Known issue 345: one that is replaced between two pages changes its place, and may be shown in neither.
+        VersionAction::ListedInPages(_) if shown.is_none() && all.iter().any(|it| may_make_null_during(it, op)) => None,
+        VersionAction::Listed(_) | VersionAction::ListedInPages(_) => Some(Action::Listed(shown.flatten())),
     }
+}
+
+fn may_make_null_during(write: &VersionOp, listing: &VersionOp) -> bool {
+    write.start <= listing.end
+        && match &write.action {
+            VersionAction::Made(version) => version.id == NULL && write.end >= listing.start,
+            VersionAction::FailedToMake(_) => true,
+            _ => false,
+        }
 }
 
 /// A version that a listing repeats, or shows above one that is known to be newer.
@@ -197,13 +214,17 @@ fn note(op: &VersionOp, lives: &mut BTreeMap<&str, Life>) {
         VersionAction::FailedToDelete(id) => add(id, Action::FailedDelete),
         VersionAction::Read(id, found) => add(id, Action::Read(found.as_ref().and_then(value))),
         VersionAction::Current(Some(version)) => add(&version.id, Action::Read(value(version))),
-        VersionAction::Listed(versions) => versions.iter().for_each(|it| add(&it.id, Action::Listed(value(it)))),
+        VersionAction::Listed(versions) | VersionAction::ListedInPages(versions) => {
+            versions.iter().for_each(|it| add(&it.id, Action::Listed(value(it))))
+        }
         _ => {}
     }
     let shown: BTreeSet<&str> = op.shown().iter().map(|version| version.id.as_str()).collect();
     // Of the current version: when it was made at the latest, and what has been listed above it.
     let (born, below) = match &op.action {
-        VersionAction::Listed(_) | VersionAction::Current(None) => (None, BTreeSet::new()),
+        VersionAction::Listed(_) | VersionAction::ListedInPages(_) | VersionAction::Current(None) => {
+            (None, BTreeSet::new())
+        }
         VersionAction::Current(Some(current)) if current.id != NULL => {
             let life = &lives[current.id.as_str()];
             (Some(life.born), life.below.clone())

@@ -2,7 +2,7 @@
 
 use cobble_judge::{
     History, Kind, Version,
-    VersionAction::{self, Current, Deleted, FailedToDelete, FailedToMake, Listed, Made, Read},
+    VersionAction::{self, Current, Deleted, FailedToDelete, FailedToMake, Listed, ListedInPages, Made, Read},
     VersionOp,
 };
 
@@ -84,7 +84,7 @@ fn a_null_version_takes_the_place_of_the_last() {
 }
 
 #[test]
-fn a_listing_shows_one_null_version_also_while_that_is_replaced() {
+fn a_listing_may_lack_the_null_version_only_if_it_was_replaced_between_two_pages() {
     let (old, new) = (version("null", 3), version("null", 4));
     // The old one is replaced from time 10 to 20.
     let is_clean = |start, action| {
@@ -98,5 +98,7 @@ fn a_listing_shows_one_null_version_also_while_that_is_replaced() {
     };
     assert!(is_clean(15, Listed(vec![a(), old.clone()])) && is_clean(15, Listed(vec![new.clone(), a()])));
     assert!(!is_clean(15, Listed(vec![a()])) && !is_clean(15, Listed(vec![new.clone(), a(), old.clone()])));
+    assert_eq!([5, 15, 25].map(|start| is_clean(start, ListedInPages(vec![a()]))), [false, true, false]);
     assert_eq!([5, 15, 25].map(|start| is_clean(start, Listed(vec![a()]))), [false; 3]);
+    assert!(!is_clean(15, ListedInPages(vec![new.clone(), a(), old.clone()])));
 }

@@ -26,13 +26,19 @@ fn tags_of(key: &str, id: VersionId) -> String {
     format!("tags of {key} {id}")
 }
 
-async fn list_all(objects: &Objects, bucket: &Bucket, limit: usize) -> Result<Vec<(String, Summary)>, Error> {
+/// Also returns the keys at which a page ended, and another followed.
+async fn list_all(
+    objects: &Objects,
+    bucket: &Bucket,
+    limit: usize,
+) -> Result<(Vec<(String, Summary)>, Vec<String>), Error> {
     let (mut request, mut after_version) = (ListRequest { limit, ..ListRequest::default() }, None);
-    let mut all = Vec::new();
+    let (mut all, mut split) = (Vec::new(), Vec::new());
     loop {
         let VersionPage { page, next_version } = objects.list_versions(bucket, request.clone(), after_version).await?;
         all.extend(page.items.into_iter().map(|(key, version)| (key, version.summary)));
-        let Some(next) = page.next else { return Ok(all) };
+        let Some(next) = page.next else { return Ok((all, split)) };
+        split.push(next.clone());
         (request.after, after_version) = (next, next_version);
     }
 }
@@ -188,11 +194,13 @@ impl World {
         let (request, bucket) = (self.request_in(node, bucket), bucket.clone());
         let mut found: BTreeMap<_, _> = keys.iter().map(|&key| (key.to_owned(), Vec::new())).collect();
         self.as_member(node, move |objects| async move {
-            for (key, summary) in list_all(&objects, &bucket, page).await? {
+            let (all, split) = list_all(&objects, &bucket, page).await?;
+            for (key, summary) in all {
                 found.get_mut(&key).expect("a listing shows a key that nobody wrote").push(summary);
             }
             for (key, summaries) in &found {
-                request.note_version(key, VersionAction::Listed(summaries.iter().map(version).collect()));
+                let listed = if split.contains(key) { VersionAction::ListedInPages } else { VersionAction::Listed };
+                request.note_version(key, listed(summaries.iter().map(version).collect()));
             }
             Ok(found.into_iter().map(|(key, all)| (key, all.iter().map(|it| it.version).collect())).collect())
         })

@@ -3,25 +3,20 @@
 //! Invariant: a version that exists all through a listing is shown exactly once. One that has entered the archive since
 //! its head was read is shown from the head. One that has left it for the head is noticed by the second look. So
 //! is a null version that has left it because a new one replaced it: a page that covers its whole key shows one of the two.
-//! A page that ends above its key's null version [hands that to the next](super::markers), which shows it in its place even if
-//! it has been replaced meanwhile.
+//! If it is replaced between two pages of its key, neither may be shown: known issue 345.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use cobble_cluster::Listed;
 use cobble_model::{
-    Format, Kind,
+    Kind,
     mutation::{reached, rule},
     versions::Number,
 };
 
-use super::markers::{OwedNull, VersionMarker};
 use crate::{
     Bucket, Error, ListRequest, Objects, Page, Result, Summary, VersionId,
-    entries::{
-        scan::{Row, Scan},
-        seals::Shows,
-    },
+    entries::{scan::Scan, seals::Shows},
     schema::{
         names::{self, ARCHIVED},
         object::Head,
@@ -47,7 +42,7 @@ pub struct VersionPage {
     pub page: Page<ListedVersion>,
     /// If more follows a page that ends with a version: where in its key the next page starts. That holds even if the
     /// version is deleted meanwhile, so it need not be the version's id.
-    pub next_version: Option<VersionMarker>,
+    pub next_version: Option<VersionId>,
 }
 
 /// What a page holds, in order.
@@ -138,17 +133,17 @@ impl Objects {
         &self,
         bucket: &Bucket,
         request: ListRequest,
-        after_version: Option<VersionMarker>,
+        after_version: Option<VersionId>,
     ) -> Result<VersionPage> {
         self.page_of_versions(bucket, request, after_version, true).await
     }
 
-    /// Unless it `is_bounded`, a page that has a next one is never empty, and its marker carries no version.
+    /// Unless it `is_bounded`, a page that has a next one is never empty.
     pub(crate) async fn page_of_versions(
         &self,
         bucket: &Bucket,
         request: ListRequest,
-        after_version: Option<VersionMarker>,
+        after_version: Option<VersionId>,
         is_bounded: bool,
     ) -> Result<VersionPage> {
         self.note_request(bucket);
@@ -164,7 +159,7 @@ impl Objects {
         &self,
         bucket: &Bucket,
         request: &ListRequest,
-        after_version: Option<VersionMarker>,
+        after_version: Option<VersionId>,
         is_bounded: bool,
     ) -> Result<Option<VersionPage>> {
         let scan = |kind| {
@@ -179,13 +174,13 @@ impl Objects {
         );
         let mut second_look = heads.clone();
         // One more than is wanted tells whether the page is the last.
-        let (limit, wanted) = (request.limit, request.limit.saturating_add(1));
+        let wanted = request.limit.saturating_add(1);
         let listed = heads.take(wanted.saturating_add(resumes.into())).await?;
         heads.confirm(Shows::an_object_if(!listed.is_empty())).await?;
 
         let mut archive = Archive { bucket, scan: scan(ARCHIVED), fetched: VecDeque::new() };
         let (mut items, mut walked, mut looked_at) = (Vec::new(), BTreeMap::new(), 0);
-        let (mut stopped, mut replaced) = (None, None);
+        let mut stopped = None;
         for item in listed {
             if items.len() >= wanted || stopped.is_some() {
                 break;
@@ -199,8 +194,7 @@ impl Objects {
             let head = Head::decode(&head)?;
             let history = head.history.as_deref().cloned().unwrap_or_else(History::unversioned);
             // If the null version that it names has gone, it is better to repeat versions than to skip some.
-            let resumed = after_version.filter(|_| key == request.after);
-            let marker = resumed.and_then(|resumed| match resumed.after {
+            let marker = after_version.filter(|_| key == request.after).and_then(|id| match id {
                 VersionId::Null => history.null,
                 VersionId::Numbered(number) => Some(number),
             });
@@ -212,16 +206,6 @@ impl Objects {
                 let below = marker.map_or(history.current, |marker| marker.min(history.current));
                 let start = items.len();
                 stopped = archive.add(&key, (&history, below), &mut items, wanted).await?;
-                if let Some(owed) = resumed.and_then(|it| it.owed).filter(|_| history.null > marker) {
-                    replaced = Some(owed);
-                    let is_older = |item: &Item| matches!(item, Item::Version(_, it) if it.number < owed.number);
-                    let older = (start..items.len()).find(|&index| is_older(&items[index]));
-                    if let Some(index) = older.or(stopped.is_none().then_some(items.len())) {
-                        let (summary, number, promotions) = (owed.summary(), owed.number, history.promotions);
-                        let version = ListedVersion { summary, is_current: false, number, promotions };
-                        items.insert(index, Item::Version(key.clone(), version));
-                    }
-                }
                 let is_null = |item: &Item| matches!(item, Item::Version(_, it) if Some(it.number) == history.null);
                 let lacks_null = history.null.is_some_and(|null| null < below) && !items[start..].iter().any(is_null);
                 walked.insert(key, Walked { history, lacks_null });
@@ -229,8 +213,8 @@ impl Objects {
         }
 
         let stopped = stopped.or_else(|| Some(Stopped::At(request.marker_for(heads.position()?), None)));
-        let mut has_more = items.len() > limit || stopped.is_some();
-        items.truncate(limit);
+        let mut has_more = items.len() > request.limit || stopped.is_some();
+        items.truncate(request.limit);
         if let Some(key) = first_outdated(&mut second_look, looked_at, &walked).await? {
             reached("version_listing_met_a_promotion");
             items.retain(|(Item::Version(name, _) | Item::Prefix(name))| *name < key);
@@ -243,37 +227,9 @@ impl Objects {
         listed.page.passed_over = heads.passed_over + archive.scan.passed_over + second_look.passed_over;
         if let Some(Stopped::At(marker, last)) = stopped.filter(|_| listed.page.len() == 0 && request.limit > 0) {
             listed.page.end_early(marker);
-            listed.next_version = last.map(VersionMarker::after);
-        }
-        if let Some(VersionMarker { after: VersionId::Numbered(last), owed }) = &mut listed.next_version
-            && let Some((key, Walked { history, .. })) = listed.page.next.as_ref().and_then(|key| walked.get_key_value(key))
-            && !listed.page.items.iter().any(|(of, it)| of == key && it.summary.version == VersionId::Null)
-            && is_bounded
-            // Release 0.4 refuses the longer marker.
-            && self.cluster.has_format(Format::RELEASE_0_5)
-            && rule("marker_remembers_the_null_version")
-        {
-            let known = after_version.and_then(|it| it.owed).filter(|it| Some(it.number) == history.null);
-            *owed = replaced.or(known).filter(|_| *key == request.after);
-            if let Some(null) = history.null.filter(|null| null < last && owed.is_none()) {
-                *owed = self.find_owed(bucket, key, null).await?;
-                let has_moved = |later: &History| later.null != Some(null) || history.may_have_promoted(later);
-                if owed.is_none() && self.read_head(bucket, key).await?.history().is_some_and(has_moved) {
-                    return Ok(None);
-                }
-            }
+            listed.next_version = last.map(VersionId::Numbered);
         }
         Ok(Some(listed))
-    }
-
-    /// The row of this old version, if the archive still has it.
-    async fn find_owed(&self, bucket: &Bucket, key: &str, null: Number) -> Result<Option<OwedNull>> {
-        let name = bucket.archived_key(key, null).name;
-        let mut scan = self.scan_bucket(bucket, ARCHIVED, &[key.as_bytes(), &[0]].concat());
-        scan.skip_to(name.to_vec());
-        let is_it = |row: &Row| names::parse_archived(&row.key.name).is_ok_and(|(_, number)| number == null);
-        let Some(row) = scan.rows(1).await?.pop().filter(is_it) else { return Ok(None) };
-        Ok(Some(OwedNull::new(null, Summary::decode(&row.head, row.stamp)?)))
     }
 }
 
@@ -304,7 +260,7 @@ async fn first_outdated(
 
 fn page_of(items: Vec<Item>, has_more: bool) -> VersionPage {
     let next_version = match items.last().filter(|_| has_more) {
-        Some(Item::Version(_, last)) => Some(VersionMarker::after(last.number)),
+        Some(Item::Version(_, last)) => Some(VersionId::Numbered(last.number)),
         _ => None,
     };
     let mut page = Page::new();

@@ -5,4 +5,3 @@ pub(crate) mod changes;
 pub(crate) mod finishing;
 pub(crate) mod listing;
 pub(crate) mod locks;
-pub(crate) mod markers;

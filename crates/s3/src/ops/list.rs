@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cobble_objects::{Bucket, ListRequest, ListedVersion, Page, Summary, VersionMarker};
+use cobble_objects::{Bucket, ListRequest, ListedVersion, Page, Summary, VersionId};
 use data_encoding::BASE64URL_NOPAD;
 use s3s::dto::{
     CommonPrefix, DeleteMarkerEntry, EncodingType, ListMultipartUploadsInput, ListMultipartUploadsOutput,
@@ -22,7 +22,7 @@ use crate::{
     error::Result,
     headers::encode_path,
     rules::to_xml,
-    xml_text,
+    versions, xml_text,
 };
 
 const XML_DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
@@ -106,8 +106,8 @@ impl Listing {
     async fn versions(
         &self,
         call: &Call<'_>,
-        mut after: Option<VersionMarker>,
-    ) -> Result<(Page<ListedVersion>, Option<VersionMarker>)> {
+        mut after: Option<VersionId>,
+    ) -> Result<(Page<ListedVersion>, Option<VersionId>)> {
         let mut request = self.request.clone();
         loop {
             let listed = call.objects().list_versions(&self.bucket, request, after).await?;
@@ -220,8 +220,7 @@ pub(crate) async fn list_object_versions(
 ) -> Reply<ListObjectVersionsOutput> {
     let after = input.key_marker.as_deref();
     let listing = Listing::new(call, &input.bucket, Action::LIST_VERSIONS, after, input.max_keys).await?;
-    let after_version =
-        input.version_id_marker.as_deref().filter(|id| !id.is_empty()).map(str::parse::<VersionMarker>).transpose()?;
+    let after_version = versions::parse(input.version_id_marker.as_deref().filter(|id| !id.is_empty()))?;
     let has_key = !listing.request.after.is_empty();
     require!(has_key || after_version.is_none(), InvalidArgument, "A version id marker needs a key marker.");
     let (page, next_version) = listing.versions(call, after_version).await?;

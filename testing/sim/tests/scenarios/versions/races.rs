@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use cobble_cluster::Tuning;
-use cobble_objects::{Format, ListRequest, VersionId, Versioning};
-use cobble_sim::{Calls, Setup, Shows, fake::Trap, known_issue, needs_rule};
+use cobble_objects::{ListRequest, VersionId, Versioning};
+use cobble_sim::{Calls, Shows, fake::Trap, known_issue_among, needs_rule};
 
 use super::{Scene, calm, scene, scene_in};
 use crate::staging::SEVERAL_COLLECTIONS;
@@ -199,8 +198,8 @@ fn a_listing_shows_a_null_version_that_is_replaced_between_its_trips() {
 }
 
 /// Lists five versions, of which the third is null, in pages of `limit`. That one is replaced after `before` have been shown.
-fn replace_the_null_version_between_pages(setup: Setup, limit: usize, before: usize, is_covered: bool) {
-    scene_in(setup, async |s| {
+fn replace_the_null_version_between_pages((limit, before): (usize, usize), is_covered: bool, needs_null: bool) {
+    scene_in(calm(), async |s| {
         let put_null = async || {
             s.set(Versioning::Suspended).await;
             assert_eq!(s.put().await, VersionId::Null);
@@ -216,7 +215,7 @@ fn replace_the_null_version_between_pages(setup: Setup, limit: usize, before: us
             let rows = Vec::from_iter(listed.page.items.iter().map(|(_, it)| (it.summary, it.is_current)));
             (rows, listed.page.next.map(|key| (key, marker)))
         };
-        let (all, _) = list(String::new(), 10, None).await;
+        let (mut all, _) = list(String::new(), 10, None).await;
         let (mut shown, mut next) = (Vec::new(), Some((String::new(), None)));
         while let Some((after, version)) = next {
             let rows;
@@ -229,28 +228,38 @@ fn replace_the_null_version_between_pages(setup: Setup, limit: usize, before: us
                 }
             }
         }
-        assert_eq!(shown.len(), 5, "a version is missing or repeated");
+        let nulls = shown.iter().filter(|(it, _)| it.version == VersionId::Null).count();
+        assert!(nulls == 1 || !needs_null, "not exactly one null version");
+        if before < 3 {
+            all.remove(2);
+        }
         assert_eq!(shown, all);
     })
 }
 
 #[test]
-fn a_listing_shows_one_null_version_between_whichever_pages_it_is_replaced() {
-    needs_rule("marker_remembers_the_null_version", || {
-        for (limit, before) in [(1, 1), (1, 2), (1, 3), (1, 4), (2, 2)] {
-            for is_covered in [false, true] {
-                replace_the_null_version_between_pages(calm(), limit, before, is_covered);
-            }
-        }
-    });
+fn a_listing_shows_one_null_version_if_it_is_replaced_after_its_page() {
+    for (before, is_covered) in [(3, false), (3, true), (4, false), (4, true)] {
+        replace_the_null_version_between_pages((1, before), is_covered, true);
+    }
 }
 
-/// Known issue 785.
+const ABOVE_THE_NULL_VERSION: [(usize, usize); 3] = [(1, 1), (1, 2), (2, 2)];
+
 #[test]
-fn a_listing_shows_a_replaced_null_version_before_the_switch_of_formats() {
-    known_issue(Shows::Always, "a version is missing or repeated", || {
-        let tuning = Tuning { newest_format: Format::RELEASE_0_4, ..Tuning::default() };
-        replace_the_null_version_between_pages(Setup { tuning, ..calm() }, 2, 2, false);
+fn later_pages_show_no_replaced_null_version_and_all_others_in_order() {
+    for pages in ABOVE_THE_NULL_VERSION {
+        for is_covered in [false, true] {
+            replace_the_null_version_between_pages(pages, is_covered, false);
+        }
+    }
+}
+
+/// Known issue 345.
+#[test]
+fn a_listing_shows_one_null_version_if_it_is_replaced_before_its_page() {
+    known_issue_among(Shows::Always, "not exactly one null version", ABOVE_THE_NULL_VERSION, |pages| {
+        replace_the_null_version_between_pages(pages, false, true);
     });
 }
 
