@@ -374,6 +374,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-759-ends-of-http2.md](bug-759-ends-of-http2.md): over HTTP/2, long downloads lost their last bytes
 - [bug-800-uncounted-pulls.md](bug-800-uncounted-pulls.md): entries that an interrupted pull had stored were not counted
 - [bug-801-802-after-votes-moved.md](bug-801-802-after-votes-moved.md): a loss that no voter survives, and many large policies at once
+- [bug-803-slow-completions.md](bug-803-slow-completions.md): open: a slow completion fails other writes of its key
 - [remainders-clocks-and-rights.md](remainders-clocks-and-rights.md): what became of 0.4's known faults of clocks and rights
 - [remainders-upgrades.md](remainders-upgrades.md): what became of the known faults of the upgrade from 0.3
 - [remainders-checks.md](remainders-checks.md): what became of loosened tests, the judges' excuses and untraced failures
