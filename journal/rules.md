@@ -369,7 +369,6 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | New tags stop no deletion | `amendment_needs_no_room` | `an_old_version_can_be_deleted_although_the_disks_filled_while_its_tags_were_changed` |
 | A version that changes places needs no bytes | `version_inherits_its_blocks` | those in `versions/lacking_replicas.rs` |
 | A retry goes on with claims under which no entry has left | `retry_resumes_its_claims`, `sent_entry_spends_its_claims` | those in `uploads/long_jobs.rs` and `blocks/long_uploads.rs` |
-| One lost copy has all of a long body counted again | `lost_copy_voids_all_counts` | `a_long_copy_is_in_two_sites_although_a_disk_was_lost_after_its_blocks_were_counted` |
 | Full nodes free a failed part | `unwritten_part_gets_a_tombstone` | `two_full_replicas_free_a_part_that_never_got_its_entry_once_its_upload_has_ended` |
 | A lost block costs only its object | `lost_block_is_claimed` | those in `versions/lost_blocks.rs` |
 | Nor does it drop a bucket that was acknowledged | `new_bucket_is_known_to_most_sites` | `no_bucket_is_acknowledged_that_only_a_minority_of_the_sites_knows_of` |

@@ -50,16 +50,19 @@ def test_a_spare_site_is_not_needed_to_change_a_version_while_another_fetches_bl
     assert not failures(replies), f"after {said!r}, an empty PUT and a DELETE got {replies}"
 
 
+@slow
 def test_a_copy_whose_blocks_must_cross_a_thin_line_keeps_its_client_waiting(new_cluster):
-    """Porto has missed the source, and gent is away. The line needs 40 s, and the client waits 20."""
+    """Porto has missed the source, and gent is away. The line needs 90 s, and the client waits 60."""
     lyon, gent, porto = new_cluster().nodes
     porto.stop()
-    [(source, body)] = lyon.store("film", 1, 40 * MB).items()
+    [(source, body)] = lyon.store("film", 1, 90 * MB).items()
     thin_downlink(porto)
     gent.stop()
     porto.start()
     need(eventually(lambda: not lyon.failed_writes(), 30), "other writes to work")
     headers = {"x-amz-copy-source": source, "amz-sdk-request": "attempt=1"}
-    reply = finish(lyon.begin("PUT", "/photos/copy", 0, headers), b"")
+    connection = lyon.begin("PUT", "/photos/copy", 0, headers)
+    connection.sock.settimeout(60)
+    reply = finish(connection, b"")
     assert reply.status == 200, f"the copy got {reply}"
     assert porto.s3("GET", "/photos/copy") == (200, body)

@@ -61,8 +61,8 @@ pub(super) struct Adopted {
     /// Where it was asked for, and where the claim now keeps it.
     pub from: BlockRef,
     pub to: BlockRef,
-    /// How many replicas voted for it. `None` if its bytes had to be sent.
-    pub votes: Option<u8>,
+    /// Otherwise its bytes had to be sent.
+    pub was_kept: bool,
     /// When it was known to be in two sites.
     pub seen: Instant,
 }
@@ -90,16 +90,16 @@ impl Blocks {
                 if inherits {
                     self.inherit(blocks, claim).boxed().await?;
                     note_progress();
-                    blocks.iter().for_each(|&to| note(Adopted { from: to, to, votes: None, seen: began }));
+                    blocks.iter().for_each(|&to| note(Adopted { from: to, to, was_kept: true, seen: began }));
                     continue;
                 }
-                let votes = self.refer_to(blocks, claim, None).await?;
-                let seen = if votes.contains(&None) { began } else { Instant::now() };
-                let settle = |(from, votes): (BlockRef, Option<u8>)| async move {
-                    let to = if votes.is_some() { from } else { self.place_again(from, claim, home).boxed().await? };
-                    Ok::<_, Error>(Adopted { from, to, votes, seen })
+                let kept = self.refer_to(blocks, claim, None).await?;
+                let seen = if kept.contains(&false) { began } else { Instant::now() };
+                let settle = |(from, was_kept): (BlockRef, bool)| async move {
+                    let to = if was_kept { from } else { self.place_again(from, claim, home).boxed().await? };
+                    Ok::<_, Error>(Adopted { from, to, was_kept, seen })
                 };
-                let blocks: Vec<_> = blocks.iter().copied().zip(votes).collect();
+                let blocks: Vec<_> = blocks.iter().copied().zip(kept).collect();
                 let mut settled = stream::iter(blocks).map(settle).buffered(MAX_MOVING);
                 while let Some(adopted) = settled.try_next().await? {
                     note_progress();
@@ -116,8 +116,8 @@ impl Blocks {
         let (mut left, mut is_retry) = (blocks.to_vec(), false);
         while !left.is_empty() {
             let rank = if is_retry { Rank::Deletion } else { Rank::Successor };
-            let mut votes = self.refer_to(&left, claim, Some(rank)).await?.into_iter();
-            left.retain(|_| votes.next().flatten().is_none());
+            let mut kept = self.refer_to(&left, claim, Some(rank)).await?.into_iter();
+            left.retain(|_| kept.next() != Some(true));
             // Placing one block waits out a restart or learns a new layout, or else finds the right error.
             if let Some(block) = left.pop_if(|_| is_retry) {
                 self.place_again(block, claim, BlockHome::Inherited).await?;
@@ -179,14 +179,14 @@ impl Blocks {
         }
     }
 
-    /// For each block, how many replicas hold both it and the new reference, if they are a quorum. With a rank for
-    /// `inherited` references, they need not hold the block.
+    /// For each block, whether a quorum holds both it and the new reference. With a rank for
+    /// `inherited` references, it need not hold the block.
     async fn refer_to(
         self: &Arc<Self>,
         blocks: &[BlockRef],
         claim: &Claim,
         inherited: Option<Rank>,
-    ) -> Result<Vec<Option<u8>>> {
+    ) -> Result<Vec<bool>> {
         let votes: Vec<Votes<()>> =
             blocks.iter().map(|block| self.table.no_votes(block.partition)).collect::<Result<_>>()?;
         let mut by_node = BTreeMap::<NodeId, Vec<usize>>::new();
@@ -221,7 +221,7 @@ impl Blocks {
         let mut adoption = Adoption { blocks: self, votes, hedged };
         gather(&mut adoption).await?;
         adoption.hedged.leave_running(());
-        Ok(adoption.votes.iter().map(|votes| votes.is_saved_by(|_| true).then_some(votes.votes.len() as u8)).collect())
+        Ok(adoption.votes.iter().map(|votes| votes.is_saved_by(|_| true)).collect())
     }
 }
 

@@ -3,9 +3,7 @@
 //! Invariant: once [`UploadClaims::cover`] has let an entry leave, no other request gets these claims. So all entries
 //! under one upload's id are of one request.
 //!
-//! A count of a very long body outlasts its own freshness, and a client's patience. So each block is counted once, and a
-//! later count asks about one trip's worth of those with the fewest copies. A lost disk shows among them, and all are
-//! then counted anew.
+//! A count asks about every block. That of a very long body may outlast a client's patience, so a prompt retry goes on with it.
 
 use std::{
     collections::BTreeMap,
@@ -32,6 +30,8 @@ use crate::Blocks;
 const FRESH: Duration = Duration::from_secs(3);
 /// Making up for lost copies takes time, after which they are counted once more. An upload fails after this many counts.
 const MAX_COUNTS: usize = 4;
+/// A count that has been interrupted for longer begins again. The SDKs pause for up to 20 s before a retry.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub(super) struct UploadClaims {
     pub blocks: Arc<Blocks>,
@@ -55,8 +55,12 @@ struct Ledger {
     placed: BTreeMap<BlockRef, Placed>,
     /// Where adopted blocks went that could not stay.
     relocated: BTreeMap<BlockRef, BlockRef>,
-    /// How many blocks were found short of copies. Each voids all counts before it.
-    losses: u32,
+    /// When the count that has yet to end last made progress.
+    counting: Option<Instant>,
+    /// Whether it has found a block short of copies.
+    has_found_loss: bool,
+    /// When the latest count ended, if it found none.
+    counted: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -65,32 +69,43 @@ struct Placed {
     deadline: u64,
     /// When a quorum was last known to hold the bytes.
     seen: Instant,
-    /// How many copies were counted, and after how many losses.
-    count: Option<(u8, u32)>,
-}
-
-impl Placed {
-    fn copies_after(&self, losses: u32) -> Option<u8> {
-        self.count.filter(|count| count.1 == losses).map(|count| count.0)
-    }
+    /// Whether the latest count has come to it.
+    is_counted: bool,
 }
 
 impl Ledger {
-    fn note(&mut self, block: BlockRef, (seen, copies): (Instant, Option<u8>), &Claim { deadline, .. }: &Claim) {
-        let count = copies.map(|copies| (copies, self.losses));
-        let known = self.placed.entry(block).or_insert(Placed { deadline, seen, count });
-        *known = Placed { deadline: deadline.max(known.deadline), seen: seen.max(known.seen), count };
+    fn note(&mut self, block: BlockRef, seen: Instant, &Claim { deadline, .. }: &Claim) -> &mut Placed {
+        let known = self.placed.entry(block).or_insert(Placed { deadline, seen, is_counted: false });
+        (known.deadline, known.seen) = (deadline.max(known.deadline), seen.max(known.seen));
+        known
     }
 
-    fn note_loss(&mut self, adopted: Adopted) {
-        self.losses += u32::from(adopted.votes.is_none() && mutation::rule("lost_copy_voids_all_counts"));
+    /// Begins a count or goes on with one, and returns the blocks that are left. Fresh ones are among them, since they
+    /// would grow stale meanwhile.
+    fn begin_count(&mut self) -> Vec<BlockRef> {
+        if self.counting.is_none_or(|at| at.elapsed() > LONGEST_PAUSE) {
+            (self.counting, self.counted, self.has_found_loss) = (None, None, false);
+            self.placed.values_mut().for_each(|placed| placed.is_counted = false);
+        }
+        self.placed.iter().filter(|(_, placed)| !placed.is_counted).map(|(block, _)| *block).collect()
     }
 
-    fn blocks_to_count(&self) -> Vec<BlockRef> {
-        let mut all: Vec<_> = self.placed.iter().map(|(block, it)| (it.copies_after(self.losses), block)).collect();
-        all.sort_by_key(|(copies, _)| *copies);
-        let uncounted = all.partition_point(|(copies, _)| copies.is_none());
-        all.into_iter().take(uncounted + MAX_IN_TRIP.get()).map(|(_, block)| *block).collect()
+    /// Every trip asks about blocks on all disks, so if none was missing then no disk has been lost since the first.
+    fn end_count(&mut self) {
+        let now = Instant::now();
+        self.counting = None;
+        if !self.has_found_loss {
+            self.placed.values_mut().for_each(|placed| placed.seen = now);
+            self.counted = Some(now);
+        }
+    }
+
+    /// A client that left just after a count is no worse off than one that left a trip sooner.
+    fn reopen_last_trip(&mut self) {
+        if let Some(ended) = self.counted.take() {
+            self.counting = Some(ended);
+            self.placed.values_mut().rev().take(MAX_IN_TRIP.get()).for_each(|placed| placed.is_counted = false);
+        }
     }
 }
 
@@ -110,7 +125,9 @@ impl UploadClaims {
         let (now, moves) = (self.blocks.peers.now().micros(), new.moves.lock().clone());
         let mut own_moves = self.moves.lock();
         *own_moves = moves;
-        self.ledger.lock().placed.retain(|_, placed| placed.deadline > now);
+        let mut ledger = self.ledger.lock();
+        ledger.placed.retain(|_, placed| placed.deadline > now);
+        ledger.reopen_last_trip();
         self.home == new.home && !self.is_spent()
     }
 
@@ -130,7 +147,7 @@ impl UploadClaims {
     }
 
     pub(super) fn note_sent(&self, block: BlockRef, seen: Instant, claim: &Claim) {
-        self.ledger.lock().note(block, (seen, None), claim);
+        self.ledger.lock().note(block, seen, claim);
     }
 
     pub(super) fn place_of(&self, hash: BlockHash) -> Option<BlockRef> {
@@ -163,10 +180,9 @@ impl UploadClaims {
             }
         }
         let (wanted, mut left): (Vec<_>, _) = (left.iter().map(|&index| blocks[index]).collect(), left.iter());
-        let mut note = |adopted @ Adopted { from, to, votes, seen }| {
+        let mut note = |Adopted { from, to, seen, .. }| {
             let mut ledger = self.ledger.lock();
-            ledger.note_loss(adopted);
-            ledger.note(to, (seen, votes), claim);
+            ledger.note(to, seen, claim);
             ledger.relocated.extend((from != to).then_some((from, to)));
             left.next().inspect(|&&index| places[index] = to);
         };
@@ -174,13 +190,18 @@ impl UploadClaims {
         Ok(places)
     }
 
-    /// Sees to it that an entry which is stamped at `time` may be sent now.
-    pub(super) async fn cover(&self, time: u64) -> Result<()> {
+    /// The part of [`Self::cover`] that takes time. It spends nothing.
+    pub(super) async fn prepare(&self, time: u64) -> Result<()> {
         if mutation::rule("entry_waits_for_its_adoption") {
             drop(self.adopting.lock().await);
         }
         self.renew_through(time).await?;
-        self.count_copies().await?;
+        self.count_copies().await
+    }
+
+    /// Sees to it that an entry which is stamped at `time` may be sent now.
+    pub(super) async fn cover(&self, time: u64) -> Result<()> {
+        self.prepare(time).await?;
         // The last look would refuse it too, but only after the claims are spent.
         if self.ledger.lock().placed.len() > FEW_BLOCKS.get() {
             check_wanted()?;
@@ -204,16 +225,9 @@ impl UploadClaims {
             } else if counts == MAX_COUNTS {
                 return Err(Error::Overloaded);
             }
-            // Fresh ones too, since they would grow stale meanwhile.
-            let (blocks, losses) = {
-                let ledger = self.ledger.lock();
-                (ledger.blocks_to_count(), ledger.losses)
-            };
+            let blocks = self.ledger.lock().begin_count();
             Box::pin(self.claim_again(&blocks, 0, true)).await?;
-            let (mut ledger, now) = (self.ledger.lock(), Instant::now());
-            if ledger.losses == losses {
-                ledger.placed.values_mut().for_each(|placed| placed.seen = now);
-            }
+            self.ledger.lock().end_count();
         }
         Ok(())
     }
@@ -225,17 +239,19 @@ impl UploadClaims {
             return Ok(());
         }
         mutation::reached("references_renewed");
-        // The entry may come much later, so this spares no count.
         self.claim_again(&ending, time.max(self.blocks.peers.now().micros()), false).await
     }
 
     async fn claim_again(&self, blocks: &[BlockRef], time: u64, is_count: bool) -> Result<()> {
         let claim = self.claim(time);
         let home = if self.moves.lock().are_allowed() { BlockHome::AnyCandidate } else { self.home };
-        let mut note = |adopted @ Adopted { from, to, votes, seen }| {
+        let mut note = |Adopted { from, to, was_kept, seen }| {
             let (mut moves, mut ledger) = (self.moves.lock(), self.ledger.lock());
-            ledger.note_loss(adopted);
-            ledger.note(to, (seen, votes.filter(|_| is_count)), &claim);
+            ledger.note(to, seen, &claim).is_counted |= is_count;
+            ledger.has_found_loss |= !was_kept;
+            if is_count {
+                ledger.counting = Some(Instant::now());
+            }
             if from != to && moves.add(from, to) {
                 ledger.placed.remove(&from);
                 ledger.relocated.insert(from, to);

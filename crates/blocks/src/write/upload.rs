@@ -342,7 +342,7 @@ impl Upload {
         let mut heard = blocks.table.wait_out_leads(key, heard, least).await?;
         // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.
         let stamp = |heard: Heard| heard.next_stamp(blocks.peers.now(), id.writer());
-        self.claims.cover(stamp(heard).time).await?;
+        self.claims.prepare(stamp(heard).time).await?;
         if blocks.table.has_grown_old(&heard) {
             heard = blocks.table.wait_out_leads(key, blocks.table.ask(key).await?, least).await?;
         }

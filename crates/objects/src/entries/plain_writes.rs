@@ -69,6 +69,10 @@ impl Requester for PlainWrite {
     fn note_progress(&self) {
         self.client.iter().for_each(|it| it.note_progress());
     }
+
+    fn keep_waiting(&self) -> cobble_cluster::Result<()> {
+        self.client.iter().try_for_each(|it| it.keep_waiting())
+    }
 }
 
 impl Objects {

@@ -88,10 +88,13 @@ impl Presence {
         is_due
     }
 
-    /// The same for a request that has been read to its end.
+    /// The same for a request that has been read to its end. Its signs are rare, so that the common bytes last: an SDK may
+    /// run on Node's `fetch`, which fails on an interim response.
     pub(crate) fn keep_waiting_for_the_answer(&self) {
         let silence = self.last_piece.lock().elapsed().min(self.last_sign.lock().elapsed());
-        self.keep_waiting(silence, Some(silence));
+        if silence >= UNASKED_SIGN_EVERY {
+            self.keep_waiting(silence, Some(silence));
+        }
     }
 }
 

@@ -100,10 +100,10 @@ fn a_versioned_put_of_one_block_outlasts_a_site_beside_a_node_without_room() {
     });
 }
 
-/// With small limits, the count before the entry asks about 8 of the 60 blocks at first.
+/// With small limits, the count before the entry takes eight trips. No sample of the blocks would do.
 #[test]
 fn a_long_copy_is_in_two_sites_although_a_disk_was_lost_after_its_blocks_were_counted() {
-    needs_rule("lost_copy_voids_all_counts", || {
+    needs_rule("copies_are_counted_again", || {
         for with_third_copy in [0, 57] {
             Setup { small_limits: true, ..Setup::default() }.run(async |w| {
                 let [gateway, second, third] = w.replicas("k");
@@ -156,10 +156,11 @@ fn lose_a_site_just_before_the_entry<
     F: Future<Output = cobble_objects::Result<cobble_objects::Summary>> + Send + 'static,
 >(
     call: &'static str,
+    nodes_per_site: usize,
     write: impl Fn(Arc<Objects>, Arc<Bucket>, MultipartId) -> F,
 ) {
     needs_rule("long_upload_moves_its_blocks", || {
-        Setup { sites: 3, nodes_per_site: 2, partitions: 16, fast_writes: false, ..Setup::default() }.run(async |w| {
+        Setup { sites: 3, nodes_per_site, partitions: 16, fast_writes: false, ..Setup::default() }.run(async |w| {
             for (a, b, millis) in [(0, 1, 20), (0, 2, 200), (1, 2, 200)] {
                 w.net().set_round_trip(&w.site_name(a), &w.site_name(b), Duration::from_millis(millis));
             }
@@ -177,18 +178,20 @@ fn lose_a_site_just_before_the_entry<
             let id = prepared.await.unwrap();
             let [(key, _), _] = bucket.make_up("k", Bytes::new(), Default::default(), 1).entries;
             let of_entry = w.layout().placement(key.partition).unwrap().replicas;
+            let spoilt = w.site(2).into_iter().find(|node| !of_entry.contains(node));
 
             let slow = w.net().hold(cobble_sim::Calls::named(call).from(gateway));
             let written = w.as_member(gateway, |objects| write(objects, bucket.clone(), id));
             slow.catches(1).await;
             w.wait(3).await;
-            let spoilt = w.site(2).into_iter().find(|node| !of_entry.contains(node));
             w.site(1).into_iter().chain(spoilt).for_each(|node| w.crash(node));
             tokio::time::sleep(Duration::from_millis(500)).await;
             slow.release();
             let size = written.await.unwrap().size;
 
             w.site(0).into_iter().for_each(|node| w.disk(node).tamper(|image| image.blocks.clear()));
+            // Reading a provisional object needs another partition too, which may have lost two replicas.
+            w.wait(5).await;
             let read = w.as_member(w.site(0)[1], |objects| async move {
                 let object = objects.get(&bucket, "k").await?.unwrap();
                 objects.body(&object, 0..size).map_ok(Vec::from).try_concat().await
@@ -200,15 +203,16 @@ fn lose_a_site_just_before_the_entry<
 
 #[test]
 fn a_slow_copy_outlasts_a_site_beside_a_dead_node() {
-    lose_a_site_just_before_the_entry("Ask", |objects, bucket, _| async move {
+    lose_a_site_just_before_the_entry("Ask", 2, |objects, bucket, _| async move {
         let source = objects.get(&bucket, "source").await?.unwrap();
         objects.copy(&source, &bucket, "k", &Attributes::default(), &Default::default()).await
     });
 }
 
+/// It needs its bucket's record, so the dead node must not be its site's only voter. That is known issue 640.
 #[test]
 fn so_does_a_slow_completion() {
-    lose_a_site_just_before_the_entry("PrepareSwap", |objects, bucket, id| async move {
+    lose_a_site_just_before_the_entry("PrepareSwap", 3, |objects, bucket, id| async move {
         let (upload, parts) = objects.multipart_to_complete(&bucket, ("k", id), &[1]).await?;
         objects.complete(upload, parts.into_iter().flatten().collect(), Etag::default()).await
     });
@@ -216,7 +220,7 @@ fn so_does_a_slow_completion() {
 
 #[test]
 fn so_does_a_slow_upload_of_one_block() {
-    lose_a_site_just_before_the_entry("Ask", |objects, bucket, _| async move {
+    lose_a_site_just_before_the_entry("Ask", 2, |objects, bucket, _| async move {
         objects.put(&bucket, "k", vec![1; 50_000].into()).await
     });
 }
