@@ -69,7 +69,12 @@ impl Cluster {
     }
 
     /// Announces the grantors of `next` if they are new, and hands them the records of those of `base`.
-    pub(super) async fn announce_grantors(self: &Arc<Self>, base: &Layout, next: &Layout) -> Result<()> {
+    pub(super) async fn announce_grantors(
+        self: &Arc<Self>,
+        base: &Layout,
+        next: &Layout,
+        quorum: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         let (old, new) = (Grantors::of(base), Grantors::of(next));
         let are_announced = rule("new_grantors_are_announced") && rule("voters_hear_of_new_sites");
         if old == new || self.peers.formats.state().format < Format::RELEASE_0_5 || !are_announced {
@@ -77,7 +82,7 @@ impl Cluster {
         }
         // An announcement outlasts its proposal, so none is made for one that is bound to fail.
         if rule("hopeless_proposal_is_not_announced") {
-            self.election(Arc::new(base.clone()), &[]).require_a_quorum().await?;
+            quorum.await?;
         }
         let announcement = &self.announce(PROPOSED_VOTERS, base, PROPOSED.encode(&new)).await?;
         if !rule("new_grantors_take_over_all_records") {

@@ -74,8 +74,13 @@ impl Cluster {
         })
     }
 
-    /// Announces the sites and the voters of `next`, where they are new. Call it before `next` is proposed.
-    pub(crate) async fn announce_sites(self: &Arc<Self>, base: &Layout, next: &Layout) -> Result<()> {
+    /// Announces the sites and the voters of `next`, where they are new. New voters are announced only if `quorum` succeeds.
+    pub(crate) async fn announce_proposal(
+        self: &Arc<Self>,
+        base: &Layout,
+        next: &Layout,
+        quorum: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
         if base.version == 0 {
             return Ok(());
         }
@@ -84,7 +89,7 @@ impl Cluster {
             let are_new = !Sites::present_in(base).counts_like(&then) && rule("new_sites_are_announced");
             if are_new { self.announce(PROPOSED_SITES, base, PROPOSED.encode(&then)).await.map(drop) } else { Ok(()) }
         };
-        futures::try_join!(sites, self.announce_grantors(base, next)).map(drop)
+        futures::try_join!(sites, self.announce_grantors(base, next, quorum)).map(drop)
     }
 
     /// Spreads a proposal as a change of rights, and returns its record.

@@ -44,6 +44,12 @@ impl Cluster {
         self.election(base, &[]).decide(Some(step)).await
     }
 
+    /// Announces the sites and the voters of `next`, where they are new. Call it before `next` is proposed.
+    pub(super) async fn announce_sites(self: &Arc<Self>, base: &Layout, next: &Layout) -> Result<()> {
+        let quorum = async { self.election(Arc::new(base.clone()), &[]).require_a_quorum().await };
+        self.announce_proposal(base, next, Box::pin(quorum)).await
+    }
+
     /// Completes a planned layout: absent nodes get stand-ins in their new places, and voters are appointed. It is refused if
     /// a partition would lose its quorum, unless all its silent replicas are `excused`.
     pub(super) async fn version_step(

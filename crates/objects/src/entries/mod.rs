@@ -8,6 +8,7 @@ pub(crate) mod burial;
 pub(crate) mod freezing;
 pub(crate) mod intent;
 pub(crate) mod notes;
+pub(crate) mod pace;
 pub(crate) mod plain_writes;
 pub(crate) mod queues;
 pub(crate) mod scan;

@@ -9,7 +9,6 @@ pub(crate) mod last_count;
 pub(crate) mod moving;
 pub(crate) mod notes;
 pub(crate) mod notice;
-pub(crate) mod pace;
 pub(crate) mod reclaiming;
 mod remains;
 pub(crate) mod revival;

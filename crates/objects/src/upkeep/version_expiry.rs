@@ -15,12 +15,13 @@ use cobble_model::{
 
 use crate::{
     Bucket, BucketSettings, Error, ListRequest, ListedVersion, Object, Objects, Result, Summary, Tag, VersionPage,
-    entries::{scan::Row, swap::Claims},
-    schema::{names, note::Target, object::Head, versioning::History},
-    upkeep::{
-        notice::concerns_one_key,
+    entries::{
         pace::{Feed, size_of_entry},
+        scan::Row,
+        swap::Claims,
     },
+    schema::{names, note::Target, object::Head, versioning::History},
+    upkeep::notice::concerns_one_key,
     versions::archive::Seen,
 };
 
