@@ -15,3 +15,18 @@ Release 0.4 (774372d) and c2b3e905 ran alternately, three times each, on an idle
 | A node's memory, MiB | 98 | 106 |
 
 No request failed. Three runs do not settle whether the CPU has risen. The large PUTs' 6 ms and the memory were not traced to a fix. Faults and real disks were not measured.
+
+## With the later fixes, at 9239b881
+
+Release 0.4 (774372d) and 9239b881 ran in the same way, three times each.
+
+| About 1,540 requests a second | 0.4 | 9239b881 |
+|---|---|---|
+| Small GET, median and p99, ms | 69; 243, 242, 241 | 69; 242, 242, 242 |
+| Small PUT, the same | 72; 244, 245, 244 | 72; 246, 246, 246 |
+| Large PUT, median, ms | 96, 101, 100 | 99, 101, 97 |
+| The nodes' CPU for a request, µs | 1,402, 1,391, 1,362 | 1,604, 1,537, 1,521 |
+| A node's memory, MiB | 99, 99, 99 | 105, 104, 105 |
+| Bytes between sites for a request | 2,993, 2,989, 2,954 | 3,020, 3,066, 3,056 |
+
+No request failed, and no answer was wrong. The CPU has risen by a tenth, and the ranges do not overlap. That, the 6 MiB and the 2% more bytes were not traced to a fix. The large PUTs' 6 ms did not show again. Faults and real disks were not measured.
