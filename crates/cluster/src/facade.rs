@@ -9,8 +9,8 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BlockRef, BucketId, Content, Date, Entry, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp, Watermark,
-    ranges::Ranges,
+    BlockRef, BucketId, Content, Date, Entry, Format, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp,
+    Watermark, ranges::Ranges,
 };
 use tokio::time::Instant;
 
@@ -411,6 +411,11 @@ impl Cluster {
     /// How many of this node's partitions are still joining, damaged, known to be behind, or waiting for lost blocks.
     pub fn recovering_partitions(&self) -> usize {
         self.table.recovering_partitions(|partition| self.blocks.has_all_readable(partition))
+    }
+
+    /// The format in force. Nothing newer may be stored or sent.
+    pub fn format(&self) -> Format {
+        self.peers.formats.state().format
     }
 
     /// The queue in which members' requests take their turns.

@@ -77,11 +77,6 @@ fn concerned_nodes(layout: &Layout) -> BTreeSet<NodeId> {
 }
 
 impl Cluster {
-    /// The format in force. Nothing newer may be stored or sent.
-    pub fn format(&self) -> Format {
-        self.peers.formats.state().format
-    }
-
     /// Whether this format is in force. A new cluster chooses its first one now, so as to refuse no early request.
     pub fn has_format(&self, format: Format) -> bool {
         if self.format() < format {
