@@ -129,6 +129,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
 - [release-0.4.md](release-0.4.md): the runs of that release, against 0.3, the baseline and Garage
 - [costs-of-the-fixes.md](costs-of-the-fixes.md): what mending the worst bugs cost in waits and CPU
+- [promises-restored.md](promises-restored.md): what became of the promises that release 0.4 had weakened
 - [judge.md](judge.md): deciding whether a history is linearizable
 - [lab.md](lab.md): an emulated WAN on one machine
 - [rules.md](rules.md): every rule, and the story that fails without it

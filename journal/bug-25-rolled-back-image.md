@@ -27,7 +27,7 @@ if it only follows starts, it misses a snapshot from the same run. That was not 
 **The cost.** One thread that sleeps. A node does not start if it cannot read the file that it was given.
 
 **The tests.** `test_a_node_counts_as_a_copy_once_its_machine_has_a_new_generation` and `test_a_virtual_machine_that_is_rolled_back_brings_no_deleted_object_back`.
-`test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` had no id, and was a known issue. That is now [assumed](../README.md#what-it-assumes), and the test shows what is promised: the node that remembers exposes the image.
+`test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` had no id, and was a known issue. Release 0.4 listed that as an assumption, and its test showed what is promised: the node that remembers exposes the image.
 
 **Since 0.5 it is a [known issue](../README.md#known-issues) again,** because an assumption mends nothing. `test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` is back, and is expected to fail.
 
