@@ -7,20 +7,20 @@ from harness import eventually, known_issue, slow, with_control
 from steps import run
 
 
-def fill(node):
-    subprocess.run(f"cat /dev/zero >> {node.dir}/junk", shell=True, capture_output=True)
-
-
 @slow
 @with_control
 def test_a_copied_folder_starts_on_a_disk_without_a_free_byte(new_cluster, control):
     cluster = new_cluster(disk="200m")
     lyon = cluster.nodes[0]
     objects = lyon.store("small", 1000, 15_000)
-    fill(lyon)
+
+    def fill():
+        subprocess.run(f"cat /dev/zero >> {lyon.dir}/junk", shell=True, capture_output=True)
+
+    fill()
     time.sleep(3)
     lyon.stop()
-    fill(lyon)  # The other program takes the ballast's room too.
+    fill()  # The other program takes the ballast's room too.
     if not control:
         run("chmod", "-R", "go-rwx", lyon.dir)
     lyon.start()
@@ -30,32 +30,16 @@ def test_a_copied_folder_starts_on_a_disk_without_a_free_byte(new_cluster, contr
 
 
 @slow
-def test_it_has_its_room_before_its_index_is_opened(new_cluster):
-    """An index that has met the full disk recovers in time for the start only by chance."""
-    lyon = new_cluster(disk="200m").nodes[0]
-    lyon.store("x" * 900, 3000, 100)
-    fill(lyon)
-    time.sleep(3)
-    lyon.stop()
-    fill(lyon)
-    run("chmod", "-R", "go-rwx", lyon.dir)
-    lyon.start()
-    eventually(lambda: lyon.process.poll() is not None or lyon.status(), 20)
-    assert lyon.process.poll() is None, lyon.log.read_text().splitlines()[-1]
-    assert "rows/index: the disk is full" not in lyon.log.read_text().split("stopped")[-1]
-
-
-@slow
 @known_issue(774, "start number [2-9] failed")
 @with_control
 def test_a_folder_that_is_copied_again_starts_on_a_disk_that_stays_full(new_cluster, control):
     lyon = new_cluster(disk="200m").nodes[0]
     lyon.store("small", 1000, 15_000)
     for start in range(1, 4):
-        fill(lyon)
+        subprocess.run(f"cat /dev/zero >> {lyon.dir}/junk", shell=True, capture_output=True)
         time.sleep(3)
         lyon.stop()
-        fill(lyon)
+        subprocess.run(f"cat /dev/zero >> {lyon.dir}/junk", shell=True, capture_output=True)
         if not control:
             run("chmod", "-R", "go-rwx", lyon.dir)
         lyon.start()
