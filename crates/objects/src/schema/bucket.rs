@@ -33,7 +33,7 @@ pub struct Bucket {
     pub(crate) moving: Option<Move>,
     pub(crate) state: State,
     /// How large this record may be: what its owner's [holdings](crate::buckets::holdings) cover. In a deleted
-    /// bucket's record, 0 says that those are released, and that its shards [have been cleared](crate::upkeep::remains).
+    /// bucket's record, 0 says that those are released, and that its shards have been cleared.
     #[serde(with = "postcard::fixint::le")]
     pub(crate) held_bytes: u64,
     pub settings: BucketSettings,

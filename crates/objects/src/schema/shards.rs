@@ -28,7 +28,7 @@ pub(crate) struct Move {
     /// Known once the new set is prepared.
     pub base: u64,
     /// The number of the step that ended the preparing. A final set needs it no more, and 0 then says that its entries
-    /// are being [erased early](crate::upkeep::third_copies).
+    /// are being erased early.
     pub first_step: u64,
     /// The node that does the work while it is up. Any other may too, which only wastes work.
     pub mover: NodeId,

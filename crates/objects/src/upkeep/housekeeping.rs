@@ -36,7 +36,7 @@ const AFTER_A_START: [Duration; 2] = [Duration::from_millis(500), Duration::from
 
 /// Passes that members can set off at once on one node, by changing their rules.
 const PROMPT_PASSES: usize = 4;
-/// A pass that takes longer goes on beside the others, and so many may. They share the node's [pace](super::pace).
+/// A pass that takes longer goes on beside the others, and so many may. They share the node's [pace](crate::entries::pace).
 const LONG_PASS: Duration = Duration::from_secs(5);
 const MAX_LONG_PASSES: usize = 32;
 
