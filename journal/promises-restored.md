@@ -26,7 +26,7 @@ Another model read each against the documents, code and journal of 0.5. **These 
 | A read is refused only when no replica has time | It rarely was all the same | **[True again](bug-66-floods-and-busy-disks.md)** |
 | A stall refuses nobody, and a flood makes no suspects | The known issues denied both | The second is **true again.** The first is now said only of the queues. A frozen gateway is 59 |
 | A refusal waits for 2 s at most | 4 s | Speed, and stated |
-| Every client can read the test of whether it waits | Node's `fetch` cannot read a `100 Continue` | **Falls short, with no test.** It now strikes a batch of deletions after about 5 s |
+| Every client can read the test of whether it waits | Node's `fetch` cannot read a `100 Continue` | Mended as [871](bug-870-874-clients-that-are-kept-waiting.md) |
 | `key rotate --all` leaves a thief no way in | His passkey outlasts it | Only a thief who runs a node can make one, which is 71. **That test does not show it.** `account show` now lists passkeys |
 | An add-only key may repeat an upload | It must send the encryption key, and one page denied that | The price of comparing the bytes. Both places now say so |
 | Only conditions on reads distrust an upload's date | Its own date can get 412 | 753 |

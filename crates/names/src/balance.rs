@@ -51,6 +51,9 @@ const REST: Duration = Duration::from_secs(5);
 const WATCH_EVERY: Duration = Duration::from_secs(1);
 /// How long the rest of a refused request is thrown away, so that the client gets to read why.
 const LINGER: Duration = Duration::from_secs(2);
+/// The same while the client has yet to take the end of its answer. Closed, the connection would meet its next bytes with a
+/// reset, which discards that end.
+const LONGEST_LINGER: Duration = Duration::from_secs(120);
 /// How often a silent client is probed. The node that serves it cannot tell that it has vanished.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
 const PIECE: usize = 8 << 10;
@@ -266,7 +269,11 @@ async fn relay(client: &mut TcpStream, neighbour: &mut TcpStream, questions: mps
         _ = copy(&mut from_neighbour, &mut to_client) => {}
     }
     let _ = to_client.shutdown().await;
-    let _ = timeout(LINGER, copy(&mut from_client, &mut tokio::io::sink())).await;
+    let ended = Instant::now();
+    while timeout(LINGER, copy(&mut from_client, &mut tokio::io::sink())).await.is_err()
+        && TcpInfo::of(to_client.as_ref()).is_ok_and(|info| info.is_delivering_its_end)
+        && ended.elapsed() < LONGEST_LINGER
+    {}
 }
 
 record!(const TICKET: Ticket = "ticket of a handover");

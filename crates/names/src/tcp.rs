@@ -10,12 +10,15 @@ use rustix::{
 use tokio::net::TcpStream;
 
 // Offsets in Linux's `struct tcp_info`, which only ever grows at its end. It has had these since 4.1.
+const STATE: usize = 0;
 const LAST_DATA_SENT: usize = 44;
 const LAST_DATA_RECV: usize = 52;
 const RTT: usize = 68;
 const TOTAL_RETRANS: usize = 100;
 const BYTES_ACKED: usize = 120;
 const LENGTH: usize = BYTES_ACKED + size_of::<u64>();
+/// One of the states.
+const FIN_WAIT1: u8 = 4;
 
 sockopt_impl!(RawInfo, GetOnly, libc::IPPROTO_TCP, libc::TCP_INFO, [u8; LENGTH]);
 
@@ -30,6 +33,8 @@ pub struct TcpInfo {
     pub acknowledged: u64,
     /// Until data is sent: how long before this end the other can have had the connection, and begun to send.
     pub handshake: Duration,
+    /// Whether this end has shut its half, and the other has not yet acknowledged all of it.
+    pub is_delivering_its_end: bool,
 }
 
 impl TcpInfo {
@@ -49,6 +54,7 @@ impl TcpInfo {
                 0 => Duration::from_micros(number(RTT).into()),
                 repeats => Duration::from_secs(2 << repeats.min(6)),
             },
+            is_delivering_its_end: raw[STATE] == FIN_WAIT1,
         })
     }
 }

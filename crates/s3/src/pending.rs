@@ -218,7 +218,7 @@ impl Requester for Pending {
 
     fn keep_waiting(&self) -> cobble_cluster::Result<()> {
         self.presence.check_connected()?;
-        self.presence.keep_waiting_for_the_answer();
+        self.presence.keep_waiting(false);
         Ok(())
     }
 }

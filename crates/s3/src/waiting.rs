@@ -1,7 +1,7 @@
 //! An upload while it waits for the site's line. It ends as soon as its client has left, and a client that stays gets
 //! signs of life, so that its timeout does not end an upload which is sure to have its turn.
 
-use std::{pin::pin, time::Duration};
+use std::{mem, pin::pin, time::Duration};
 
 use cobble_cluster::requester::note_progress;
 use cobble_objects::{Error, Outflow};
@@ -15,30 +15,30 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub(crate) struct Waiting<'a> {
     outflow: &'a Outflow,
     last_look: Instant,
-    /// Or when the first step ended, since only the wait for `100 Continue` needs a sign at once.
-    last_sign: Option<Instant>,
+    /// Until the first look or the end of the first step, since only the wait for `100 Continue` needs a sign at once.
+    is_new: bool,
 }
 
 impl<'a> Waiting<'a> {
     pub(crate) fn new(outflow: &'a Outflow) -> Self {
-        Self { outflow, last_look: Instant::now(), last_sign: None }
+        Self { outflow, last_look: Instant::now(), is_new: true }
     }
 
     /// Waits for a step that may be dropped at any point. A commit is no such step.
     pub(crate) async fn on<T>(&mut self, step: impl Future<Output = T>) -> Result<T> {
-        let (mut step, began) = (pin!(step), Instant::now());
+        let mut step = pin!(step);
         loop {
             match timeout_at(self.last_look + LOOK_EVERY, &mut step).await {
                 Ok(done) => {
-                    self.last_sign.get_or_insert(began);
+                    self.is_new = false;
                     return Ok(done);
                 }
-                Err(_) => self.look(began.elapsed())?,
+                Err(_) => self.look()?,
             }
         }
     }
 
-    fn look(&mut self, waited: Duration) -> Result<()> {
+    fn look(&mut self) -> Result<()> {
         // An upload has not stood still while those ahead of it move.
         if self.outflow.has_moved_since(self.last_look) {
             note_progress();
@@ -46,9 +46,7 @@ impl<'a> Waiting<'a> {
         self.last_look = Instant::now();
         let Some(presence) = Pending::presence() else { return Ok(()) };
         presence.check_connected().map_err(|left| Error::Cluster(left.into()))?;
-        if presence.keep_waiting(waited, self.last_sign.map(|at| at.elapsed())) {
-            self.last_sign = Some(self.last_look);
-        }
+        presence.keep_waiting(mem::take(&mut self.is_new));
         Ok(())
     }
 }

@@ -67,6 +67,12 @@ export const text = (parent: Element | undefined, name: string) => children(pare
 const RETRY_AFTER_MS = [300, 1000, 2000, 4000, 8000];
 /** A site that has lost its line cannot say so. docs/s3.md asks for 15 s or more. */
 const SILENCE_MS = 40_000;
+/**
+ * A file's bytes also wait in silence for their turn on a busy site's line, and a browser shows no sign of life. So each
+ * silence that ends one of them doubles the patience with all that follow, up to this.
+ */
+const LONGEST_SILENCE_MS = 16 * SILENCE_MS;
+let silenceOfUploadsMs = SILENCE_MS;
 
 /** It leaves two of a browser's six connections free. */
 const CALLS_AT_ONCE = 4;
@@ -132,10 +138,16 @@ function exchange(url: string, headers: Fields, { method, body, signal, onProgre
     signal?.throwIfAborted();
     const xhr = new XMLHttpRequest();
     const abort = () => xhr.abort();
-    let timer = setTimeout(abort, SILENCE_MS);
+    const isUpload = body instanceof Blob;
+    const silence = isUpload ? silenceOfUploadsMs : SILENCE_MS;
+    const giveUp = () => {
+      if (isUpload) silenceOfUploadsMs = Math.min(Math.max(silenceOfUploadsMs, 2 * silence), LONGEST_SILENCE_MS);
+      abort();
+    };
+    let timer = setTimeout(giveUp, silence);
     const heard = () => {
       clearTimeout(timer);
-      timer = setTimeout(abort, SILENCE_MS);
+      timer = setTimeout(giveUp, silence);
     };
     xhr.open(method, url);
     xhr.overrideMimeType("text/xml");

@@ -6,7 +6,7 @@
 //! the risk: some clients and proxies fail on one that they did not ask for.
 //!
 //! The same bytes serve as **signs of life**, which keep a client waiting. Those never end the interim response, since that
-//! would call for the body. They pad its line with spaces instead.
+//! would call for the body. They pad its line with spaces instead. Clients that cannot take that get another [`Manner`].
 
 use std::{
     io::{self, IoSlice},
@@ -18,7 +18,7 @@ use std::{
 
 use hyper::{
     Request, Version,
-    header::{EXPECT, ORIGIN},
+    header::{ACCEPT, ACCEPT_ENCODING, EXPECT, ORIGIN, USER_AGENT},
 };
 use parking_lot::Mutex;
 use tokio::{
@@ -30,7 +30,9 @@ use tokio::{
 use super::{Presence, proxy};
 
 const INTERIM: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
-/// How much of that any response in HTTP/1.1 begins with, and any in 1.0.
+/// Node's `fetch` fails on a `100 Continue`, and passes over any other interim response.
+const INTERIM_FOR_FETCH: &[u8] = b"HTTP/1.1 102 Processing\r\n\r\n";
+/// How much of [`INTERIM`] any response in HTTP/1.1 begins with, and any in 1.0.
 const COMMON: usize = "HTTP/1.1 ".len();
 const COMMON_WITH_1_0: usize = "HTTP/1.".len();
 /// How much of it comes before the end of its line.
@@ -51,17 +53,25 @@ pub(super) enum Manner {
     /// Only the bytes with which every response begins. A request that needs more has been failing for long, and is refused.
     CommonBytes(usize),
     /// Whole interim responses. A browser takes half a status line for a success, if the connection then ends.
-    Whole,
+    Whole(&'static [u8]),
+    /// The common bytes, and then spaces, which Python's HTTP client skips. botocore reads for ever if the connection ends
+    /// after `HTTP/1.1 100`, and s3cmd takes an interim response for the answer.
+    Spaces,
 }
 
 impl Manner {
     pub(super) fn of<B>(request: &Request<B>) -> Self {
         let has = |name: &str| request.headers().contains_key(name);
-        let is_copy_by_sdk = || has("x-amz-copy-source") && has("amz-sdk-request") && !proxy::has_passed_on(request);
+        let is_direct = !proxy::has_passed_on(request);
+        let is_copy_by_sdk = || is_direct && has("x-amz-copy-source") && has("amz-sdk-request");
         if request.version() != Version::HTTP_11 {
             Self::CommonBytes(COMMON_WITH_1_0)
-        } else if has(ORIGIN.as_str()) && !proxy::has_passed_on(request) {
-            Self::Whole
+        } else if is_direct && has(ORIGIN.as_str()) {
+            Self::Whole(INTERIM)
+        } else if is_direct && has("sec-fetch-mode") {
+            Self::Whole(INTERIM_FOR_FETCH)
+        } else if is_direct && is_from_python(request) {
+            Self::Spaces
         } else if has(EXPECT.as_str()) || is_batch(request) || is_copy_by_sdk() {
             Self::Bytes
         } else {
@@ -70,30 +80,32 @@ impl Manner {
     }
 }
 
+/// s3cmd names no agent. botocore's name is also sent by aiohttp and by Amazon's CRT, which refuse spaces, and differ in
+/// the other two headers.
+fn is_from_python<B>(request: &Request<B>) -> bool {
+    let headers = request.headers();
+    let is_botocore =
+        |agent: &[u8]| ["aws-cli/", "Boto3/", "Botocore/"].iter().any(|it| agent.starts_with(it.as_bytes()));
+    headers.get(USER_AGENT).is_none_or(|agent| is_botocore(agent.as_bytes()))
+        && headers.get(ACCEPT_ENCODING).is_some_and(|encoding| encoding == "identity")
+        && !headers.contains_key(ACCEPT)
+}
+
 pub(super) fn is_batch<B>(request: &Request<B>) -> bool {
     request.uri().query().is_some_and(|query| query.split(['&', '=']).any(|it| it == "delete"))
 }
 
 impl Presence {
-    /// Sends a sign of life if one is due, and says whether it was. For the time that it has `waited`, nothing was read.
-    pub(crate) fn keep_waiting(&self, waited: Duration, since_last_sign: Option<Duration>) -> bool {
+    /// Sends a sign of life if one is due. A client that waits for `100 Continue` needs its first one `at_once`.
+    pub(crate) fn keep_waiting(&self, at_once: bool) {
+        let mut last_sign = self.last_sign.lock();
         let is_due = match self.sender.manner {
-            Manner::Bytes => since_last_sign.is_none_or(|silence| silence >= SIGN_EVERY),
-            _ => since_last_sign.unwrap_or(waited).min(waited) >= UNASKED_SIGN_EVERY,
+            Manner::Bytes | Manner::Spaces => at_once || last_sign.elapsed() >= SIGN_EVERY,
+            _ => last_sign.elapsed().min(self.last_piece.lock().elapsed()) >= UNASKED_SIGN_EVERY,
         };
         if is_due {
             self.line.probes.ask(|state| state.sign = Some(self.sender.manner));
-            *self.last_sign.lock() = Instant::now();
-        }
-        is_due
-    }
-
-    /// The same for a request that has been read to its end. Its signs are rare, so that the common bytes last: an SDK may
-    /// run on Node's `fetch`, which fails on an interim response.
-    pub(crate) fn keep_waiting_for_the_answer(&self) {
-        let silence = self.last_piece.lock().elapsed().min(self.last_sign.lock().elapsed());
-        if silence >= UNASKED_SIGN_EVERY {
-            self.keep_waiting(silence, Some(silence));
+            *last_sign = Instant::now();
         }
     }
 }
@@ -152,7 +164,12 @@ impl State {
     }
 
     fn advance(&mut self, manner: Manner) {
-        self.advance_to(if manner == Manner::Whole { INTERIM.len() } else { self.ahead + 1 });
+        match manner {
+            Manner::Whole(interim) if self.ahead == 0 => self.unsent = interim,
+            Manner::Whole(_) => self.advance_to(INTERIM.len()),
+            Manner::Spaces if self.ahead == COMMON => self.unsent = b" ",
+            _ => self.advance_to(self.ahead + 1),
+        }
     }
 
     fn poll_unsent(&mut self, stream: &mut (impl AsyncWrite + Unpin), cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -281,6 +298,39 @@ mod tests {
         let manner = |uri| Manner::of(&Request::post(uri).body(()).unwrap());
         assert_eq!(["/a?delete", "/a?delete=&x-id=b"].map(manner), [Manner::Bytes; 2]);
         assert_eq!(["/a/delete", "/a/b?uploadId=c"].map(manner), [Manner::CommonBytes(COMMON); 2]);
+    }
+
+    #[test]
+    fn only_pythons_own_client_gets_spaces() {
+        let manner = |headers: &[(&str, &str)]| {
+            let request = Request::put("/a/b").header(EXPECT, "100-continue");
+            Manner::of(&headers.iter().fold(request, |it, (name, value)| it.header(*name, *value)).body(()).unwrap())
+        };
+        let (boto3, identity) = (("user-agent", "Boto3/1.40.0"), ("accept-encoding", "identity"));
+        assert_eq!([manner(&[boto3, identity]), manner(&[identity])], [Manner::Spaces; 2]);
+        let others: [&[_]; 4] = [
+            &[boto3],
+            &[boto3, identity, ("accept", "*/*")],
+            &[("user-agent", "aws-sdk-kotlin/1.4"), identity],
+            &[boto3, identity, ("x-forwarded-for", "192.0.2.1")],
+        ];
+        assert_eq!(others.map(manner), [Manner::Bytes; 4]);
+    }
+
+    #[tokio::test]
+    async fn python_and_fetch_are_sent_no_100_continue_after_any_number_of_probes() {
+        for count in 0..30_usize {
+            let padded = format!("HTTP/1.1 {}", " ".repeat(count.saturating_sub(COMMON)));
+            let processing = "HTTP/1.1 102 Processing\r\n\r\n".repeat(count) + "HTTP/1.1 ";
+            for (header, start) in [("Accept-Encoding: identity\r\n", padded), ("Sec-Fetch-Mode: cors\r\n", processing)]
+            {
+                let read = read_after(count, "1.1", header).await;
+                let (start, end) = (start + "200 OK\r\n", format!("\n<{count}>"));
+                let whole =
+                    read.split_inclusive('>').filter(|answer| answer.starts_with(&start) && answer.ends_with(&end));
+                assert_eq!(whole.count(), 2, "after {count} probes: {read:?}");
+            }
+        }
     }
 
     #[tokio::test]
