@@ -46,6 +46,9 @@ pub async fn open_table(rig: &Rig, id: NodeId, observer: Arc<dyn Observer>) -> (
         .unwrap();
     let nodes = NODES.map(|node| LayoutNode::from(&peers::record(node)));
     table.adopt_layout(Arc::new(layout::plan(None, &nodes, PARTITIONS, 0).unwrap().layout)).await.unwrap();
+    // In place of heartbeats. The node becomes a witness of the stamp clock, and with no lease asks the replicas.
+    NODES.into_iter().for_each(|node| table.peers.clock.stamps().hear(peers::record(node).site, None, Instant::now()));
+    table.peers.adjust_clock();
     (host, table)
 }
 
