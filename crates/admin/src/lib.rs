@@ -10,6 +10,7 @@ mod front;
 mod health;
 mod metrics;
 mod routes;
+mod unlogged;
 pub mod words;
 
 use std::{sync::Arc, time::Duration};
@@ -22,12 +23,16 @@ use parking_lot::Mutex;
 use prometheus_client::{encoding::text, registry::Registry};
 use tokio::net::TcpListener;
 
-use crate::health::{Progress, Sampled, Verdict};
+use crate::{
+    health::{Progress, Sampled, Verdict},
+    unlogged::Unlogged,
+};
 
 pub use alerts::webhook::Webhook;
 pub use client::{Client, ClientError, escaped};
 pub use front::Front;
 pub use health::{AilingDisk, History};
+pub use unlogged::UnloggedAct;
 
 /// What only the real node can tell: the cluster knows its disks and network through narrower interfaces.
 pub trait Machine: Send + Sync + 'static {
@@ -37,6 +42,12 @@ pub trait Machine: Send + Sync + 'static {
     fn load_history(&self) -> Option<History>;
 
     fn save_history(&self, history: &History);
+
+    /// This and the next block their thread.
+    fn load_unlogged(&self) -> Vec<(u64, UnloggedAct)>;
+
+    /// `None` removes the act with this number.
+    fn save_unlogged(&self, number: u64, act: Option<&UnloggedAct>);
 
     fn disks(&self) -> Vec<api::Disk>;
 
@@ -75,6 +86,7 @@ pub struct Admin {
     progress: Mutex<Progress>,
     sampled: Mutex<Sampled>,
     history: Mutex<History>,
+    unlogged: Unlogged,
     shared_verdict: Shared<Verdict>,
     shared_trends: Shared<api::Trends>,
 }
@@ -91,12 +103,13 @@ impl Admin {
         machine: impl Machine,
         registry: Registry,
     ) -> Arc<Self> {
-        let machine = Box::new(machine);
+        let (machine, (unlogged, changes)) = (Box::new(machine), Unlogged::new());
         let admin = Arc::new(Self {
             cluster,
             objects,
             front,
             history: Mutex::new(machine.load_history().unwrap_or_default()),
+            unlogged,
             machine,
             registry,
             progress: Mutex::default(),
@@ -114,6 +127,7 @@ impl Admin {
         let judge = Arc::downgrade(&admin);
         admin.front.names.judge_quorum_with(move || judge.upgrade().is_some_and(|admin| admin.can_serve()));
         admin.cluster.spawn(health::keep_sampling(admin.clone()));
+        admin.cluster.spawn(unlogged::keep_files(admin.clone(), changes));
         admin
     }
 

@@ -5,7 +5,7 @@ use std::{fs, iter, net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use cobble_admin::{
-    AilingDisk, History, Machine,
+    AilingDisk, History, Machine, UnloggedAct,
     api::{BlockDisk, Disk, Drain, NewDisk},
 };
 use cobble_cluster::Cluster;
@@ -32,6 +32,8 @@ use crate::{
 const HOST_NAME_FILE: &str = "/proc/sys/kernel/hostname";
 const SMART_REPORTS: &str = "/run/cobble-smart";
 const SMART_READ_EVERY: Duration = Duration::from_secs(5);
+/// In `meta/`, with the number of the act.
+const UNLOGGED_ACT: &str = "unlogged-act-";
 /// In `meta/`.
 const HISTORY_FILE: &str = "history";
 const NEIGHBOURS_CHECKED_EVERY: Duration = Duration::from_secs(2);
@@ -235,6 +237,23 @@ impl Machine for RealMachine {
     fn save_history(&self, history: &History) {
         if let Err(error) = write_checked(&self.folder.meta().join(HISTORY_FILE), history) {
             tracing::debug!("the dashboard's history was not saved: {error:#}");
+        }
+    }
+
+    fn load_unlogged(&self) -> Vec<(u64, UnloggedAct)> {
+        let load = |file: std::fs::DirEntry| {
+            let number = file.file_name().to_str()?.strip_prefix(UNLOGGED_ACT)?.parse().ok()?;
+            Some((number, read_checked(&file.path())?))
+        };
+        std::fs::read_dir(self.folder.meta()).into_iter().flatten().flatten().filter_map(load).collect()
+    }
+
+    fn save_unlogged(&self, number: u64, act: Option<&UnloggedAct>) {
+        let file = self.folder.meta().join(format!("{UNLOGGED_ACT}{number}"));
+        match act.map(|act| write_checked(&file, act)) {
+            Some(Err(error)) => tracing::warn!("an act will miss the audit log if this node stops first: {error:#}"),
+            Some(Ok(())) => {}
+            None => drop(std::fs::remove_file(file)),
         }
     }
 

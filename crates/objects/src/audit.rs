@@ -16,7 +16,7 @@ use crate::{Error, Objects, Result, schema::names::AUDIT};
 const REMOVED_AT_ONCE: usize = 4;
 
 /// The acts that come in bulk have logs of their own, so that they push out none of another kind.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Log {
     Main,
     Accounts,
@@ -145,6 +145,15 @@ impl Objects {
         let mut id: ActId = self.random();
         id[..8].copy_from_slice(&place_of(number));
         Ok(id)
+    }
+
+    /// Places the act unless it has an `id`, and stores it. A write that failed may have arrived, so each try goes to the same place.
+    pub async fn log_act(&self, log: Log, id: &mut Option<ActId>, act: &Act) -> Result<()> {
+        let id = match *id {
+            Some(id) => id,
+            None => *id.insert(self.place_act(log).await?),
+        };
+        self.store_act(log, id, act).await
     }
 
     /// Only for whoever has placed the entry. Returns once two sites have it.

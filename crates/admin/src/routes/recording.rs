@@ -2,6 +2,7 @@
 //!
 //! Invariant: every request that is not a GET passes through here, so a new route is recorded without asking. It is
 //! carried out only once the log has it, unless [`kind_of`] says that it must also work while the log is out of reach.
+//! It then waits [on this node's disk](crate::unlogged).
 
 use std::{sync::Arc, time::Duration};
 
@@ -12,7 +13,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
-use cobble_objects::{Account, Act, ActId, Error, Log, Outcome};
+use cobble_objects::{Account, Act, ActId, Log, Outcome};
 use percent_encoding::percent_decode;
 use serde_json::Value;
 use tokio::{
@@ -124,12 +125,17 @@ pub(super) async fn record(
 
     let mut id = None;
     if order == Order::LogFirst {
-        store(&admin, log, &mut id, &act).await?;
+        admin.objects.log_act(log, &mut id, &act).await?;
     }
     let ((latest, to_store), (stored, is_stored), (first, is_first_stored)) =
         (watch::channel(act.clone()), oneshot::channel(), oneshot::channel());
-    admin.cluster.spawn(keep_stored(admin.clone(), log, id, to_store, [first, stored]));
+    let number = admin.cluster.random();
+    admin.cluster.spawn(keep_stored(admin.clone(), number, log, id, to_store, [first, stored]));
     let has_log = admin.cluster.layout().is_some() && matches!(timeout(PATIENCE, is_first_stored).await, Ok(Ok(())));
+    let is_unlogged = id.is_none() && !has_log;
+    if is_unlogged {
+        admin.unlogged.save(number, log, &act).await;
+    }
 
     let response = next.run(request).await;
     act.outcome = match response.status() {
@@ -140,6 +146,10 @@ pub(super) async fn record(
     if let Some(Made(what)) = response.extensions().get() {
         act.subject = extended(&act.subject, what);
     }
+    if is_unlogged {
+        admin.unlogged.save(number, log, &act).await;
+    }
+    // Only after this is its file removed.
     latest.send_replace(act);
     if has_log {
         let _ = timeout(PATIENCE, is_stored).await;
@@ -150,16 +160,21 @@ pub(super) async fn record(
 /// Stores the act, unless it has an `id` and so is stored, and then its outcome. It tells of each once that is done.
 async fn keep_stored(
     admin: Arc<Admin>,
+    number: u64,
     log: Log,
     mut id: Option<ActId>,
     mut act: watch::Receiver<Act>,
     [first, last]: [oneshot::Sender<()>; 2],
 ) {
-    if id.is_some() || insist(&admin, log, &mut id, &mut act).await {
+    let mut is_stored = id.is_some() || insist(&admin, log, &mut id, &mut act).await;
+    if is_stored {
         let _ = first.send(());
     }
     if act.changed().await.is_ok() {
-        insist(&admin, log, &mut id, &mut act).await;
+        is_stored |= insist(&admin, log, &mut id, &mut act).await;
+    }
+    if is_stored {
+        admin.unlogged.remove(number);
     }
     let _ = last.send(());
 }
@@ -170,7 +185,7 @@ async fn insist(admin: &Admin, log: Log, id: &mut Option<ActId>, act: &mut watch
     loop {
         let act = act.borrow_and_update().clone();
         if admin.cluster.layout().is_some() {
-            let Err(error) = store(admin, log, id, &act).await else { return true };
+            let Err(error) = admin.objects.log_act(log, id, &act).await else { return true };
             if turn.is_err() {
                 let Act { time, operator, action, subject, .. } = act;
                 tracing::warn!(%error, operator, time = date(time), "the audit log does not have: {action} {subject}");
@@ -182,15 +197,6 @@ async fn insist(admin: &Admin, log: Log, id: &mut Option<ActId>, act: &mut watch
         }
         sleep(pause).await;
     }
-}
-
-/// A write that failed may have arrived, so each try goes to the same place.
-async fn store(admin: &Admin, log: Log, id: &mut Option<ActId>, act: &Act) -> Result<(), Error> {
-    let id = match *id {
-        Some(id) => id,
-        None => *id.insert(admin.objects.place_act(log).await?),
-    };
-    admin.objects.store_act(log, id, act).await
 }
 
 fn operator(headers: &HeaderMap) -> String {
