@@ -32,6 +32,8 @@ pub struct Census {
     /// Bounds on it, for which each set of a move is taken to replace all or nothing of the other.
     pub(crate) least: Usage,
     pub(crate) most: Usage,
+    /// As `usage`, but with both sets of a move that has copied nothing yet. A quota takes no more than this.
+    pub(crate) charged: Usage,
     /// The buckets for which it is not exact, and what the others hold.
     pub(crate) inexact: Vec<Bucket>,
     of_the_rest: Usage,
@@ -120,6 +122,10 @@ impl Objects {
                     Ok(None) => {
                         // Their sum would count each copy twice, and refuse members who have room.
                         sum.usage = sum.usage + new.usage.max(old.usage);
+                        let has_no_copies = bucket.overlay().is_some_and(|it| it.stage < Stage::Copying);
+                        let is_added = has_no_copies && rule("quota_adds_the_sets_until_copying");
+                        sum.charged =
+                            sum.charged + if is_added { new.usage + old.usage } else { new.usage.max(old.usage) };
                         let parts = [u64::from_le_bytes(bucket.id.0), new.digest, old.digest];
                         sum.fingerprint = parts.into_iter().fold(sum.fingerprint, u64::wrapping_add);
                         (sum.least, sum.most) = (sum.least + new.least, sum.most + new.usage + old.usage);

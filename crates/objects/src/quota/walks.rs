@@ -36,13 +36,13 @@ pub(super) struct Overlap {
 impl Overlap {
     /// What a count amounts to. A walk can only lower it, and not below its lower bound.
     pub(super) fn charge(&mut self, census: &Census, walked: Option<Usage>) -> Charge {
-        let [least, usage, most] = [census.least, census.usage, census.most].map(Charge::from);
+        let [least, charged, most] = [census.least, census.charged, census.most].map(Charge::from);
         match walked {
             Some(walked) => *self = Self { moves: census.moves, charge: most.minus(walked.into()) },
             None if census.moves == 0 || census.moves != self.moves => *self = Self::default(),
             None => {}
         }
-        most.minus(self.charge).combine(usage, u64::min).combine(least, u64::max)
+        most.minus(self.charge).combine(charged, u64::min).combine(least, u64::max)
     }
 }
 

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use cobble_model::{NodeId, shard_move::Stage};
 use cobble_objects::{Attributes, Bucket, Date, Expiry, Rule, Versioning};
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 
 use crate::{
     quotas::{bucket_with, bytes, fitted, put, usage},
@@ -95,6 +95,63 @@ fn deleting_makes_just_as_much_room_amid_a_stalled_move() {
             w.wait(30).await;
             store(w, a, bucket, 10..15, 10_000).await;
             assert!(!fitted(put(w, a, bucket, 15, 10_000).await));
+        })
+    });
+}
+
+#[test]
+fn a_quota_holds_amid_a_stalled_move() {
+    needs_rule("quota_adds_the_sets_until_copying", || {
+        nearly_full(async |w, bucket, [a, _, c]| {
+            let bucket = &stall_a_move(w, bucket, a, c).await;
+            let stored = stored_until_full(w, a, bucket).await;
+            assert_eq!(stored, 2, "the quota was passed");
+        })
+    });
+}
+
+/// How many new objects of 3 kB fit.
+async fn stored_until_full(w: &World, node: NodeId, bucket: &Arc<Bucket>) -> usize {
+    let mut stored = 0;
+    while fitted(put(w, node, bucket, 100 + stored, 3000).await) {
+        stored += 1;
+        w.wait(6).await;
+    }
+    stored
+}
+
+#[test]
+fn rewrites_amid_a_stalled_move_take_no_more_room_than_at_rest() {
+    nearly_full(async |w, bucket, [a, b, c]| {
+        let bucket = &stall_a_move(w, bucket, a, c).await;
+        delete(w, a, bucket, 0..2).await;
+        for node in [a, b, a] {
+            store(w, node, bucket, 2..9, 10_000).await;
+        }
+    });
+}
+
+/// Known issue 853.
+#[test]
+fn a_quota_holds_while_a_move_copies() {
+    known_issue(Shows::Always, "the quota was passed", || {
+        nearly_full(async |w, bucket, [a, b, _]| {
+            w.move_bucket(a, bucket, 1).await.unwrap();
+            let stage = || w.known_record(a, bucket).moving_to().map(|(stage, _)| stage);
+            while stage() != Some(Stage::Copying) {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            let slow = ["Sketch", "Store"].map(|call| w.net().lose(Calls::named(call).from(a)));
+            w.wait(5).await;
+            let bucket = &w.known_record(b, bucket);
+            for key in 100..106 {
+                let _ = w.objects(b).put(bucket, &key.to_string(), vec![7; 3000].into()).await;
+                w.wait(6).await;
+            }
+            assert_eq!(stage(), Some(Stage::Copying));
+            drop(slow);
+            w.buckets_have_moved().await;
+            assert_eq!(usage(w, b, &w.known_record(b, bucket)).await.objects, 11, "the quota was passed");
         })
     });
 }
