@@ -128,6 +128,17 @@ def test_a_node_with_a_hung_disk_serves_after_a_change_of_layout_or_says_that_it
     assert not failed or health != 200, f"its health is {health}, and of 100 writes through it failed {failed}"
 
 
+def test_a_node_that_cannot_save_a_layout_serves_and_says_so(new_cluster):
+    lyon, _, porto, _ = new_cluster(zones=FOUR_SITES).nodes
+    restarted_on_a_machine(porto).hang_disk()
+    need(lyon.cli("layout", "remove", "--zone", "graz") and lyon.cli("layout", "apply", "--yes"), "a new layout")
+    time.sleep(20)
+    objects = porto.store("note", 30, 1000) | porto.store("photo", 5, 300_000) | lyon.store("film", 5, 300_000)
+    assert not porto.wrong_reads(objects)
+    health = porto.s3("GET", "/_cobble/health", key=STRANGER).status
+    assert health == 200, f"it serves, and its health is {health}"
+
+
 @slow
 @with_control
 def test_sites_that_fail_together_are_replaced_with_nobody_on_call(new_cluster, control):

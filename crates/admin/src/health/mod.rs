@@ -137,7 +137,7 @@ impl Admin {
     /// A node that lacks a quorum for most partitions should be sent no members. Where all lack a few, all still serve.
     pub(crate) fn can_serve(&self) -> bool {
         let Partitions { whole, exposed, unavailable } = self.verdict_alone().partitions;
-        self.cluster.is_ready() && !self.cluster.is_stuck_with_old_layout() && whole + exposed > unavailable
+        self.cluster.is_ready() && whole + exposed > unavailable
     }
 
     /// Asks nobody, and so takes every other node that is up to be well. It is no ground for saying that data is safe.
