@@ -63,7 +63,7 @@ enum Command {
     Dev(dev::Dev),
     /// Make a new node, which founds a cluster or joins one
     Init(On<Box<init::Init>>),
-    /// Give a new token to a node that has not joined its cluster yet
+    /// Give a new token to a node that has not joined its cluster, or has lost touch with it
     Join(On<Box<join::Join>>),
     /// Run a node in the foreground, until SIGTERM or Ctrl-C
     Serve(On<serve::Serve>),
