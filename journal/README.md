@@ -377,6 +377,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-800-uncounted-pulls.md](bug-800-uncounted-pulls.md): entries that an interrupted pull had stored were not counted
 - [bug-801-802-after-votes-moved.md](bug-801-802-after-votes-moved.md): a loss that no voter survives, and many large policies at once
 - [bug-803-slow-completions.md](bug-803-slow-completions.md): open: a slow completion fails other writes of its key
+- [bug-850-851-losses-that-remain.md](bug-850-851-losses-that-remain.md): open: backups from before a run elsewhere, and old versions that `accept-loss` can still lose
+- [bug-852-859-admitted-shortfalls.md](bug-852-859-admitted-shortfalls.md): eight shortfalls that the guides admitted: the audit log, quotas in a move, `fetch` and more
 - [remainders-clocks-and-rights.md](remainders-clocks-and-rights.md): what became of 0.4's known faults of clocks and rights
 - [remainders-upgrades.md](remainders-upgrades.md): what became of the known faults of the upgrade from 0.3
 - [remainders-checks.md](remainders-checks.md): what became of loosened tests, the judges' excuses and untraced failures

@@ -16,4 +16,4 @@ A layout that the node has decided itself stays unseen until it is saved: after 
 
 **Cost.** One more lock each time a request looks up a placement.
 
-**What remains.** A node that cannot save a layout still fails its health check, although it now serves.
+Such a node went on failing its health check, although it served. That was [bug 859](bug-852-859-admitted-shortfalls.md).

@@ -42,4 +42,4 @@ Release 0.4 keeps no note, so none vouches before the switch.
 
 Bug 575's first case, in which three folders are moved after a crash, cannot be told from three restores. It stays marked.
 
-**What it cannot see.** A run that could not reach the note, as on another machine, followed by a restore of the backup from just before that run. On ZFS, a backup from the last 5 s before a power cut. Either loses a write only if a second replica is restored too, and no node remembers more.
+**What it cannot see.** A run that could not reach the note, as on another machine, followed by a restore of the backup from just before that run. On ZFS, a backup from the last 5 s before a power cut. Either loses a write only if a second replica is restored too, and no node remembers more. That is [known issue 850](bug-850-851-losses-that-remain.md).

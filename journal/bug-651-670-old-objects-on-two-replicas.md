@@ -40,7 +40,7 @@ Nothing else reads the table, so a mistake here cannot change an answer without 
 
 **The cost.** Each replica of a versioned write reads one small row more, and deletes one. A conditional write decodes two heads. A replica that is behind also copies up to 16 KiB. Plain writes and reads pay nothing.
 
-**What is not covered:** a promotion through a gateway of 0.4, and a survivor that was itself joining, absent or damaged when the write came.
+**What is not covered:** a promotion through a gateway of 0.4, and a survivor that was itself joining, absent or damaged when the write came. That is [known issue 851](bug-850-851-losses-that-remain.md).
 
 | Rejected, on paper | What stands in the way |
 |---|---|

@@ -27,7 +27,7 @@ Another model read each against the documents, code and journal of 0.5. **These 
 | A stall refuses nobody, and a flood makes no suspects | The known issues denied both | The second is **true again.** The first is now said only of the queues. A frozen gateway is 59 |
 | A refusal waits for 2 s at most | 4 s | Speed, and stated |
 | Every client can read the test of whether it waits | Node's `fetch` cannot read a `100 Continue` | Mended as [871](bug-870-874-clients-that-are-kept-waiting.md) |
-| `key rotate --all` leaves a thief no way in | His passkey outlasts it | Only a thief who runs a node can make one, which is 71. **That test does not show it.** `account show` now lists passkeys |
+| `key rotate --all` leaves a thief no way in | His passkey outlasts it | 852. Only a thief who runs a node can make one. `account show` now lists passkeys |
 | An add-only key may repeat an upload | It must send the encryption key, and one page denied that | The price of comparing the bytes. Both places now say so |
 | Only conditions on reads distrust an upload's date | Its own date can get 412 | 753 |
 | A small GET takes under 400 bytes | 408, and more when idle | Speed. The benchmarks give the costs of 0.4 and 0.5 |
@@ -36,9 +36,9 @@ Another model read each against the documents, code and journal of 0.5. **These 
 | No clock removes a locked version | A default fell short after power cuts | **[Said again](bug-306-confirmed-time.md).** Late expiries are 567 |
 | Members do not notice a lost site | A transfer can wait for 18 minutes | The guide now says that they are served. The wait is the client's own timeout |
 | Stand-ins come after 15 minutes, and copy in half an hour | Other pages had 12 hours for a site, and over an hour | One table has all four figures, and the others agree |
-| The audit log has every change | An urgent one is lost if the log is out of reach and its node stops | **Falls short, with no test.** The guide says so |
+| The audit log has every change | An urgent one is lost if the log is out of reach and its node stops | **[True again](bug-852-859-admitted-shortfalls.md)** |
 | A quota's other limit stays | The command lifted it | **[True again](bug-370-371-372-rescue-names-and-quotas.md)** |
-| A quota is passed by at most a tenth | A moving bucket may reach twice its quota | **Falls short, with no test.** The guide says so |
+| A quota is passed by at most a tenth | A moving bucket may reach twice its quota | [Mended](bug-852-859-admitted-shortfalls.md) until the copying begins. The rest is 853 |
 | A small site's first buckets lie in that site | Another page said that they lie elsewhere | Both hold: the first have a replica there, and later ones less so |
 | An invited member needs no key for a website | Nothing said whether a passkey counts | It does, and the guide says so |
 | Late copies get a tenth of the traffic | Not while the site refuses its members | Speed. Both pages now say so |
@@ -47,7 +47,7 @@ Another model read each against the documents, code and journal of 0.5. **These 
 | A large version is replaced with a site away | It waited for its bytes | **[True again](bug-63-versions-waited-for-their-bytes.md)** |
 | A listing shows one `null` version | Not if a page ends within its key | 345 |
 | `status` counts late copies and backlogs | Not in a move, or between partitions | **[True again](bug-170-210-figures-that-showed-nothing.md).** The rest is 776, 791 and 794 |
-| Wrong clocks refuse no request, and revive no right | URLs can run out early or work again, and a request can be replayed | 751, 752 and 790. **The replay, and older URLs that run out early, have no test** |
+| Wrong clocks refuse no request, and revive no right | URLs can run out early or work again, and a request can be replayed | 751, 752, 790 and 856 |
 | A link of version 2 gives what it was made for, and TLS cannot be claimed | Neither held | **True again:** [links](bug-367-links-of-version-2.md), [TLS](bug-341-343-372-462-467-470-what-tools-send.md) |
 | What holds in an upgrade from 0.3 | Much did not | [Gone with that format](remainders-upgrades.md), but for 740 |
 

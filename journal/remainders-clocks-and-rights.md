@@ -22,7 +22,7 @@ Models listed the faults that the journal and the guides of release 0.4 admitted
 | A14 | A form's file was cut short at a field with its boundary | Mended as [341](bug-341-343-372-462-467-470-what-tools-send.md) |
 | A15, D24 | A listing missed a replaced `null` version | Marked as [345](bug-345-null-version-between-pages.md), with a README row: `tests/faults/test_pages_of_versions.py` |
 | D27 | Quotas can be exceeded through many nodes | No bug: the guide promises a bound, which `test_quotas.py` checks in part. An exact quota needs a trip for each upload |
-| D28 | The audit log says `done` for a deletion that goes on, and can miss an urgent act | No bug: from then on the deletion cannot be undone, and a revocation must not wait for the log. The guide says both |
+| D28 | The audit log says `done` for a deletion that goes on, and can miss an urgent act | No bug: from then on the deletion cannot be undone, and a revocation must not wait for the log. The guide says both. An urgent act [now waits on its node's disk](bug-852-859-admitted-shortfalls.md) |
 | A24, D29, D30, D34 | A stolen node can do all, and its disk holds every secret | Marked: 71 |
 | A26, D32 | A node that missed an expulsion trusts the thief | Marked: 15 |
 | A25, D18, D31 | URLs of version 2 lasted for ever, listed more, and lost their condition | Mended as [367](bug-367-links-of-version-2.md) |
@@ -31,7 +31,7 @@ Models listed the faults that the journal and the guides of release 0.4 admitted
 | A28 | Stalled transfers shut out visitors | Mended as [368](bug-364-368-369-others-room.md) and [665](bug-662-663-664-links.md) |
 | A29 | Nobody had checked the dependencies' advisories | [Checked](advisories.md), but for npm's |
 | A33 | A Deny with contradictory conditions is accepted. A replaced key deletes versions in its overlap | No bugs: S3 accepts the first, and the second is what an overlap is for |
-| A33 | A grant of format 6 counts as an operator's. A `key expire` of format 7 under clocks that were ahead gains life by `confirm-time` | Those formats did not store what would tell. Not staged, and no test |
+| A33 | A grant of format 6 counts as an operator's. A `key expire` of format 7 under clocks that were ahead gains life by `confirm-time` | Those formats did not store what would tell. The key is [known issue 858](bug-852-859-admitted-shortfalls.md). The grant was not staged |
 | D35 | Plain HTTP can be read, and a header passed for HTTPS | The header is mended as [372](bug-341-343-372-462-467-470-what-tools-send.md). HTTPS needs a domain, so it cannot be the default |
 | D36 | `account quota` lifted a limit that was left out, and no quota is set by default | The first is mended as [372](bug-341-343-372-462-467-470-what-tools-send.md). The second is no bug: operators choose the size |
 | D38 | Downloads can fill an uplink | Only slow |

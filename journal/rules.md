@@ -43,6 +43,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | No clocks revive a URL or a key | `what_ran_out_stays_so` | `clocks_that_go_back_in_a_blackout_revive_nothing` |
 | Nor do a few minutes that a blackout loses | `refusal_waits_for_the_calendar` | `what_was_refused_stays_so_when_clocks_lose_some_minutes_in_a_blackout` |
 | Confirming the time revives no key | `confirmed_time_takes_back_ends` | `confirming_the_time_gives_no_key_more_life_than_it_had_left` |
+| Nor an old key that got its end under wrong clocks | `end_notes_when_it_was_set` | `nor_does_it_revive_an_old_key_that_got_its_end_meanwhile` |
 | And no invitation | `confirmed_time_ends_untimed_invitations` | `nor_does_it_revive_an_invitation` |
 | One page of a listing costs little | `listing_ends_early`, `page_is_bounded_in_bytes` | `one_page_fetches_a_bounded_number_of_bytes_however_many_long_keys_were_deleted` |
 | Deleted keys cross no line | `listing_skips_dead_runs` | `deleted_keys_and_delete_markers_cross_no_line` |
@@ -107,6 +108,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A restart gives no new room | `last_room_needs_a_count` | `a_restart_gives_no_new_room_and_a_deletion_does` |
 | A replica that is behind takes no room | `disputed_count_asks_the_third_replica` | `a_replica_that_misses_deletions_is_outvoted_in_a_count` |
 | A bound refuses no upload | `quota_refuses_by_an_exact_count` | `deleting_makes_room_while_one_replica_is_behind_and_another_away`, `deleting_makes_just_as_much_room_amid_a_stalled_move` |
+| A quota holds while a move waits to copy | `quota_adds_the_sets_until_copying` | `a_quota_holds_amid_a_stalled_move` |
 | A deletion's question names all that goes | `operator_is_shown_all_that_is_there` | `an_operator_is_shown_both_sets_of_a_stalled_move`, `an_operator_is_shown_all_objects_although_each_replica_lacks_others` |
 | A first pass outlasts its node | `first_pass_is_resumed` | `new_rules_are_applied_although_their_node_restarts_or_dies` |
 | A repetition frees what a dead gateway has left | `repeated_abort_removes_the_parts`, `repeated_removal_frees_the_room` | the last two in `counts.rs` |

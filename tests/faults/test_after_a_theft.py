@@ -13,10 +13,10 @@ from xml.etree import ElementTree
 import pytest
 from absences import id_of
 from blake3 import blake3
-from harness import eventually, need, slow, with_control
+from harness import eventually, known_issue, need, slow, with_control
 from iam_calls import call, key_in
 from locks import default_of
-from passkeys import allow_passkeys, encoded, invited_member
+from passkeys import Passkey, allow_passkeys, encoded, invited_member, token_in
 from steps import FOUR_SITES, done, texts
 
 GUIDE = Path(__file__).parents[2] / "docs" / "members.md"
@@ -131,3 +131,22 @@ def test_a_stolen_disk_and_an_old_answer_of_a_passkey_sign_nobody_in_after_the_g
     done(lyon.s3("PUT", "/ada/diary", b"written after the theft", key=key_in(passkey.sign_in(lyon))))
     reply = call(lyon, None, "SignIn", **proof)
     assert reply.status == 403, f"he is signed in, and reads {lyon.s3('GET', '/ada/diary', key=key_in(reply))}"
+
+
+@known_issue(852, "the later passkey gets 200")
+@with_control
+def test_a_passkey_from_an_expelled_nodes_sign_in_link_does_not_outlast_the_rotation(new_cluster, control):
+    """In the control the member is given a new link afterwards, as the guide says."""
+    cluster = new_cluster(zones=FOUR_SITES)
+    lyon, _, porto, _ = cluster.nodes
+    allow_passkeys(cluster)
+    invited_member(lyon, "ada")
+    done((later := Passkey()).join(porto, token_in(porto.cli("account", "sign-in-link", "ada"))))
+    porto.stop()
+    need(lyon.cli("expel", id_of(porto), "--yes"), "step 1")
+    need(eventually(lambda: lyon.cli("layout", "apply", "--yes"), 30), "step 3")
+    need(eventually(lambda: lyon.cli("key", "rotate", "--all", "--overlap", "0s", "--json"), 30), "step 4")
+    if control:
+        done(Passkey().join(lyon, token_in(lyon.cli("account", "sign-in-link", "ada"))))
+    status = later.sign_in(lyon).status
+    assert status == 403, f"the later passkey gets {status}"

@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from harness import Node, each, eventually, need, slow
+from harness import Node, each, eventually, known_issue, need, slow, with_control
 from losses import accept_loss, move_folder
 
 
@@ -140,3 +140,27 @@ def test_machines_that_are_restored_with_their_notes_lose_no_write_in_silence(ne
         each(Node.stop, cluster.nodes)
         for node in cluster.nodes:
             move_folder(node)
+
+
+@known_issue(850, "objects read as absent")
+@with_control
+def test_backups_from_before_a_run_on_other_machines_lose_no_write_in_silence(new_cluster, control):
+    """lyon and gent take uploads on other machines, or in the control on their own, while porto is off. Then their own
+    machines get back the folders as they had left them."""
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    each(Node.stop, cluster.nodes)
+    homes = {node: node.env["XDG_CACHE_HOME"] for node in (lyon, gent)}
+    for node, home in homes.items():
+        copy(node.dir, f"{node.dir}-backup")
+        node.env["XDG_CACHE_HOME"] = home if control else cluster.root / f"other-{node.zone}"
+    each(Node.start, homes)
+    need(eventually(lambda: lyon.s3("PUT", "/photos/probe").status == 200, 60), "two sites to serve")
+    newer = lyon.store("newer", 10, 1000)
+    each(Node.stop, homes)
+    for node, home in homes.items():
+        into_a_new_folder(f"{node.dir}-backup", node.dir)
+        node.env["XDG_CACHE_HOME"] = home
+    each(Node.start, cluster.nodes)
+    need(eventually(lambda: all(node.status() for node in cluster.nodes), 60), "all to start")
+    assert not eventually(lambda: 404 in porto.wrong_reads(newer), 20), "objects read as absent"

@@ -9,6 +9,7 @@ from harness import STRANGER, eventually, known_issue, need, slow, with_control
 from iam_calls import call, key_in
 from machine import Machine, restarted_on_a_machine
 from steps import answered, kill
+from test_skipped_time import set_clients_clock
 from test_tools import client
 
 
@@ -73,3 +74,32 @@ def test_a_new_link_works_while_most_clocks_have_jumped_ahead(new_cluster, contr
     link = key_in(answered(lambda: call(lyon, cluster.key, "CreateLink", Bucket="photos", Path="", Seconds=3600)))
     status = answered(lambda: lyon.s3("GET", path, key=link)).status
     assert status == 200, f"the new link gets {status}"
+
+
+def jump(cluster, seconds):
+    for machine in [restarted_on_a_machine(node) for node in cluster.nodes[:2]]:
+        need(eventually(cluster.is_whole, 60), "the nodes to restart")
+        machine.shift_clock(seconds)
+    has_shown = lambda: "clocks have jumped" in (cluster.nodes[0].cli("status") or "")
+    need(not seconds or eventually(has_shown, 60), "the jump to show")
+
+
+@known_issue(790, "the older URL gets 403")
+@with_control
+def test_so_does_an_older_url_of_version_2(lyon, control):
+    (path,) = lyon.store("wedding", 1, 100)
+    link = AWSRequest("GET", f"http://127.0.0.1:{lyon.port}{path}")
+    botocore.auth.HmacV1QueryAuth(lyon.cluster.key, expires=3600).add_auth(link)
+    jump(lyon.cluster, 0 if control else 3 * 86400)
+    status = answered(lambda: lyon.s3("GET", f"/{link.url.split('/', 3)[3]}", key=STRANGER)).status
+    assert status == 200, f"the older URL gets {status}"
+
+
+@known_issue(856, "a request of three days ago gets 200")
+@with_control
+def test_an_old_request_is_refused_while_most_clocks_have_jumped_back(lyon, monkeypatch, control):
+    (path,) = lyon.store("wedding", 1, 100)
+    jump(lyon.cluster, 0 if control else -3 * 86400)
+    set_clients_clock(monkeypatch, -3 * 86400)
+    status = answered(lambda: lyon.s3("GET", path)).status
+    assert status == 403, f"a request of three days ago gets {status}"

@@ -36,6 +36,7 @@ impl Account {
         let earlier: EndsSet = before.all_ends_set().collect();
         let set = |end| self.ends_set.get(&end).or(earlier.get(&end)).copied().unwrap_or(now);
         self.ends_set = self.keys.iter().filter_map(|key| key.expires).map(|end| (end, set(end))).collect();
+        self.ends_set.retain(|_, _| rule("end_notes_when_it_was_set"));
     }
 
     /// Moves back the ends that were set after `now`, by as much as the calendar will go back from `ended`. Doing it twice

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use cobble_model::{Date, NodeId};
+use cobble_model::{Date, NodeId, mutation};
 use cobble_objects::{Expiry, Manager, NewKey, Rule};
-use cobble_sim::{Setup, World, needs_rule};
+use cobble_sim::{Setup, Shows, World, known_issue, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{YEAR, recover, set_clocks};
@@ -240,6 +240,36 @@ fn confirming_the_time_gives_no_key_more_life_than_it_had_left() {
             assert_eq!(working(), [false, false, false, false, true, true]);
         })
     });
+}
+
+/// An old key gets an end while all clocks are ahead, and runs out. Then they are corrected.
+fn ending_a_key_under_wrong_clocks(by_release_0_3: bool) {
+    scene(async |s| {
+        let key = s.key("old", None).await;
+        s.black_out(0, YEAR).await;
+        let (id, unnoted) = (key.clone(), by_release_0_3.then(|| mutation::without("end_notes_when_it_was_set")));
+        let ending = s.w.as_member(s.nodes[0], |objects| async move {
+            objects.expire_key(&id, Some(objects.known_times().earlier() + MINUTE)).await
+        });
+        ending.await.unwrap();
+        drop(unnoted);
+        s.w.wait(70).await;
+        s.black_out(0, 0).await;
+        assert!(!s.works(&key));
+        s.confirm_time().await;
+        assert!(!s.works(&key), "the key works again");
+    })
+}
+
+#[test]
+fn nor_does_it_revive_an_old_key_that_got_its_end_meanwhile() {
+    needs_rule("end_notes_when_it_was_set", || ending_a_key_under_wrong_clocks(false));
+}
+
+/// Known issue 858.
+#[test]
+fn nor_one_that_got_it_from_release_0_3() {
+    known_issue(Shows::Always, "the key works again", || ending_a_key_under_wrong_clocks(true));
 }
 
 #[test]

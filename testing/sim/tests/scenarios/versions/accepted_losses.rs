@@ -100,6 +100,26 @@ fn a_survivor_that_has_only_the_archives_tombstone_keeps_a_promoted_version_and_
     });
 }
 
+/// Known issue 851. Release 0.4 removes the copy by a tombstone like any other.
+#[test]
+fn and_one_that_was_promoted_through_release_0_4() {
+    let _release_0_4 = mutation::without("removed_copy_is_no_deletion");
+    known_issue(Shows::Always, "the old version is gone", || {
+        scene(async |s| {
+            let [old, marker] = [s.put().await, s.mark("k").await];
+            s.w.converge().await;
+            let calls = ["AcceptSwap", "PullSwap", "Read"].map(|it| s.w.net().lose(Calls::named(it).to(s.survivor())));
+            let (bucket, behind) = (s.bucket.clone(), (s.w.stop_repair(), calls));
+            let deleting = s.w.as_member(s.near, move |it| async move {
+                it.delete_versions(&bucket, "k", &[(marker, &Default::default())]).await
+            });
+            deleting.await.unwrap();
+            s.lose_two(behind).await;
+            s.assert_whole(old).await;
+        })
+    });
+}
+
 #[test]
 fn a_replica_that_catches_up_keeps_nothing_aside() {
     for ends_between in [false, true] {

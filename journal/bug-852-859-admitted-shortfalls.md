@@ -1,0 +1,42 @@
+# Bugs 852 to 859: shortfalls that the guides admitted
+
+A model found them by reading. None had a test or a row among the known issues. Each has now been staged.
+
+## Mended
+
+**854: the audit log lost an urgent act.** With the log out of reach the act waited only in memory. Now it is written to a file in `meta/` before it is carried out, and again with its outcome (`admin/src/unlogged.rs`).
+A start logs what it finds there. While the log is out of reach, an act costs two synced files, and waits at most a second for each. A node that stops between logging an act and removing its file logs it twice.
+A node whose own disk takes no writes still has only its memory. Test: `test_unlogged_acts.py`.
+
+**855: Node's `fetch` failed on a long batch of deletions.** That is the same as [871](bug-870-874-clients-that-are-kept-waiting.md). `test_fetch.py` stages it with Node 20.
+
+**859: a node that could not save a layout failed its health check.** The rule was from before [bug 438](bug-438-layouts-behind-a-hung-disk.md), since whose fix such a node serves. The rule is deleted. Test: `test_a_node_that_cannot_save_a_layout_serves_and_says_so`.
+
+## 853: a moving bucket reached twice its quota (mended in part)
+
+A quota took the greater of the counts of a move's two sets. New objects go to the new set, so they were free until that had outgrown the old one. A move that waits for a site stays so for days.
+
+Until the copying begins the two counts are now added. That errs high only by rewrites and deletions, and a write that seems not to fit [gets a walk](bug-780-781-inexact-counts.md), as before.
+The cost is that a large bucket near its quota may answer 503 until that walk is done. Test: `a_quota_holds_amid_a_stalled_move`.
+
+**While entries are copied it is open** (`a_quota_holds_while_a_move_copies`, marked). These options were judged by reading.
+
+| Option | What is wrong with it |
+|---|---|
+| Add the counts then too | Each copy raises the sum, so every walk is out of date when it ends. A large bucket that is over half full would get 503 throughout |
+| No count lowers a gateway's estimate | It holds through one node only, since gateways do not add up each other's writes |
+| Replicas count copies apart from members' writes | It looks sound. It needs new tallies on disk and in a call |
+
+## Open
+
+**852: a passkey from a stolen node's sign-in link outlasts `key rotate --all`.** It becomes the way that the member joined with. A rotation that ended every such passkey would lock out all who have ever needed a link,
+and stop the websites of those without a key. Ending only those from an expelled node's links needs a new record, and a changed program would forge it. Neither was built. Marked in `test_after_a_theft.py`.
+
+**856: a request can be replayed after most clocks jump.** For a day, dates near either time are accepted, so that a wrong clock refuses nobody. A client whose clock is right cannot be told from a recording, since
+[nothing shows which time is right](bug-790-new-links-after-a-jump.md). Marked in `test_doubtful_dates.py`, as is an older URL of version 2 that runs out early. One of version 4 went on working there.
+
+**857: a copy onto itself gives up on a busy key.** It may replace only the version that it has read, and a far gateway loses that race each time. Calling it a success that was overwritten at once would lose it
+to a rival that had read the old metadata. Holding plain writes back would cost them a trip. Marked in `test_busy_copies.py`.
+
+**858: `confirm-time` revives a key that got its end from release 0.3 under clocks that were ahead.** That release did not note when an end was set. The record equals that of a key which was meant to last so long,
+and which must go on working. Marked in `calendar.rs`, where a rule that is switched off stands for that release.
