@@ -24,16 +24,10 @@ We first meant to drop every answer that took over half a second. But a node who
 
 A node whose heartbeats to most sites all take over half a second *to get there*, for five seconds or more, writes in two trips until a quick one comes. It cannot tell a full uplink from a clock that is behind.
 
-## What stays open (known issue 307)
+## The rest of it
 
-Its part in format 7 [went with that format](dropping-0.3.md).
-
-**One node speaks for its site.** If a site's nodes do not hear each other, one of them can hold a lease and have missed a jump that the other has witnessed.
-The simulator shows it with two nodes in each site, where one of each gets no heartbeat through to the other three. No fix was tried. It would need leases from most of each site's nodes, and so many more heartbeats.
-Two cheaper ways fail on paper. Replicas could refuse stamps from before a jump, but that fails every write in flight, and repair can still carry one from a replica that has missed the jump.
-Or a node could speak only while it hears most of its site, but a gateway without a lease may then ask two replicas that have both missed it. So the replicas themselves must witness a jump too.
+Its part in format 7 [went with that format](dropping-0.3.md). That one node spoke for its whole site has [a page of its own](bug-307-split-sites.md).
 
 ## Tests
 
 The scenario `nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line`, which fails without the rule; the two slow tests with a full downlink in `tests/faults/test_failed_writes_on_slow_lines.py`; and the unit tests of `stamps`.
-`test_nor_during_an_upgrade` and `nor_when_only_half_of_each_sites_nodes_have_heard_of_it` are marked.

@@ -159,8 +159,9 @@ impl Cluster {
     }
 }
 
-/// The id of the heartbeat, which is answered even while other calls wait for screening.
+/// The ids of the heartbeat, which is answered even while other calls wait for screening.
 const HEARTBEAT_ID: u8 = 178;
+const HEARTBEAT_WITH_MATES_ID: u8 = 240;
 
 /// Every call that a node answers.
 static ROUTER: LazyLock<Router<Cluster>> = LazyLock::new(|| {

@@ -34,7 +34,7 @@ use tokio::sync::{Semaphore, oneshot};
 
 pub use self::{
     calendar::{Calendar, CalendarNote},
-    clock::{Clocks, ClusterClock, StampClock, StampReading, Times, outlasting_its_stamps},
+    clock::{Clocks, ClusterClock, MatesReading, StampClock, StampReading, Times, outlasting_its_stamps},
     cpu::Cpu,
     error::{Error, LateWrite, Result},
     formats::{FormatNote, Formats},

@@ -79,6 +79,11 @@ impl Membership {
     pub fn sites(&self) -> Vec<Site> {
         self.roll.read().sites.keys().cloned().collect()
     }
+
+    /// The number of its nodes.
+    pub(crate) fn largest_site(&self) -> usize {
+        self.roll.read().sites.values().map(BTreeSet::len).max().unwrap_or(0)
+    }
 }
 
 impl Peers {

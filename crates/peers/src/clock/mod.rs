@@ -20,7 +20,7 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-pub use self::stamps::{StampClock, StampReading, outlasting_its_stamps};
+pub use self::stamps::{MatesReading, StampClock, StampReading, outlasting_its_stamps};
 use self::{sleep::FalseJumps, stamps::Voters};
 use crate::{Calendar, CalendarNote, Error, Peers, Result, calendar::Outlook};
 
@@ -471,6 +471,7 @@ impl Peers {
         self.clock.adjust(own, self.runtime.oscillator(), sites.len());
         self.clock.2.note_suspension(self.runtime.time_suspended());
         self.clock.adjust_stamps((self.site(), own), sites);
+        self.clock.2.note_own(self.id(), self.membership.largest_site());
     }
 
     /// The cluster's time, if it is fit to be confirmed.

@@ -54,7 +54,7 @@ impl PendingWrite {
 
     /// The call for `replica`, which from now on may have taken the fast write.
     pub fn call_for(&mut self, table: &Table, replica: NodeId) -> At<FastWrite> {
-        table.note_sent(self.entry.stamp);
+        table.note_sent(self.key.partition, self.entry.stamp);
         self.votes.asked.push(replica);
         let (name, entry) = (self.key.name.clone(), self.entry.clone());
         At(
@@ -146,7 +146,7 @@ impl Table {
             if votes.asked.is_empty() { self.priority_of_nearest(votes.placement()) } else { SyncPriority::Now };
         let priority = |asked_before| if asked_before == 0 { first_priority } else { SyncPriority::Now };
         let request = |asked_before| {
-            self.note_sent(entry.stamp);
+            self.note_sent(key.partition, entry.stamp);
             let (name, entry) = (key.name.clone(), entry.clone());
             FastWrite { name, entry, priority: priority(asked_before), route: BodyRoute::Direct }
         };

@@ -220,7 +220,7 @@ impl Table {
         entry: &Entry,
     ) -> Result<()> {
         let request = |source| {
-            self.note_sent(entry.stamp);
+            self.note_sent(key.partition, entry.stamp);
             Store { name: key.name.clone(), entry: entry.clone(), source }
         };
         let mut stored = self.complete_quorum(holders, Fanout::All, &[], |_| request(source)).await;

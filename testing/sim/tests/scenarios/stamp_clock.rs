@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_model::NodeId;
+use cobble_model::{NodeId, mutation};
 use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 
 use crate::staging::{YEAR, outsider, set_clocks};
@@ -155,27 +155,114 @@ fn nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line() {
     });
 }
 
-/// Known issue 307.
+/// Three sites of two nodes. It is given the key's replicas, and the mate of each.
+fn run_with_mates(scenario: impl AsyncFnOnce(&World, [NodeId; 3], [NodeId; 3])) {
+    Setup { nodes_per_site: 2, fast_writes: true, partitions: 1, ..Setup::default() }.run(async |w| {
+        w.wait(15).await;
+        let replicas = w.replicas("k");
+        scenario(w, replicas, replicas.map(|node| w.cluster(node).site_mates()[0])).await
+    })
+}
+
+fn heartbeats(from: &[NodeId], to: &[NodeId]) -> Calls {
+    to.iter().copied().fold(from.iter().copied().fold(Calls::named("Heartbeat"), Calls::from), Calls::to)
+}
+
+async fn jump(w: &World, nodes: &[NodeId]) {
+    set_clocks(w, nodes, 120).await;
+    set_clocks(w, nodes, 0).await;
+}
+
 #[test]
 fn nor_when_only_half_of_each_sites_nodes_have_heard_of_it() {
-    known_issue(Shows::OnSomeDraws, "a write that had failed replaced one", || {
-        Setup { nodes_per_site: 2, fast_writes: true, partitions: 1, ..Setup::default() }.run(async |w| {
-            w.wait(15).await;
-            let replicas = w.replicas("k");
-            let others = w.nodes_except(&replicas);
-            let from_others = others.iter().copied().fold(Calls::named("Heartbeat"), Calls::from);
-            let _deaf = w.net().lose(replicas.into_iter().fold(from_others, Calls::to));
-            set_clocks(w, &replicas, 120).await;
-            set_clocks(w, &replicas, 0).await;
+    for rule in ["heartbeat_names_the_mates", "lease_follows_the_replicas"] {
+        needs_rule(rule, || {
+            run_with_mates(async |w, replicas, mates| {
+                let _deaf = w.net().lose(heartbeats(&mates, &replicas));
+                jump(w, &replicas).await;
+                fail(w).await;
+                write_later(w, mates[1]).await;
+            })
+        });
+    }
+}
+
+#[test]
+fn nor_when_two_replicas_have_missed_it_and_their_mates_have_not() {
+    needs_rule("heartbeat_names_the_mates", || {
+        run_with_mates(async |w, [_, b, c], _| {
+            let rest = w.nodes_except(&[b, c]);
+            let _deaf = [heartbeats(&[b, c], &rest), heartbeats(&rest, &[b, c])].map(|calls| w.net().lose(calls));
+            jump(w, &rest).await;
+            w.wait(20).await;
             fail(w).await;
-            write_later(w, *others.iter().find(|&&node| w.site_of(node) == w.site_of(replicas[1])).unwrap()).await;
+            write_later(w, b).await;
+        })
+    });
+}
+
+/// Most sites have long known of the jump, and the replica is told only by the write that fails.
+#[test]
+fn nor_when_the_later_gateway_was_in_step_with_a_replica_that_has_just_been_told() {
+    needs_rule("hold_follows_the_replicas", || {
+        run_with_mates(async |w, [a, b, c], [_, gateway, _]| {
+            let (island, rest) = ([b, c, gateway], w.nodes_except(&[b, c, gateway]));
+            let _deaf = [heartbeats(&island, &rest), heartbeats(&rest, &island)].map(|calls| w.net().lose(calls));
+            jump(w, &rest).await;
+            w.wait(20).await;
+            let _deafer = w.net().lose(heartbeats(&[gateway], &[b, c]));
+            let (_repair, full) = (w.stop_repair(), [b, c].map(|node| w.disk(node)));
+            let stores = w.net().hold(Calls::named("Store").from(a).to(b).to(c));
+            let refuse = async {
+                stores.catches(2).await;
+                full.iter().for_each(|disk| disk.fill());
+                stores.release();
+            };
+            futures::join!(w.put(a, "k"), refuse).0.unwrap_err();
+            full.iter().for_each(|disk| disk.mend());
+            w.isolate(&[a]);
+            write_later(w, gateway).await;
+        })
+    });
+}
+
+#[test]
+fn nor_when_only_a_minority_of_the_sites_has_seen_a_jump_and_the_later_gateway_has_a_lease_of_the_rest() {
+    needs_rule("lease_follows_the_replicas", || {
+        run(5, true, async |w| {
+            let [a, b, c] = w.replicas("k");
+            let _deaf = w.net().lose(heartbeats(&w.nodes_except(&[a, b]), &[a, b]));
+            let blind = w.net().lose(heartbeats(&[a], &w.nodes_except(&[a, b])));
+            restart(w, &[a], 0).await;
+            w.wait(10).await;
+            drop(blind);
+            assert!(lead(w, a) > lead(w, c) + Duration::from_secs(30));
+            fail(w).await;
+            write_later(w, c).await;
+        })
+    });
+}
+
+/// Known issue 307. The second witness forgets the jump, and hears only nodes that have missed it.
+#[test]
+fn nor_when_a_replica_restarts_among_nodes_that_have_missed_it() {
+    known_issue(Shows::OnSomeDraws, "a write that had failed replaced one", || {
+        run_with_mates(async |w, [_, b, c], mates| {
+            let island = [c, mates[0]];
+            let _deaf = w.net().lose(heartbeats(&island, &w.nodes_except(&island)));
+            jump(w, &w.nodes_except(&island)).await;
+            fail(w).await;
+            let _moved = w.net().lose(heartbeats(&[b], &w.nodes_except(&island)));
+            restart(w, &[b], 0).await;
+            w.wait(5).await;
+            write_later(w, b).await;
         })
     });
 }
 
 #[test]
 fn nor_when_most_sites_have_seen_that_and_the_later_gateway_is_cut_off_from_them() {
-    needs_rule("replicas_sites_are_witnesses", || {
+    let scenario = || {
         run(5, true, async |w| {
             let [a, b, c] = w.replicas("k");
             w.isolate(&[b, c]);
@@ -183,7 +270,11 @@ fn nor_when_most_sites_have_seen_that_and_the_later_gateway_is_cut_off_from_them
             w.put(a, "k").await.unwrap_err();
             write_later(w, b).await;
         })
-    });
+    };
+    scenario();
+    // That rule would stop the write first.
+    let _has_a_lease = mutation::without("lease_follows_the_replicas");
+    needs_rule("replicas_are_witnesses", scenario);
 }
 
 #[test]

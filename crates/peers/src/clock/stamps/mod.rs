@@ -4,16 +4,18 @@
 //! Invariant: once a write has been answered with an error, every write that begins gets a greater stamp. It may still
 //! lie on one replica, where no quorum sees it, so only the clock can keep it from undoing those. Four rules see to that.
 //!
-//! 1. A stamp leaves its gateway only if it is **covered**: most sites, and those of a quorum of the key's replicas, are
+//! 1. A stamp leaves its gateway only if it is **covered**: most sites, and a quorum of the key's [replicas](nodes), are
 //!    known to have come as far, and to have **reserved** that time on their disks. Otherwise those replicas are told first.
-//! 2. A gateway goes by its own stamp clock only under a **lease**: within one term, most sites' answers have proven
-//!    that it is not far behind them. Otherwise it asks the key's replicas.
+//! 2. A gateway goes by its own stamp clock only under a **lease**: within one term, answers have proven that it is not far
+//!    behind most sites, nor behind a quorum of the key's replicas. Otherwise it asks those replicas.
 //! 3. An error is **held** until every node with a lease has passed the stamp.
 //! 4. A node that starts is a witness again once it has heard running nodes of most sites. If it cannot, it goes on from
 //!    the end of its reservation.
 //!
 //! No wall clock has to be right. The monotonic clocks must run at about the right speed, and one trip cannot do with
 //! less. `journal/stamp-clock.md` has the argument, and `cobble-proofs` a model.
+
+mod nodes;
 
 use std::{
     cell::Cell,
@@ -27,6 +29,8 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
+pub use self::nodes::MatesReading;
+use self::nodes::NodeClocks;
 use super::LAST_ANSWER;
 
 /// The clock loses one part in this many. So the fastest oscillator does not drag it away from the date, and the date
@@ -95,6 +99,7 @@ struct State {
     /// When another site first answered, or a gateway asked for a witness.
     first_contact: Option<Instant>,
     witnesses: BTreeMap<Site, Witness>,
+    nodes: NodeClocks,
     /// How far most sites had come at each tick with a lease, back to the last that is a term old.
     witnessed: VecDeque<Running>,
     term: Duration,
@@ -121,6 +126,19 @@ impl State {
         Some(StampReading { time, reserved: self.reserved.unwrap_or(Date::UNIX_EPOCH) })
     }
 
+    fn whole_term(&self) -> Duration {
+        self.term + self.nodes.round
+    }
+
+    fn has_run_since(&self, time: Instant) -> bool {
+        self.suspension.is_none_or(|(_, noticed)| noticed <= time)
+    }
+
+    /// How far this node may be behind a witness that it has heard, which may have run on for this long.
+    fn lag_behind(&self, reading: StampReading, span: Duration) -> Duration {
+        span.saturating_sub(self.time.map_or(Duration::ZERO, |own| own.now().since(reading.time)))
+    }
+
     /// Before its start this node may have been the only witness in reach that knew of some time.
     fn become_a_witness(&mut self, (home, sites): (&Site, &Voters), fallback: Date) {
         let has_heard_most = sites.are_most(|site| self.witnesses.contains_key(site));
@@ -142,7 +160,7 @@ impl State {
     fn renew_lease(&mut self, home: &Site, sites: &Voters) {
         self.term = Duration::from_secs(sites.all().count().saturating_sub(1) as u64) + TERM_SLACK;
         let is_fresh = |asked_at: Instant| asked_at.elapsed() + LEASE < self.term;
-        let holds = |asked_at| is_fresh(asked_at) && self.suspension.is_none_or(|(_, noticed)| noticed <= asked_at);
+        let holds = |asked_at| is_fresh(asked_at) && self.has_run_since(asked_at);
         let in_step_at = |site: &Site| self.witnesses.get(site)?.in_step_at;
         self.is_in_step =
             sites.are_most(|site| (site == home && self.is_witness) || in_step_at(site).is_some_and(holds));
@@ -216,14 +234,13 @@ impl StampClock {
     pub fn hear(&self, site: Site, reading: Option<StampReading>, asked_at: Instant) {
         let state = &mut *self.0.write();
         state.answered.insert(site.clone());
-        let Some(StampReading { time, reserved }) = reading else { return };
+        let Some(reading @ StampReading { time, reserved }) = reading else { return };
         if rule("stamp_clock_is_shared") && rule("stamp_clock_never_goes_back") {
             state.raise(time);
         }
         if state.witnesses.get(&site).is_none_or(|known| known.asked_at <= asked_at) {
-            // The witness may have run on for the whole round trip.
-            let lead = state.time.map_or(Duration::ZERO, |own| own.now().since(time));
-            let is_in_step = asked_at.elapsed() <= lead + MARGIN || !rule("slow_answer_gives_no_lease");
+            let is_in_step =
+                state.lag_behind(reading, asked_at.elapsed()) <= MARGIN || !rule("slow_answer_gives_no_lease");
             let in_step_at = is_in_step.then_some(asked_at).or_else(|| state.witnesses.get(&site)?.in_step_at);
             state.witnesses.insert(site, Witness { time: Running::from(time), reserved, asked_at, in_step_at });
         }
@@ -239,9 +256,9 @@ impl StampClock {
         state.reading().map(|reading| reading.time)
     }
 
-    /// This long after a stamp was covered, every node with a lease has passed it.
+    /// This long after a stamp was covered, every node with a lease has passed it: a term, and a [round](nodes).
     pub fn term(&self) -> Duration {
-        self.0.read().term
+        self.0.read().whole_term()
     }
 
     /// How far it has jumped within the last term. Other gateways may still be that far behind.
@@ -298,12 +315,13 @@ impl StampClock {
         *reserved = Some(time).max(*reserved);
     }
 
-    /// Notes that the present task is sending a covered stamp, for [`outlasting_its_stamps`].
-    pub fn note_sent(&self, time: Date) {
+    /// Notes that the present task is sending a covered stamp, for [`outlasting_its_stamps`]. Its replicas demand a
+    /// hold of `at_least`.
+    pub fn note_sent(&self, time: Date, at_least: Duration) {
         let state = self.0.read();
         let known_to_all = state.witnessed.front().filter(|oldest| oldest.at.elapsed() >= state.term);
         let hold = known_to_all.map_or(state.term, |known| (time + MARGIN).since(known.now()).min(state.term));
-        let _ = HELD_UNTIL.try_with(|until| until.set(until.get().max(Some(Instant::now() + hold))));
+        let _ = HELD_UNTIL.try_with(|until| until.set(until.get().max(Some(Instant::now() + hold.max(at_least)))));
     }
 }
 

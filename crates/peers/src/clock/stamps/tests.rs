@@ -37,7 +37,7 @@ impl ThreeSites {
     async fn hold(&self, outcome: Result<(), ()>) -> Duration {
         let (began, clock) = (Instant::now(), self.clock(0));
         let write = async {
-            clock.note_sent(clock.now().unwrap());
+            clock.note_sent(clock.now().unwrap(), Duration::ZERO);
             outcome
         };
         assert_eq!(outlasting_its_stamps(write).await, outcome);
