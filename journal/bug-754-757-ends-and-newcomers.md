@@ -11,4 +11,7 @@ Models found these on real nodes.
 
 The first fix of 757 also ended a token that an emptied node had made before it learned of its age. A scenario showed that, and tokens of the present run are now kept in memory too.
 
+Another model then showed that a restored node honoured the token until another site had answered it: for a moment at each start, or for as long as it was cut off.
+Now a token of an earlier run waits for that answer, and the new node tries again by itself. A cluster that has only one site has nobody to ask, so there it is enough that the folder is no copy.
+
 **Costs.** A node whose folder is only moved also loses its tokens. On a small node, a few strangers who read six downloads each briskly can keep the room for large downloads until those end.

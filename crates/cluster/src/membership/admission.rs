@@ -139,6 +139,12 @@ impl Cluster {
         })
     }
 
+    /// Whether it has yet to learn if its disk knows of every use of a token. The first site of a cluster has nobody to ask.
+    fn may_have_an_old_disk(&self) -> bool {
+        let has_witnesses = self.peers.membership.sites().len() > 1 || !self.peers.unmet_contacts().is_empty();
+        self.table.is_unconfirmed() && (has_witnesses || self.table.is_an_unnoticed_copy())
+    }
+
     async fn use_invitation(&self, secret: &[u8; 16], node: NodeId) -> Result<(), Refusal> {
         let denied = |why: &str| {
             Refusal::Denied(format!("{why}; run `cobble invite` on a node of the cluster, and {NEW_TOKEN}"))
@@ -149,6 +155,11 @@ impl Cluster {
         let key = invited.as_ref().map_or_else(|| self.invitation_key(secret), |invited| invited.key.clone());
         let invitation = match &invited {
             Some(invited) => Some(invited.invitation.clone()),
+            None if self.may_have_an_old_disk() => {
+                return Err(denied(
+                    "the inviting node has restarted, and needs another site to tell whether this token is used up",
+                ));
+            }
             None => rows::get(&*self.host.store, key.clone(), INVITATION).await?,
         };
         let mut invitation = invitation.ok_or_else(|| denied("the inviting node does not know this token"))?;

@@ -106,6 +106,16 @@ pub(super) async fn break_ties(table: Arc<Table>) {
 }
 
 impl Table {
+    /// Whether no other site has answered since the start, so that the disk may yet turn out to be old.
+    pub fn is_unconfirmed(&self) -> bool {
+        !self.replica.state().confirmed
+    }
+
+    /// Whether the folder is a copy, and nothing has been done about that yet.
+    pub fn is_an_unnoticed_copy(&self) -> bool {
+        self.replica.state().disk.lineage.is_some_and(|recorded| recorded != self.settings.lineage)
+    }
+
     /// False once it is certain that no partition waits because this folder is a copy.
     pub fn may_wait_as_copy(&self) -> bool {
         let state = self.replica.state();
