@@ -145,6 +145,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-305-319-310-given-up-requests.md](bug-305-319-310-given-up-requests.md): requests that were given up undid later writes, since guesses decided whether to ask their clients
 - [bug-531-532-533-proxies-that-speak-http.md](bug-531-532-533-proxies-that-speak-http.md): a proxy's connection was taken to show a request's age, so late requests passed and slow uploads failed
 - [bug-307-failed-writes-on-slow-lines.md](bug-307-failed-writes-on-slow-lines.md): a write that got an error undid later ones, behind a full downlink
+- [bug-307-split-sites.md](bug-307-split-sites.md): one node spoke for the stamp clocks of its whole site
 - [bug-337-upload-dated-before-its-predecessor.md](bug-337-upload-dated-before-its-predecessor.md): a cache got 304 for an upload in parts that had replaced its copy
 - [bug-02-given-up-requests.md](bug-02-given-up-requests.md): a request that its client had given up undid later writes
 - [bug-03-uploads-once.md](bug-03-uploads-once.md): a multipart upload could take effect twice, or after its abort
@@ -306,7 +307,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-640-votes-follow-failures.md](bug-640-votes-follow-failures.md): a site away and a dead voter, and what no rule can survive
 - [bug-723-absent-site-kept-its-votes.md](bug-723-absent-site-kept-its-votes.md): a site with stand-ins still broke ties
 - [bug-471-changes-that-multiplied.md](bug-471-changes-that-multiplied.md): one member's changes of buckets filled every uplink
-- [bug-720-722-rights-that-outlast-their-end.md](bug-720-722-rights-that-outlast-their-end.md): three open ways past a revocation
+- [bug-720-722-rights-that-outlast-their-end.md](bug-720-722-rights-that-outlast-their-end.md): a voter that forgot a revocation, and what it would take to stop a late write
 - [remainders-voters.md](remainders-voters.md): how the older findings about voters and gossip ended
 - [bug-650-stand-in-dismissed-by-a-stale-audit.md](bug-650-stand-in-dismissed-by-a-stale-audit.md): a leaving stand-in went before a late replica had its blocks
 - [bug-505-slow-visitors-over-http2.md](bug-505-slow-visitors-over-http2.md): over HTTP/2, a slow visitor who kept reading was cut off

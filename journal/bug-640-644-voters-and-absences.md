@@ -47,4 +47,4 @@ The fix of 406 caused it. Release 0.4 does not clear the saved timers of silence
 
 [402](bug-402-catching-up-beside-dead-nodes.md) adds a way to become caught up, and none to count as a grantor or to skip a handover. So the quorum of a lease still meets that of each change.
 The scenarios of `blocks/second_failures.rs` try the three ways in which only a silent node may hold a revocation: a relay has spoken for its site, as before format 9; a voter has acknowledged what its disk never saved; a voter has died and its mate has taken over.
-The first two fail without the comparison with the registers. The model `forgetful_grantors.rs` has both fixes. What it has to assume is [known issue 722](bug-720-722-rights-that-outlast-their-end.md).
+The first two fail without the comparison with the registers. The model `forgetful_grantors.rs` has both fixes. What it had to assume was [bug 722](bug-720-722-rights-that-outlast-their-end.md).

@@ -44,6 +44,14 @@ Nothing changes where the voters that answer can spare any site and any node.
 While a site is away, a change of layout that pairs the voters needs gossip for its handover. With all gossip lost it is refused, and succeeds once gossip is back.
 `a_version_that_only_its_proposer_knows_of_is_not_made_again` allows that refusal.
 
+## A pause or a restart among the rest
+
+A model found that a pause of 8 s, or a cut and then a restart, still ended the leases of the three that were left. That grantor had to catch up first, and no node was caught up.
+
+Since [722](bug-720-722-rights-that-outlast-their-end.md) a grantor's disk has all that it has confirmed. Any other change has reached every node, so another grantor's lease brings it.
+So a grantor that has failed to catch up, whose disk is not in doubt, and which has got such a lease, gives leases again. It first pulls from all in reach, so a snapshot that nothing reveals is outvoted by any node that remembers.
+It costs no message. The model is `forgetful_grantors.rs`, and the tests are `so_they_do_after_one_of_them_was_paused_or_has_restarted_and_it_obeys_no_revoked_key` and `test_moved_votes.py`.
+
 ## Still open
 
 Failures within about a minute of each other, or before the switch to format 9. `some_keys_can_be_revoked_if_a_voter_dies_while_another_of_three_sites_is_away` shows the first.

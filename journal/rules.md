@@ -18,7 +18,9 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A stamp passes all that was heard, whatever the clock says | `stamp_above_what_was_heard` | `a_later_write_wins_although_every_clock_has_jumped_back` |
 | A failed write undoes no later one | `stamp_clock_never_goes_back`, `start_passes_the_reservation` | `nor_once_all_clocks_have_been_set_back`, `nor_after_a_blackout_of_the_other_sites_that_leaves_their_clocks_slow` |
 | Its stamp has witnesses before it leaves | `stamp_is_covered`, `fast_write_is_covered` | `nor_when_its_gateway_alone_has_seen_most_clocks_ahead` |
-| Also among its replicas' sites | `replicas_sites_are_witnesses` | `nor_when_most_sites_have_seen_that_and_the_later_gateway_is_cut_off_from_them` |
+| Also among its replicas | `replicas_are_witnesses` | `nor_when_most_sites_have_seen_that_and_the_later_gateway_is_cut_off_from_them` |
+| A node speaks only for the mates that it has heard | `heartbeat_names_the_mates` | `nor_when_two_replicas_have_missed_it_and_their_mates_have_not` |
+| A lease and an error's hold go by the key's replicas too | `lease_follows_the_replicas`, `hold_follows_the_replicas` | `nor_when_only_half_of_each_sites_nodes_have_heard_of_it`, `nor_when_the_later_gateway_was_in_step_with_a_replica_that_has_just_been_told` |
 | A later gateway has heard them | `stamp_clock_is_shared`, `gateway_without_a_lease_asks` | `nor_when_the_later_gateway_has_missed_that` |
 | An answer that is too slow to prove the time gives no lease | `slow_answer_gives_no_lease` | `nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line` |
 | A jump of the stamp clock ages nothing | `jump_ages_no_entry` | `a_jump_of_the_stamp_clock_makes_no_entry_look_old` |
@@ -575,6 +577,8 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | It outlasts the leases of those whom it has missed | `change_outlasts_leases` | `nor_does_a_node_that_only_some_nodes_of_other_sites_reach` |
 | A site counts on one side of a cut only | `own_site_gives_leases_too`, `each_grantor_speaks_for_itself` | `one_side_of_a_cut_through_a_site_revokes_keys_and_neither_obeys_a_revoked_one` |
 | Nobody goes by former grantors alone | `new_grantors_are_announced` | `nodes_that_have_missed_a_change_of_grantors_do_not_go_by_the_old_ones` |
+| A grantor confirms only what it has saved | `grantor_confirms_what_it_saved`, `new_grantors_save_all_records` | `nor_does_one_whose_disk_has_hung_or_had_no_room`, `a_new_grantor_takes_over_only_what_it_has_saved` |
+| A grantor that cannot catch up makes do with a lease | `lease_makes_up_for_catching_up` | `so_they_do_after_one_of_them_was_paused_or_has_restarted_and_it_obeys_no_revoked_key` |
 | Absent voters, and those of a failed proposal, are not needed for good | `voters_are_appointed_anew` | `the_grantors_of_a_proposal_that_has_failed_are_not_needed_for_good`, `so_it_does_soon_after_an_upgrade_that_found_them_dead` |
 | Votes follow failures | `votes_go_to_nodes_that_answer`, `voters_pair_up_while_a_site_is_away`, `absent_site_has_no_vote`, `cut_does_not_stop_a_grantor`, `hopeless_proposal_is_not_announced` | the scenarios of `reappointing.rs` |
 | Saved timers count only if they were kept up to date | `neglected_silences_are_dropped` | the scenarios of `saved_silences.rs` |

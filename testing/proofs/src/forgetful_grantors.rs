@@ -1,11 +1,11 @@
 //! [Leases](crate::leases) together with [catching up](crate::catching_up), in three sites of two nodes.
 //!
-//! A quorum of grantors has acknowledged a change, some perhaps without saving it. Nodes then lose power or are cut off, and catch
-//! up in any of the four ways. No quorum that gives leases may lack the change.
+//! A change has been acknowledged. Nodes then lose power or are cut off, and catch up in any of the four ways, or make do with
+//! a lease. No quorum that gives leases may lack the change.
 //!
-//! A node that is caught up is assumed to have the change, and some node in each of most sites to have saved it, which may be
-//! the absent one. That is how the first step of spreading leaves them, unless a cut goes through a site. For such a cut, any
-//! nodes may take themselves to be caught up, and it is assumed that the grantors have saved the change.
+//! If the first step of spreading was enough, every node that is caught up has the change, and some node in each of most sites
+//! has saved it, which may be the absent one. Otherwise a quorum of grantors has saved it, and since a cut may go through a site,
+//! any nodes may take themselves to be caught up.
 
 use cobble_model::layout::Grantors;
 use stateright::{Checker, Model, Property};
@@ -21,6 +21,7 @@ enum Rule {
     RestartedGrantorCatchesUpFirst,
     RegistersOrLeasesMakeUpForTheAbsent,
     OnlyOneHalfIsAQuorum,
+    GrantorConfirmsWhatItSaved,
 }
 
 /// Each set of nodes is a mask.
@@ -29,7 +30,7 @@ struct State {
     have_change: u8,
     saved: u8,
     caught_up: u8,
-    /// They have been caught up since their start.
+    /// They have been caught up since their start, or have made do with a lease.
     granting: u8,
 }
 
@@ -40,6 +41,8 @@ enum Action {
     /// It pulls from the nodes that lack the change, which is the worst choice.
     CatchUp(u8),
     ReadRegisters(u8),
+    /// From a node that lacks the change, if there is one.
+    TakeLease(u8),
 }
 
 struct Forgetful {
@@ -67,7 +70,8 @@ impl Model for Forgetful {
     fn init_states(&self) -> Vec<State> {
         let mut states = Vec::new();
         for told in (0..=ALL).filter(|&told| self.quorums[usize::from(told)]) {
-            states.push(State { have_change: told, saved: told, caught_up: ALL, granting: ALL });
+            let hung = if self.lacks == Some(Rule::GrantorConfirmsWhatItSaved) { 1 << told.ilog2() } else { 0 };
+            states.push(State { have_change: told, saved: told & !hung, caught_up: ALL, granting: ALL });
             let is_in_most_sites = |saved: &u8| SITES.iter().filter(|&site| site & saved != 0).count() >= 2;
             let savers = (0..=ALL).filter(|saved| saved & !told == 0).filter(is_in_most_sites);
             states.extend(savers.map(|saved| State { have_change: told, saved, caught_up: told, granting: told }));
@@ -76,7 +80,7 @@ impl Model for Forgetful {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        let kinds = [Action::Restart, Action::CutOff, Action::CatchUp, Action::ReadRegisters];
+        let kinds = [Action::Restart, Action::CutOff, Action::CatchUp, Action::ReadRegisters, Action::TakeLease];
         actions.extend(kinds.into_iter().flat_map(|kind| (0..6).map(move |node| kind(1 << node))));
     }
 
@@ -97,6 +101,11 @@ impl Model for Forgetful {
                 let whole_sites = SITES.iter().filter(|&site| site & !covered == 0).count();
                 (pulled & state.caught_up != 0 || whole_sites >= 2).then_some(())?;
                 state.caught_up |= node;
+            }
+            Action::TakeLease(node) => {
+                let givers = Some(state.granting & !node).filter(|givers| *givers != 0)?;
+                state.have_change |= if givers & !state.have_change == 0 { node } else { 0 };
+                state.granting |= node;
             }
             Action::ReadRegisters(node) => {
                 (state.have_change, state.caught_up) = (state.have_change | node, state.caught_up | node);
@@ -126,7 +135,12 @@ fn no_quorum_gives_leases_without_an_acknowledged_change() {
 #[test]
 fn each_rule_is_needed() {
     use Rule::*;
-    for rule in [RestartedGrantorCatchesUpFirst, RegistersOrLeasesMakeUpForTheAbsent, OnlyOneHalfIsAQuorum] {
+    for rule in [
+        RestartedGrantorCatchesUpFirst,
+        RegistersOrLeasesMakeUpForTheAbsent,
+        OnlyOneHalfIsAQuorum,
+        GrantorConfirmsWhatItSaved,
+    ] {
         Forgetful::new(ABSENT, Some(rule)).checker().spawn_bfs().join().assert_any_discovery("the right has ended");
     }
 }

@@ -121,8 +121,8 @@ impl Cluster {
         self.present_since().is_some_and(|since| self.gossip.catch_up.presence.lock().caught_up == Some(since))
     }
 
-    /// Whether this node was caught up while each grantor spoke for itself, and has since been neither stopped nor paused. So it
-    /// has every change that it has acknowledged, which is all that its leases need.
+    /// Whether this node was caught up while each grantor spoke for itself, or [has made up for that](Self::make_do_with_a_lease),
+    /// and has since been neither stopped nor paused. So it has every change that it has acknowledged, which is all that its leases need.
     pub(super) fn was_only_cut_off(&self) -> bool {
         let has_its_memory = self.gossip.catch_up.presence.lock().has_its_memory;
         has_its_memory && self.present_since().is_some() && self.is_screened() && rule("cut_does_not_stop_a_grantor")
@@ -131,6 +131,18 @@ impl Cluster {
     pub(super) fn note_whether_caught_up(&self) {
         let is_caught_up = self.is_caught_up();
         self.gossip.catch_up.presence.lock().has_its_memory |= is_caught_up;
+    }
+
+    /// The last resort of a grantor that cannot catch up after a restart or a pause, and has pulled from all in reach. Its disk
+    /// has what it has confirmed itself. Any other change has reached every node, so another grantor's lease has brought it.
+    fn make_do_with_a_lease(&self, since: Instant) {
+        if self.gossip_is() == GossipIs::Intact
+            && self.has_got_a_lease_since(since)
+            && !self.was_away_since(since)
+            && rule("lease_makes_up_for_catching_up")
+        {
+            self.gossip.catch_up.presence.lock().has_its_memory = true;
+        }
     }
 
     /// Call it at every tick.
@@ -294,6 +306,7 @@ pub(crate) async fn run<F: Future<Output = Result<()>>>(cluster: Arc<Cluster>, l
             cluster.gossip.catch_up.presence.lock().caught_up = Some(since);
             tracing::debug!("this node has caught up with the cluster's keys and buckets");
         } else {
+            cluster.make_do_with_a_lease(since);
             // These are asked again, in case one has caught up meanwhile.
             cluster.first_relays().iter().for_each(|node| _ = pulled.remove(node));
             if !layout.absent_nodes().is_empty() {

@@ -2,7 +2,7 @@
 //!
 //! Invariant: the quorum whose leases a node holds shares a grantor with the quorum that has acknowledged a change of rights,
 //! or has been handed that change. So new voters are announced before they are proposed, and until they are in force both
-//! quorums are needed. And a quorum of the new ones first takes all records that a quorum of the old ones has.
+//! quorums are needed. And a quorum of the new ones first saves all records that a quorum of the old ones has.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -24,7 +24,7 @@ cobble_model::record!(const PROPOSED: Grantors = "proposed voters");
 /// For each of the two halves of a handover.
 const HANDOVER_LIMIT: Duration = Duration::from_secs(20);
 
-/// The reply comes once the receiver has all records that the sender had.
+/// The reply comes once the receiver has saved all records that the sender had.
 #[derive(Serialize, Deserialize)]
 struct TakeAllRecords;
 
@@ -34,7 +34,10 @@ impl Call for TakeAllRecords {
 }
 
 pub(super) fn routes(router: &mut Router<Cluster>) {
-    router.on(|cluster, from, TakeAllRecords| async move { cluster.take_all_of(from).await.ok_or(Refusal::Busy) });
+    router.on(|cluster, from, TakeAllRecords| async move {
+        cluster.take_all_of(from).await.ok_or(Refusal::Busy)?;
+        if rule("new_grantors_save_all_records") { cluster.save_all().await } else { Ok(()) }
+    });
 }
 
 /// The nodes of all these sets.

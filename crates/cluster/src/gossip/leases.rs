@@ -6,7 +6,7 @@
 //! does not matter who reaches whom, or how long a message takes. `cobble-proofs` checks these rules, and says what they assume.
 //!
 //! A node that has just returned need not wait to be caught up, since the first lease from each grantor brings all that the
-//! grantor has. But unless it was only cut off, it gives no lease until then, not even to itself.
+//! grantor has. But unless it was only cut off, it gives no lease, not even to itself, until it has caught up or has failed to.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -110,6 +110,8 @@ pub(super) struct Leases {
     needed: Mutex<Vec<(Grantors, Instant)>>,
     /// When each node last got one from this node.
     granted: Mutex<BTreeMap<NodeId, Instant>>,
+    /// The latest time at which a change may have been under way for which a relay spoke for its whole site.
+    spoke_for_sites: Mutex<Instant>,
     /// Whether [`Cluster::recall_changes`] has ended.
     has_recalled: AtomicBool,
 }
@@ -117,7 +119,8 @@ pub(super) struct Leases {
 impl Leases {
     pub(super) fn new(random: u64) -> Self {
         let (of_grantors, of_quorum, needed, granted, has_recalled) = Default::default();
-        Self { started: Instant::now(), start: random, of_grantors, of_quorum, needed, granted, has_recalled }
+        let (started, spoke_for_sites) = (Instant::now(), Mutex::new(Instant::now() + AFTER_THE_SWITCH));
+        Self { started, start: random, of_grantors, of_quorum, needed, granted, spoke_for_sites, has_recalled }
     }
 }
 
@@ -137,6 +140,13 @@ impl Cluster {
 
     fn may_grant(&self) -> bool {
         (self.is_caught_up() || self.was_only_cut_off()) && self.has_recalled_changes()
+    }
+
+    /// Whether it has asked another grantor for one since then, and since each speaks for itself.
+    pub(super) fn has_got_a_lease_since(&self, time: Instant) -> bool {
+        let leases = &self.gossip.leases;
+        let time = time.max(*leases.spoke_for_sites.lock());
+        leases.of_grantors.lock().values().any(|lease| lease.held.is_some_and(|(began, _)| began.0 >= time))
     }
 
     pub(super) fn has_recalled_changes(&self) -> bool {
@@ -284,12 +294,12 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         grantor.recall_changes().await;
         grantor.note_changes_are_recalled();
     });
-    let (started, mut spoke_for_sites) = (Instant::now(), Instant::now());
+    let Leases { started, spoke_for_sites, .. } = &cluster.gossip.leases;
     loop {
         let _ = timeout(TICK, cluster.next_screening()).await;
         if cluster.format() < Format::RELEASE_0_5 {
-            spoke_for_sites = Instant::now();
-        } else if spoke_for_sites.elapsed() > AFTER_THE_SWITCH {
+            *spoke_for_sites.lock() = Instant::now() + AFTER_THE_SWITCH;
+        } else if Instant::now() > *spoke_for_sites.lock() {
             cluster.note_whether_caught_up();
         }
         let may_ask = cluster.is_caught_up()

@@ -23,23 +23,17 @@ mod outlasting;
 mod pull;
 mod registers;
 mod restoring;
+mod saving;
 pub(crate) mod screening;
 mod to_all;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
-use cobble_model::{Horizon, Site, mutation::rule};
+use cobble_model::{Horizon, Site};
 use cobble_peers::rpc::{Call, Refusal, Router};
-use cobble_table::replica::{
-    Txn,
-    rows::{self, Keyspace},
-};
+use cobble_table::replica::rows::{self, Keyspace};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -67,8 +61,8 @@ cobble_model::record!(pub(crate) const GOSSIPED: GossipRecord = "gossip");
 pub struct Gossip {
     map: RwLock<Map>,
     pulling: tokio::sync::Mutex<()>,
-    /// Records that the disk has refused. No peer would send them again, since the digests agree.
-    unsaved: Mutex<BTreeSet<Bytes>>,
+    /// Locked after the map.
+    unsaved: Mutex<saving::Unsaved>,
     /// The sites whose digest differs from this node's, each with the time since which no pull has made progress.
     behind: Mutex<BTreeMap<Site, Instant>>,
     catch_up: catch_up::CatchUp,
@@ -288,34 +282,9 @@ impl Cluster {
                 Merged::Ignored => {}
             }
         }
+        self.gossip.unsaved.lock().add(&news);
         drop(map);
         self.note_nodes(&news);
         (news, doubtful)
-    }
-
-    /// Writes the present records of these names to disk.
-    async fn save(self: &Arc<Self>, names: Vec<Bytes>) -> Result<(), Refusal> {
-        let (cluster, wanted) = (self.clone(), names.clone());
-        let write = move |txn: &mut Txn| {
-            let map = cluster.gossip.map.read();
-            txn.set_row(Keyspace::Disk.key(&[rows::DROPPED_GOSSIP_ROW]), Some(DROPPED.encode(&map.dropped_through)));
-            wanted.iter().for_each(|name| {
-                txn.set_row(Keyspace::Gossip.key(&[name]), map.get(name).map(|it| GOSSIPED.encode(it)))
-            });
-        };
-        self.table.replica.update(Vec::new(), write).await.inspect_err(|_| self.gossip.unsaved.lock().extend(names))
-    }
-
-    fn save_soon(self: &Arc<Self>, names: Vec<Bytes>) {
-        if !names.is_empty() {
-            let cluster = self.clone();
-            self.spawn(async move { drop(cluster.save(names).await) });
-        }
-    }
-
-    /// Tries again to save what the disk has refused.
-    pub(crate) fn save_gossip(self: &Arc<Self>) {
-        let unsaved = std::mem::take(&mut *self.gossip.unsaved.lock());
-        self.save_soon(unsaved.into_iter().filter(|_| rule("gossip_is_saved_later")).collect());
     }
 }

@@ -1,7 +1,7 @@
 //! The second step of [spreading a change of rights](super::to_all), if the first has missed some nodes.
 //!
-//! Invariant: it succeeds only once a quorum of [grantors](super::grantors) has the change, and each of those has said itself
-//! that it has outlasted the [leases](super::leases) which it gave to those nodes before.
+//! Invariant: it succeeds only once a quorum of [grantors](super::grantors) has saved the change, and each of those has said
+//! itself that it has outlasted the [leases](super::leases) which it gave to those nodes before.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -27,7 +27,7 @@ use crate::{Cluster, Result};
 
 /// How much longer than [`SECOND_WAIT`] grantors have, if too few have answered.
 const LAST_WAIT: Duration = Duration::from_secs(2);
-/// How long a grantor waits for its disk. One that hangs must not keep keys from being revoked.
+/// How long a node waits for its disk before it answers without counting itself. The others may be enough.
 const SAVE_WAIT: Duration = Duration::from_secs(1);
 /// In bytes. To push so little costs hardly more than to ask whether it is needed.
 const PUSHED_UNASKED: usize = 512;
@@ -94,7 +94,7 @@ async fn serve(cluster: Arc<Cluster>, call: OutlastLeases, base: BaseVersion) ->
     let (report, saved) = oneshot::channel();
     cluster.spawn(async move { drop(report.send(saver.save(names).await)) });
 
-    let step = &Outlasting { cluster: &cluster, records, holders, base, done: Mutex::new([cluster.id()].into()) };
+    let step = &Outlasting { cluster: &cluster, records, holders, base, done: Mutex::default() };
     let ask = |mate| async move {
         let is_away = until(|| step.cluster.peers.is_away(mate));
         tokio::select! { biased; () = is_away => {}, () = step.insist(mate, false) => {} }
@@ -102,7 +102,9 @@ async fn serve(cluster: Arc<Cluster>, call: OutlastLeases, base: BaseVersion) ->
     let mates = join_all(cluster.site_mates().into_iter().filter(|_| relay).map(ask));
     let own = cluster.outlast_leases(&step.records, &step.holders);
     let _ = futures::join!(own, timeout(SAVE_WAIT, saved), timeout(SPREAD_WAIT, mates));
-    let nodes = step.done.lock().iter().copied().collect();
+    let own =
+        Some(cluster.id()).filter(|_| cluster.has_saved(&step.records) || !rule("grantor_confirms_what_it_saved"));
+    let nodes = step.done.lock().iter().copied().chain(own).collect();
     Ok(Outlasted { nodes, announcements: cluster.announcements(PROPOSED_VOTERS, base) })
 }
 
@@ -123,6 +125,13 @@ impl Outlasting<'_> {
 
     async fn insist(&self, node: NodeId, relay: bool) {
         while self.ask(node, relay).await.is_err() {
+            sleep(GLANCE).await;
+        }
+    }
+
+    /// Its disk may only be slow.
+    async fn insist_until_done(&self, node: NodeId) {
+        while self.ask(node, false).await.is_err() || !self.is_done(node) {
             sleep(GLANCE).await;
         }
     }
@@ -185,7 +194,7 @@ impl Cluster {
         let ask_the_rest = async {
             let _ = timeout(SPREAD_WAIT / 2, until(have_all_answered)).await;
             until(|| !are_enough()).await;
-            join_all(left().map(|node| step.insist(node, false))).await;
+            join_all(left().map(|node| step.insist_until_done(node))).await;
             until(|| are_enough() && have_all_answered()).await;
         };
         tokio::select! {

@@ -2,8 +2,8 @@
 
 use cobble_cluster::Staged;
 use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
-use futures::future::join_all;
+use cobble_sim::{Calls, Setup, World, needs_rule};
+use futures::future::{join, join_all};
 
 use crate::{
     most_sites::{keys, revoke_and_try},
@@ -136,16 +136,23 @@ fn a_grantor_that_has_lost_its_disk_gives_no_lease_without_what_it_had() {
     });
 }
 
-/// Known issue 722. It confirms a revocation that its disk cannot save, and restarts on the other side of the cut.
+/// It is asked to confirm revocations that its disk cannot save, and restarts on the other side of the cut.
 #[test]
-fn nor_does_one_whose_disk_has_hung() {
-    let scenario = |hangs: bool| {
+fn nor_does_one_whose_disk_has_hung_or_had_no_room() {
+    let scenario = |fault: fn(&World, NodeId), is_mended: bool| {
         with_nodes_per_site(3).run(async |w| {
             let (near, far, [grantor, _, stray]) = (w.site(0)[0], w.site(1)[0], w.site(2).try_into().unwrap());
             let (keys, mut island) = (keys(w, near).await, [w.site(1), vec![stray]].concat());
             w.net().cut(&island, &w.nodes_except(&island));
-            hangs.then(|| w.disk(grantor).hang());
-            let revoked = revoke_one(w, near, &keys).await;
+            fault(w, grantor);
+            w.wait(20).await;
+            let mut revocations = join_all(keys.iter().map(|key| revoke(w, near, key))).await;
+            if is_mended {
+                w.disk(grantor).mend();
+                revocations = join_all(keys.iter().map(|key| revoke(w, near, key))).await;
+                assert!(revocations.iter().any(Result::is_ok));
+            }
+            w.wait(20).await;
             w.crash(grantor);
             w.disk(grantor).mend();
             island.push(grantor);
@@ -153,11 +160,59 @@ fn nor_does_one_whose_disk_has_hung() {
             w.net().cut(&island, &w.nodes_except(&island));
             w.restart(grantor).await;
             w.wait(30).await;
-            assert!(!works(w, far, revoked).await.unwrap_or(false), "a revoked key works");
+            for (key, _) in keys.iter().zip(revocations).filter(|(_, revocation)| revocation.is_ok()) {
+                assert!(!works(w, far, key).await.unwrap_or(false), "a revoked key works");
+            }
         })
     };
-    scenario(false);
-    known_issue(Shows::OnSomeDraws, "a revoked key works", || scenario(true));
+    for fault in [|w: &World, node| w.disk(node).hang(), |w: &World, node| w.disk(node).fill()] {
+        needs_rule("grantor_confirms_what_it_saved", || scenario(fault, false));
+        scenario(fault, true);
+    }
+}
+
+#[test]
+fn keys_are_revoked_with_a_site_away_beside_a_disk_that_hangs_or_is_slow() {
+    for (nodes_per_site, hangs) in [(3, true), (2, true), (1, false)] {
+        with_nodes_per_site(nodes_per_site).run(async |w| {
+            let (near, keys) = (w.site(0)[0], keys(w, w.site(0)[0]).await);
+            w.isolate(&w.site(1));
+            w.wait(90).await;
+            let disk = w.disk(w.site(2)[0]);
+            if hangs {
+                disk.hang()
+            } else {
+                disk.slow_down(300)
+            }
+            w.wait(20).await;
+            assert!(revoke_and_try(w, &keys, near, near).await > 0);
+        })
+    }
+}
+
+/// The heir has missed a revocation, and its disk hangs just as it is to take over.
+#[test]
+fn a_new_grantor_takes_over_only_what_it_has_saved() {
+    needs_rule("new_grantors_save_all_records", || {
+        with_nodes_per_site(2).run(async |w| {
+            let (near, [leaving, heir]) = (w.site(0)[0], grantor_and_mate(w, 2));
+            let keys = keys(w, near).await;
+            let untold = ["PushRecords", "OutlastLeases"].map(|call| w.net().lose(Calls::named(call).to(heir)));
+            let no_pulls = w.net().lose(Calls::named("BranchSums").from(heir));
+            revoke(w, near, &keys[0]).await.unwrap();
+            let _heir_is_needed = w.net().lose(w.site(1).into_iter().fold(Calls::named("TakeAllRecords"), Calls::to));
+            let handover = w.net().hold(Calls::named("TakeAllRecords").to(heir));
+            let hang = async {
+                handover.catches(1).await;
+                w.disk(heir).hang();
+                drop((untold, no_pulls));
+                handover.release();
+            };
+            let _ = join(w.remove(near, &[leaving]), hang).await;
+            assert!(w.layout().voter(heir).is_none(), "it would forget the revocation in a restart");
+            w.disk(heir).mend();
+        })
+    });
 }
 
 #[test]

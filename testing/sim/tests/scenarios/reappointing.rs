@@ -3,11 +3,12 @@
 use cobble_cluster::Staged;
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, needs_rule};
+use futures::future::join_all;
 
 use crate::{
     grantors::grantor_and_mate,
     most_sites::{keys, revoke_and_try},
-    returning::{all_hold_leases, works},
+    returning::{all_hold_leases, revoke, works},
 };
 
 /// In seconds: time enough to appoint other voters, and too little for stand-ins.
@@ -100,6 +101,37 @@ fn the_three_nodes_that_are_left_go_on_after_a_cut_between_them() {
             assert!(w.cluster(w.site(2)[0]).is_caught_up(), "once the dead node has stand-ins, rights can be given");
         })
     });
+}
+
+#[test]
+fn so_they_do_after_one_of_them_was_paused_or_has_restarted_and_it_obeys_no_revoked_key() {
+    for restarts in [false, true] {
+        needs_rule("lease_makes_up_for_catching_up", || {
+            sites_of_two(3).run(async |w| {
+                let ([dead, last], away, near) = (grantor_and_mate(w, 0), w.site(1), w.site(2)[0]);
+                let keys = keys(w, near).await;
+                away.iter().for_each(|&node| w.crash(node));
+                w.wait(A_WHILE).await;
+                w.crash(dead);
+                w.wait(20).await;
+                let revocations = join_all(keys[..20].iter().map(|key| revoke(w, near, key))).await;
+                if restarts {
+                    w.crash(last)
+                } else {
+                    w.pause(last)
+                }
+                w.wait(8).await;
+                if restarts {
+                    w.restart(last).await
+                } else {
+                    w.resume(last)
+                }
+                w.wait(15).await;
+                assert_served_without(w, &[&away[..], &[dead]].concat(), &keys[20..]).await;
+                assert!(!works(w, last, &keys[revocations.iter().position(Result::is_ok).unwrap()]).await.unwrap());
+            })
+        });
+    }
 }
 
 #[test]

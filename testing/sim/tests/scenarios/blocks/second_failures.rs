@@ -250,9 +250,10 @@ fn changes_that_only_an_absent_node_and_a_site_that_is_away_were_told_of_hold_al
     });
 }
 
-/// Of the nodes that are left, only a voter was told, and its disk has saved nothing.
+/// Of the nodes that are left, only a voter was told, and its disk has saved nothing. That too is acknowledged only until the switch.
 #[test]
 fn so_does_a_revocation_that_a_voter_has_acknowledged_and_lost_in_a_power_cut() {
+    let _as_in_format_8 = mutation::without("each_grantor_speaks_for_itself");
     needs_rule("registers_make_up_for_absent_nodes", || {
         Setup { partitions: 1, ..prompt(3) }.run(async |w| {
             let (absent, away) = (w.replicas("k").into_iter().find(|it| w.site(0).contains(it)).unwrap(), w.site(1));
