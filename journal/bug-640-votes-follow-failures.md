@@ -54,6 +54,9 @@ It costs no message. The model is `forgetful_grantors.rs`, and the tests are `so
 
 ## Still open
 
+After such a pause or cut no node is caught up, so none gives a right or makes a bucket until the dead node has stand-ins. That rule guards against a missed expulsion, which a lease does not rule out, so it was left.
+`test_moved_votes.py` shows it.
+
 Failures within about a minute of each other, or before the switch to format 9. `some_keys_can_be_revoked_if_a_voter_dies_while_another_of_three_sites_is_away` shows the first.
 And if all remaining nodes restart while some partitions lack a quorum, none can [catch up](bug-402-catching-up-beside-dead-nodes.md), as with 0.4.
 

@@ -9,6 +9,6 @@ A change now counts by the sites that it goes to, and waits for up to 55 s. With
 No fix was built. Letting the operator's word decide, as it does for reborn voters, is one line in `layout/change.rs`. But two such commands on two survivors could then make two layouts of one version.
 So the survivors must vote, or one of them alone may decide, and that needs a model.
 
-**640 is wider than it was thought.** With a site away and a node dead, a pause or a cut of 8 s between the others ends their leases, since catching up again needs whole sites. Release 0.4 does as badly. [It is mended](bug-640-votes-follow-failures.md#a-pause-or-a-restart-among-the-rest).
+**640 is wider than it was thought.** With a site away and a node dead, a pause or a cut of 8 s between the others ends their leases, since catching up again needs whole sites. Release 0.4 does as badly. [The leases are mended](bug-640-votes-follow-failures.md#a-pause-or-a-restart-among-the-rest).
 
 **A lead, not run.** Once the absent site is struck off, each half of a last pair may win the tie, so two `accept-loss` at once might decide two layouts.

@@ -43,7 +43,9 @@ def test_a_loss_is_accepted_on_a_site_that_has_no_votes(new_cluster, control):
 
 
 @slow
-@pytest.mark.parametrize("then", ["pause", "cut_restart", "restart"])
+@pytest.mark.parametrize(
+    "then", [*(pytest.param(it, marks=known_issue(640, "no new bucket")) for it in ("pause", "cut_restart")), "restart"]
+)
 def test_a_hiccup_does_no_lasting_harm_beside_a_site_away_and_a_dead_node(new_cluster, then):
     cluster = new_cluster(zones=("lyon", "gent", "porto") * 2, delays_ms=(0,) * 6)
     lyon, gent, porto = (cluster.nodes[site::3] for site in range(3))
@@ -76,7 +78,8 @@ def test_a_hiccup_does_no_lasting_harm_beside_a_site_away_and_a_dead_node(new_cl
     time.sleep(35)
     after = served()
     seen = f"{then}: of 48 reads and 48 new buckets, {before} worked before and {after} after"
-    assert after[0] >= before[0] and (after[1] or not before[1]), seen
+    assert after[0] >= before[0], f"fewer reads, {seen}"
+    assert after[1] or not before[1], f"no new bucket, {seen}"
 
 
 @with_control
