@@ -125,4 +125,8 @@ def test_the_tenth_minute_of_a_sign_in_cuts_no_deletion_short_unsaid(person, key
     person.script("const now = Date.now; Date.now = () => now() + 600_000")
     time.sleep(3)
     outage.end()
-    wait_for("its end or a warning", lambda: not person.stored() or "may have been done" in person.texts("body")[0])
+
+    def is_deleted():
+        return not person.s3.list_objects_v2(Bucket=person.bucket)["KeyCount"]
+
+    wait_for("its end or a warning", lambda: is_deleted() or "may have been done" in person.texts("body")[0])

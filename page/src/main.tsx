@@ -18,21 +18,31 @@ import { SignIn } from "./views/sign-in";
 import { Storage } from "./views/storage";
 import { Uploads } from "./views/uploads";
 
+function noticeOfTheEnd({ unfinished }: Queue) {
+  const isAmidAStep = document.querySelector("form[aria-busy=true], output[aria-busy=true]") !== null;
+  const step = isAmidAStep ? " A part of your last step may have been done, so check it." : "";
+  const files = unfinished.length ? ` The upload of ${count(unfinished.length, "file")} was not finished.` : "";
+  return `Your sign-in has ended. Sign in again to go on.${step}${files}`;
+}
+
 function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string): void }) {
   const { view, bucket, folder = "" } = useRoute();
   const [, redraw] = useReducer<number, void>((it) => it + 1, 0);
   const [isCancelLate, setCancelLate] = useState(false);
   const [showsDeletedIn, showDeletedIn] = useState<string>();
   const [isLeaving, setLeaving] = useState(false);
-  function expire() {
-    forgetSession(session);
-    const isAmidAStep = document.querySelector("form[aria-busy=true]") !== null;
-    const warning = isAmidAStep ? " A part of your last step may have been done, so check it." : "";
-    onEnd(`Your sign-in has ended. Sign in again to go on.${warning}`);
-  }
-  const [{ member, queue }] = useState(() => {
-    const client = new Client(session.key, { onDeadKey: expire, onLateCancel: () => setCancelLate(true) });
-    return { member: { ...session, client }, queue: new Queue(client, () => redraw()) };
+  const [{ member, queue, expire }] = useState(() => {
+    const client = new Client(session.key, { onDeadKey: () => end(), onLateCancel: () => setCancelLate(true) });
+    const uploads = new Queue(client, () => redraw());
+    let hasEnded = false;
+    function end() {
+      // Other requests fail too, once the view that tells what was under way has gone.
+      if (hasEnded) return;
+      hasEnded = true;
+      forgetSession(session);
+      onEnd(noticeOfTheEnd(uploads));
+    }
+    return { member: { ...session, client }, queue: uploads, expire: end };
   });
   useEffect(() => {
     const warn = (event: Event) => queue.unfinished.length > 0 && event.preventDefault();

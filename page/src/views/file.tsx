@@ -99,7 +99,7 @@ function Versions({
             ))}
         </tbody>
       </table>
-      <output>{status.isBusy ? "Restoring…" : status.done}</output>
+      <output aria-busy={status.isBusy}>{status.isBusy ? "Restoring…" : status.done}</output>
       {status.error && <p role="alert">{status.error}</p>}
       {asked && (
         <Ask
