@@ -8,6 +8,7 @@ import pytest
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from harness import Node, each, eventually, known_issue, need, slow, with_control
+from layouts import join
 from machine import Machine
 from steps import FAR_APART, FOUR_SITES, answered, done, enable_versioning, entries, kill, move, outcome, run, stage
 from test_failed_writes_and_clocks import held
@@ -116,19 +117,33 @@ def test_a_request_that_was_given_up_undoes_no_later_write_after_a_move(new_clus
 
 
 @slow
-def test_nor_does_one_that_waited_in_a_frozen_node_without_the_old_shards(new_cluster):
-    nodes = new_cluster(zones=FOUR_SITES).nodes
+@pytest.mark.parametrize("holds", ["new_shards", "nothing"])
+def test_nor_does_one_that_waited_in_a_frozen_node_without_the_old_shards(new_cluster, holds):
+    """A move ends beside a frozen node only if that holds none of the new shards. Otherwise it waits for its copies."""
+    cluster = new_cluster(zones=FOUR_SITES)
+    nodes = cluster.nodes
     move_to_the_end(nodes[0], 1)
     done(nodes[0].s3("PUT", "/photos/probe", b"x"))
     time.sleep(1)
-    gateway = need([node for node in nodes if not entries(node)], "a node without the bucket's one shard")[0]
+    if holds == "nothing":
+        gateway = join(cluster, "lyon")
+        done(answered(lambda: gateway.s3("PUT", "/photos/probe", b"x")))
+    else:
+        gateway = need([node for node in nodes if not entries(node)], "a node without the bucket's one shard")[0]
     other = next(node for node in nodes if node is not gateway)
     with frozen(gateway):
         arrive_late([connect(gateway) for _ in STORIES], given_up(gateway))
         time.sleep(15)
         write_later(other)
-        move_to_the_end(other, 2)
+        if holds == "nothing":
+            move_to_the_end(other, 2)
+        else:
+            need(eventually(lambda: move(other, 2), 20), "a move to begin")
+            need(eventually(lambda: stage(other) in ("copying", "clearing", None), 80), "the old shard to be frozen")
+            time.sleep(12)
     done(answered(lambda: gateway.s3("PUT", "/photos/probe", b"x")))
+    check_that_nothing_is_undone(other)
+    need(eventually(lambda: stage(other) is None, 80), "the move to end")
     check_that_nothing_is_undone(other)
 
 
