@@ -10,10 +10,10 @@ use std::{
     path::{Path, PathBuf},
 };
 
-/// Whether a file of this name says who a node is, or whom it trusts.
+/// Whether a file of this name says who a node is, whom it trusts, or what share it asks for.
 fn is_identity(name: &str) -> bool {
     let is_of_a_trust_list = name.strip_prefix("peers-").is_some_and(|number| number.parse::<u8>().is_ok());
-    is_of_a_trust_list || ["node.key", "admin.token", "peers", "trust-list.toml"].contains(&name)
+    is_of_a_trust_list || ["node.key", "admin.token", "peers", "trust-list.toml", crate::share::FILE].contains(&name)
 }
 
 /// Moves those files into a new folder inside `folder`, which it returns. `None` if there are none.

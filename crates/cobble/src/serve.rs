@@ -139,7 +139,7 @@ impl Serve {
         tokio::spawn(clear_suspicion(cluster.clone(), folder.clone()));
         tokio::spawn(keep_label(cluster.clone(), folder.clone(), labelled_format));
         let (disks, delay) = (machine.disks.clone(), settings.tuning.shrink_after);
-        tokio::spawn(crate::share::follow_disks(cluster.clone(), disks, meta.join("share"), delay));
+        tokio::spawn(crate::share::follow_disks(cluster.clone(), disks, folder.clone(), delay));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
         tokio::spawn(remember_peers(cluster.clone(), machine.clone(), folder.clone(), trust_list.clone()));
         tokio::spawn(machine.clone().follow_sites(crate::cap::follow(folder.clone(), &settings), cluster.clone()));

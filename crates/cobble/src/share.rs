@@ -2,7 +2,7 @@
 //!
 //! Only a loss counts. A `capacity` that the disks never had is its operator's business, and so is a change to it.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use cobble_admin::words::size;
 use cobble_cluster::Cluster;
@@ -14,7 +14,7 @@ use tokio::{
 
 use crate::{
     disks::Disks,
-    folder::{read_checked, write_checked},
+    folder::{Folder, read_checked, write_checked},
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -23,7 +23,10 @@ const SOONER: u32 = 24;
 /// A change of less than this part moves nothing. The size of some file systems drifts.
 const LEAST_CHANGE: u64 = 20;
 
-/// What `meta/share` holds. All sizes are bytes.
+/// It lies beside `meta/`, whose disk may be replaced, and in it, where release 0.4 keeps it.
+pub const FILE: &str = "share";
+
+/// What that file holds. All sizes are bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Share {
     /// The setting, and the most that the disks have measured under it.
@@ -48,10 +51,12 @@ impl Share {
     }
 }
 
-pub async fn follow_disks(cluster: Arc<Cluster>, disks: Arc<Disks>, file: PathBuf, delay: Duration) -> Option<()> {
-    let path = file.clone();
-    let mut saved: Share = spawn_blocking(move || read_checked(&path)).await.ok()?.unwrap_or_default();
-    let (mut share, mut was_right, mut next_try) = (saved, Instant::now(), Instant::now());
+pub async fn follow_disks(cluster: Arc<Cluster>, disks: Arc<Disks>, folder: Folder, delay: Duration) -> Option<()> {
+    let files = [folder.path().join(FILE), folder.meta().join(FILE)];
+    let paths = files.clone();
+    let mut saved: [Option<Share>; 2] = spawn_blocking(move || paths.map(|path| read_checked(&path))).await.ok()?;
+    let mut share = saved[0].or(saved[1]).unwrap_or_default();
+    let (mut was_right, mut next_try) = (Instant::now(), Instant::now());
     loop {
         let blocks = disks.blocks.clone();
         let measured = spawn_blocking(move || blocks.working_size()).await.ok()?;
@@ -68,9 +73,10 @@ pub async fn follow_disks(cluster: Arc<Cluster>, disks: Arc<Disks>, file: PathBu
             Some(_) => {}
         }
         cluster.set_capacity(share.capacity, share.weight);
-        if share != saved {
-            let path = file.clone();
-            saved = spawn_blocking(move || write_checked(&path, &share)).await.ok()?.map_or(saved, |()| share);
+        for (path, saved) in files.clone().into_iter().zip(&mut saved) {
+            if *saved != Some(share) && spawn_blocking(move || write_checked(&path, &share)).await.ok()?.is_ok() {
+                *saved = Some(share);
+            }
         }
         if share.is_pending && Instant::now() >= next_try {
             match cluster.apply_own_weight().await {
