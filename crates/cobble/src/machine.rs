@@ -70,6 +70,10 @@ impl RealMachine {
             seen.inspect(|&address| network.recall(peer.id, address));
         }
         let reserve = Arc::new(Reserve::keeping_back(&folder.meta(), ROOM_FOR_A_COPY));
+        // An index that has met a full disk while it was opened takes no commit in this run, even once there is room.
+        if settings.doubt_every_start || matches!(lineage::recorded(&folder.meta()), Ok(None)) {
+            reserve.release_all();
+        }
         let store =
             RocksStore::open_with_caches(&folder.rows(), memory::for_caches(memory::limit())).with_context(|| {
                 format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
