@@ -4,7 +4,7 @@ import time
 
 import pytest
 from absences import id_of, kill_and_await_stand_ins
-from harness import Node, each, eventually, known_issue, need, slow, with_control
+from harness import Node, each, eventually, need, slow, with_control
 from injector import Disk
 from layouts import await_absence, stand_ins_after
 from steps import cut_off, kill, move, outcome, stage
@@ -165,7 +165,7 @@ def test_a_second_dead_node_gets_stand_ins_where_each_site_has_one(new_cluster, 
 
 @slow
 @with_control
-@pytest.mark.parametrize("day", [20, pytest.param(8, marks=known_issue(792, "the dead node is still in the layout"))])
+@pytest.mark.parametrize("day", [20, 8])
 def test_a_dead_node_is_replaced_although_the_others_restart_every_night(new_cluster, day, control):
     """Each night the three living nodes restart, one after another, except in the control. A day takes seconds here."""
     cluster = new_cluster(zones=("lyon", "gent", "porto", "porto"), tuning=f'replace_node_after = "{3 * day}s"')

@@ -234,6 +234,18 @@ impl Disk {
         (state.blocks_unreadable, state.surprises) = (true, state.surprises + 1);
     }
 
+    /// The same, because the blocks have a disk of their own, which has hung.
+    pub fn hang_block_disk(&self) {
+        self.fail_block_reads();
+        self.state.lock().hung_since.get_or_insert_with(Instant::now);
+    }
+
+    /// Puts an empty disk in the place of that of the blocks, while the node runs.
+    pub fn swap_block_disk(&self) {
+        self.tamper(|image| image.blocks.clear());
+        self.state.lock().surprises += 1;
+    }
+
     /// Ends slowness, a hang, a stall, fullness and failing reads.
     pub fn mend(&self) {
         self.hung.send_replace(false);

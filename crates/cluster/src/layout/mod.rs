@@ -11,6 +11,7 @@
 mod agree;
 mod change;
 mod geography;
+mod hangs;
 mod heirs;
 mod leave;
 mod loss;
@@ -55,6 +56,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
     change::routes(router);
     voter::routes(router);
 
+    hangs::routes(router);
     heirs::routes(router);
     leave::routes(router);
     loss::routes(router);
@@ -73,7 +75,7 @@ pub(crate) fn start(cluster: &Arc<Cluster>, were_silences_kept: bool) {
     cluster.spawn(reclaim::run(cluster.clone()));
     cluster.spawn(replace::run(cluster.clone(), were_silences_kept));
     cluster.spawn(reappoint::run(cluster.clone()));
-    cluster.spawn(replace::leave_if_hung(cluster.clone()));
+    cluster.spawn(hangs::run(cluster.clone(), were_silences_kept));
     cluster.spawn(relief::run(cluster.clone()));
     cluster.spawn(rebalancer::run(cluster.clone()));
     cluster.spawn(upgrade::run(cluster.clone()));

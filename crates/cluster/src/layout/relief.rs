@@ -19,7 +19,7 @@ use cobble_peers::rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{POLL_LIMIT, replace};
+use super::{POLL_LIMIT, hangs, replace};
 use crate::{Cluster, Result};
 
 /// In bytes a second: 20 Mbit/s, unless a line has been seen to carry more. Members are taken to need half.
@@ -74,7 +74,7 @@ impl Cluster {
     async fn has_recovered(&self) -> bool {
         self.table.replica.state().is_sound()
             && self.room().rows.free > 0
-            && timeout(POLL_LIMIT, replace::until_disks_work(self, replace::tick(self).min(POLL_LIMIT))).await.is_ok()
+            && timeout(POLL_LIMIT, hangs::until_disks_work(self, replace::tick(self).min(POLL_LIMIT))).await.is_ok()
     }
 
     /// Those of these absent nodes that could not take a place now.

@@ -6,12 +6,11 @@
 //! holds up no others. Before a voter acts, a majority of the sites must also fail to reach the node. A wrong guess costs only
 //! a move: the node comes back as a draining replica.
 //!
-//! A node whose disk has hung or failed still answers. So it times that itself, and asks a voter to replace it.
+//! A node whose disk has hung or failed still answers. So it [times that itself](super::hangs).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem::{Discriminant, discriminant},
-    pin::pin,
     sync::Arc,
     time::Duration,
 };
@@ -21,15 +20,14 @@ use cobble_model::{
     layout::{self, Refusal},
     mutation::rule,
 };
-use cobble_peers::rpc::{self, Call, Router};
-use cobble_table::replica::Txn;
+use cobble_peers::rpc::{Call, Router};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     POLL_LIMIT, POLL_PAUSE,
-    silences::{Remedy, Silences, are_one_fault, sites_away},
+    silences::{Overdue, Remedy, Silences, agreed, are_one_fault, sites_away},
     voter::AskLife,
 };
 use crate::{Cluster, Error, Result};
@@ -53,41 +51,7 @@ impl Call for AskMissing {
     type Reply = Vec<NodeId>;
 }
 
-/// The caller's disk has hung for as long as a node may stay dead.
-#[derive(Serialize, Deserialize)]
-struct ReplaceMe;
-
-impl Call for ReplaceMe {
-    const ID: u8 = 45;
-    type Reply = ();
-}
-
-/// It has hung for as long as a node may be silent without a stand-in.
-#[derive(Serialize, Deserialize)]
-struct RelieveMe;
-
-impl Call for RelieveMe {
-    const ID: u8 = 141;
-    type Reply = ();
-}
-
 pub(super) fn routes(router: &mut Router<Cluster>) {
-    router.on(|cluster, hung, RelieveMe| async move {
-        let layout = cluster.layout().unwrap_or_default();
-        match cluster.worth_relieving(&layout, vec![hung]) {
-            hung if hung.is_empty() => Ok(()),
-            hung => cluster.relieve(layout, hung).await.map_err(|error| rpc::Refusal::Denied(error.to_string())),
-        }
-    });
-    router.on(|cluster, hung, ReplaceMe| async move {
-        let layout = cluster.layout().unwrap_or_default();
-        let silent = layout.nodes.iter().map(|node| node.id).filter(|&node| !cluster.is_up(node)).collect();
-        if layout.node(hung).is_none() || !are_one_fault(&layout, &sites_away(&layout, &silent)) {
-            return Ok(());
-        }
-        tracing::warn!("the disk of node {hung} has hung for too long");
-        replace(&cluster, layout, vec![hung]).await.map_err(|error| rpc::Refusal::Denied(error.to_string()))
-    });
     router.on(|cluster, _, AskMissing(nodes)| async move {
         let answers =
             join_all(nodes.iter().map(|&node| timeout(POLL_LIMIT / 2, cluster.peers.call(node, &AskLife)))).await;
@@ -103,12 +67,47 @@ pub(super) fn tick(cluster: &Cluster) -> Duration {
         .clamp(MIN_TICK, MAX_TICK)
 }
 
+/// The first looks after a start come sooner, so that a node which keeps restarting counts some time in each run.
+pub(super) fn next_pause(tick: Duration, started: Instant) -> Duration {
+    if rule("first_looks_come_soon") { tick.min(started.elapsed().max(POLL_LIMIT)) } else { tick }
+}
+
 pub(super) async fn run(cluster: Arc<Cluster>, were_silences_kept: bool) {
-    let (tick, mut silences) = (tick(&cluster), Silences::load(&cluster, were_silences_kept).await);
+    let (silences, layout) = (Silences::load(&cluster, were_silences_kept).await, cluster.layout().unwrap_or_default());
+    let due = silences.resume(&cluster, &layout);
+    futures::join!(resume_replacing(&cluster, layout, due), watch(cluster.clone(), silences));
+}
+
+/// Makes the checks of [`watch`] side by side, since this run may be as short as the last.
+async fn resume_replacing(cluster: &Arc<Cluster>, layout: Arc<Layout>, due: Overdue) {
+    if due.is_empty() || layout.voter(cluster.id()).is_none() {
+        return;
+    }
+    let nodes = Vec::from_iter(due.iter().map(|&(_, node)| node));
+    let answering = join_all(nodes.iter().map(|&node| if_it_answers(cluster, node)));
+    let (due, dead, back) =
+        futures::join!(agreed(cluster, &layout, due), confirmed(cluster, &layout, nodes.clone()), answering);
+    let mut dead = dead.unwrap_or_default();
+    dead.retain(|&node| due.contains(&(Remedy::Replacement, node)) && !back.contains(&Some(node)));
+    if !dead.is_empty()
+        && is_one_fault_now(cluster, &layout)
+        && let Err(error) = replace(cluster, layout, dead).await
+    {
+        tracing::debug!("cannot replace a dead node yet: {error}");
+    }
+}
+
+pub(super) fn is_one_fault_now(cluster: &Cluster, layout: &Layout) -> bool {
+    let silent = layout.nodes.iter().map(|node| node.id).filter(|&node| !cluster.is_up(node)).collect();
+    are_one_fault(layout, &sites_away(layout, &silent))
+}
+
+async fn watch(cluster: Arc<Cluster>, mut silences: Silences) {
+    let (tick, started) = (tick(&cluster), Instant::now());
     let (mut replacing, mut relieving) = (Complaint::default(), Complaint::default());
     loop {
         let began = Instant::now();
-        sleep(tick).await;
+        sleep(next_pause(tick, started)).await;
         let layout = cluster.layout().unwrap_or_default();
         // When a site returns, all its nodes seem to be up for some seconds. So only an answer ends a silence.
         let seem_back = BTreeSet::from_iter(silences.nodes().into_iter().filter(|&node| cluster.is_up(node)));
@@ -168,59 +167,6 @@ impl Complaint {
     }
 }
 
-/// Has this node treated as a silent one while its disk hangs.
-pub(super) async fn leave_if_hung(cluster: Arc<Cluster>) {
-    let tuning = &cluster.settings.tuning;
-    let relief = ask_if_hung(&cluster, tuning.stand_in_after, &RelieveMe);
-    futures::join!(relief, ask_if_hung(&cluster, tuning.replace_node_after, &ReplaceMe));
-}
-
-async fn ask_if_hung(cluster: &Arc<Cluster>, limit: Duration, call: &impl Call<Reply = ()>) {
-    let tick = tick(cluster);
-    loop {
-        sleep(tick).await;
-        let (mut recovery, mut patience) = (pin!(until_disks_work(cluster, tick)), limit);
-        let mut complaint = Complaint::default();
-        while timeout(patience, &mut recovery).await.is_err() {
-            patience = tick.max(POLL_LIMIT);
-            if rule("hung_node_is_replaced") {
-                let outcome = ask_a_voter(cluster, call).await;
-                complaint.note("this node's disk has hung or failed for long, but it cannot be replaced", outcome);
-            }
-        }
-    }
-}
-
-/// A disk that is merely full works: its copies can be read, and disks fill up together.
-pub(super) async fn until_disks_work(cluster: &Cluster, tick: Duration) {
-    // An empty change waits behind any read or sync that hangs, and itself touches no disk.
-    while cluster.room().rows.free > 0 {
-        match cluster.table.replica.update(Vec::new(), |_| ()).await {
-            Err(rpc::Refusal::Busy | rpc::Refusal::DiskBusy) => sleep(tick).await,
-            _ => break,
-        }
-    }
-    // A disk that answers with errors is as bad as one that hangs. Only a commit shows that it has stopped.
-    while cluster.room().rows.free > 0 && cluster.host.store.is_failing() {
-        let outcome = cluster.table.replica.update(Vec::new(), Txn::force_commit).await;
-        if outcome == Err(rpc::Refusal::DiskFull) || !cluster.host.store.is_failing() {
-            break;
-        }
-        sleep(tick).await;
-    }
-    while cluster.host.blocks.health().is_stalled() {
-        sleep(tick).await;
-    }
-}
-
-async fn ask_a_voter(cluster: &Arc<Cluster>, call: &impl Call<Reply = ()>) -> Result<()> {
-    let Some(layout) = cluster.layout().filter(|layout| layout.node(cluster.id()).is_some()) else { return Ok(()) };
-    let voters = layout.voters.iter().map(|voter| voter.node);
-    let voters: Vec<NodeId> = voters.filter(|&voter| voter != cluster.id() && cluster.is_up(voter)).collect();
-    let Some(turn) = (cluster.random() as usize).checked_rem(voters.len()) else { return Ok(()) };
-    cluster.peers.call(voters[turn], call).await.map_err(|failure| Error::Refused(failure.to_string()))
-}
-
 /// Those of `dead` that a majority of the sites cannot reach either, if there are any.
 pub(super) async fn confirmed(cluster: &Arc<Cluster>, base: &Layout, mut dead: Vec<NodeId>) -> Option<Vec<NodeId>> {
     if dead.is_empty() {
@@ -233,7 +179,7 @@ pub(super) async fn confirmed(cluster: &Arc<Cluster>, base: &Layout, mut dead: V
     Some(dead).filter(|dead| !dead.is_empty())
 }
 
-async fn replace(cluster: &Arc<Cluster>, base: Arc<Layout>, dead: Vec<NodeId>) -> Result<()> {
+pub(super) async fn replace(cluster: &Arc<Cluster>, base: Arc<Layout>, dead: Vec<NodeId>) -> Result<()> {
     let rest: Vec<LayoutNode> = base.nodes.iter().filter(|node| !dead.contains(&node.id)).cloned().collect();
     cluster.propose_nodes(base, &rest).await?;
     tracing::warn!("replacing nodes that have been dead for too long: {dead:?}");

@@ -12,9 +12,13 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use cobble_model::{Layout, LayoutNode, NodeId, Site, layout::site_pair, mutation::rule, record};
 use cobble_peers::rpc::{Call, Router};
-use cobble_table::replica::rows::{self, Keyspace};
+use cobble_table::replica::{
+    Txn,
+    rows::{self, Keyspace},
+};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -128,6 +132,14 @@ impl Silences {
         silences
     }
 
+    /// The replacements that were due when the last run ended. From now on it says so to whoever asks.
+    pub(super) fn resume(&self, cluster: &Cluster, layout: &Layout) -> Overdue {
+        let mut overdue = self.lasting.clone().advance(&cluster.settings.tuning, layout, &self.nodes(), Duration::ZERO);
+        overdue.retain(|&(remedy, _)| remedy == Remedy::Replacement && rule("due_replacement_resumes_at_the_start"));
+        cluster.layouts.overdue.lock().clone_from(&overdue);
+        overdue
+    }
+
     pub(super) fn nodes(&self) -> BTreeSet<NodeId> {
         self.lasting.0.keys().map(|&(_, node)| node).collect()
     }
@@ -154,27 +166,33 @@ impl Silences {
         if layout.voter(cluster.id()).is_none() {
             return Overdue::new();
         }
-        if !doubtful.is_empty() {
-            let voters = layout.voters(&[]);
-            let answers = BTreeMap::from_iter(cluster.poll(voters.nodes(), &AskOverdue).await);
-            let is_agreed = |due: &_| voters.is_quorum(|by| answers.get(&by).is_some_and(|it| it.contains(due)));
-            overdue
-                .extend(doubtful.into_iter().filter(|due| is_agreed(due) || !rule("saved_silence_needs_most_sites")));
-        }
+        overdue.extend(agreed(cluster, layout, doubtful).await);
         overdue
     }
 
-    /// With a disk that is full or hangs, the timers go on in memory.
     async fn save(&mut self, cluster: &Cluster) {
-        if self.saved == self.lasting || cluster.host.store.is_failing() {
-            return;
-        }
-        let row = SAVED.encode(&self.lasting);
-        let saving = cluster.table.replica.update(Vec::new(), |txn| txn.note(Keyspace::Disk.key(&[ROW]), row));
-        if let Ok(Ok(())) = timeout(POLL_LIMIT, saving).await {
+        if self.saved != self.lasting && save_timer(cluster, ROW, SAVED.encode(&self.lasting)).await {
             self.saved = self.lasting.clone();
         }
     }
+}
+
+/// Returns whether it could. With a disk that is full or hangs, a timer goes on in memory.
+pub(super) async fn save_timer(cluster: &Cluster, row: &'static [u8], value: Bytes) -> bool {
+    let save = move |txn: &mut Txn| txn.note(Keyspace::Disk.key(&[row]), value);
+    !cluster.host.store.is_failing()
+        && matches!(timeout(POLL_LIMIT, cluster.table.replica.update(Vec::new(), save)).await, Ok(Ok(())))
+}
+
+/// Those of `due` that most sites' saved timers have run out for too.
+pub(super) async fn agreed(cluster: &Arc<Cluster>, layout: &Layout, mut due: Overdue) -> Overdue {
+    if !due.is_empty() {
+        let voters = layout.voters(&[]);
+        let answers = BTreeMap::from_iter(cluster.poll(voters.nodes(), &AskOverdue).await);
+        let is_agreed = |due: &_| voters.is_quorum(|by| answers.get(&by).is_some_and(|it| it.contains(due)));
+        due.retain(|due| is_agreed(due) || !rule("saved_silence_needs_most_sites"));
+    }
+    due
 }
 
 /// The sites of the layout in which no node answers.
