@@ -385,6 +385,11 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [remainders-checks.md](remainders-checks.md): what became of loosened tests, the judges' excuses and untraced failures
 - [bug-790-new-links-after-a-jump.md](bug-790-new-links-after-a-jump.md): a new link is refused while most clocks are ahead
 - [bug-791-794-what-loosened-tests-hid.md](bug-791-794-what-loosened-tests-hid.md): four faults that showed when assertions were restored
+- [bug-794-safe-after-a-disk-has-gone.md](bug-794-safe-after-a-disk-has-gone.md): `status` went by audits from before a disk had gone
+- [bug-776-791-figures-of-a-catch-up.md](bug-776-791-figures-of-a-catch-up.md): a catch-up looked younger and shorter than it was
+- [bug-775-792-timers-and-restarts.md](bug-775-792-timers-and-restarts.md): restarts kept a node from being replaced
+- [bug-774-830-copies-on-a-full-disk.md](bug-774-830-copies-on-a-full-disk.md): a copied folder did not start on a full disk, and a later copy still may not
+- [bug-831-forgotten-share.md](bug-831-forgotten-share.md): a new `meta/` made a node forget its share
 - [bug-795-refused-nonces.md](bug-795-refused-nonces.md): refused nonces failed an order of a certificate
 - [bug-464-468-tunnels-and-names.md](bug-464-468-tunnels-and-names.md): IPv6 over tunnels, and slips in names
 - [bug-411-slow-mail-server.md](bug-411-slow-mail-server.md): a slow mail server got the same alert every minute

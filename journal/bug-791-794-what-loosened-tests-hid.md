@@ -1,6 +1,6 @@
 # Bugs 791 to 794: what loosened tests hid
 
-**Found by** a model, which read the tests that had been changed along with fixes, and ran them in their first form. All four are **open**, and no fix was tried. The causes are from reading.
+**Found by** a model, which read the tests that had been changed along with fixes, and ran them in their first form. The causes here are from reading. [791](bug-776-791-figures-of-a-catch-up.md), [792](bug-775-792-timers-and-restarts.md) and [794](bug-794-safe-after-a-disk-has-gone.md) were mended later.
 
 | Bug | How it shows | Cause | Marked test |
 |---|---|---|---|

@@ -582,6 +582,9 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Absent voters, and those of a failed proposal, are not needed for good | `voters_are_appointed_anew` | `the_grantors_of_a_proposal_that_has_failed_are_not_needed_for_good`, `so_it_does_soon_after_an_upgrade_that_found_them_dead` |
 | Votes follow failures | `votes_go_to_nodes_that_answer`, `voters_pair_up_while_a_site_is_away`, `absent_site_has_no_vote`, `cut_does_not_stop_a_grantor`, `hopeless_proposal_is_not_announced` | the scenarios of `reappointing.rs` |
 | Saved timers count only if they were kept up to date | `neglected_silences_are_dropped` | the scenarios of `saved_silences.rs` |
+| Timers run out although nodes keep restarting | `hang_outlasts_restarts`, `due_replacement_resumes_at_the_start`, `first_looks_come_soon` | the same |
+| A change of disks voids every audit | `change_of_disks_voids_every_audit` | `a_disk_that_goes_amid_a_round_of_resyncing_counts_at_once` |
+| A backlog counts overwrites | `backlog_counts_overwrites` | `the_backlog_counts_overwrites` |
 | Another node's clock is no sleep | `another_nodes_clock_is_no_sleep` | `nodes_stay_caught_up_on_lossy_lines_although_the_clocks_of_each_site_disagree` |
 | Many changes at once do not multiply | `members_changes_spread_in_turn`, `grantor_asks_before_it_pushes` | the last two scenarios of `gossip.rs` |
 | New grantors have the old ones' changes | `new_grantors_take_over_all_records` | `new_grantors_do_not_take_over_without_the_changes_of_the_old_ones` |

@@ -25,7 +25,6 @@ def test_a_folder_whose_modes_were_changed_serves_while_a_site_is_away(new_clust
 
 
 @slow
-@known_issue(775, "graz is still in the layout")
 @with_control
 def test_a_node_whose_data_disk_hangs_is_replaced_although_it_keeps_restarting(new_cluster, control):
     lyon, *_, graz = new_cluster(zones=FOUR_SITES, tuning='replace_node_after = "45s"').nodes
@@ -41,7 +40,6 @@ def test_a_node_whose_data_disk_hangs_is_replaced_although_it_keeps_restarting(n
 
 
 @slow
-@known_issue(776, "has waited only")
 def test_the_age_of_a_late_copy_counts_the_time_before_a_restart(new_cluster):
     lyon, _, porto = new_cluster().nodes
     porto.stop()

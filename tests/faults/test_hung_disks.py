@@ -9,11 +9,11 @@ from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 import pytest
-from absences import id_of
+from absences import id_of, row_of
 from data_disks import QUICK_COLLECTION, BadDisk, packed
-from harness import eventually, known_issue, need, slow, with_control
+from harness import eventually, need, slow, with_control
 from injector import hold_the_same
-from steps import FOUR_SITES, doctors_findings, entries, kill, run
+from steps import FOUR_SITES, add_setting, doctors_findings, entries, kill, run
 
 
 @slow
@@ -48,9 +48,23 @@ def two_data_disks(node, cleanup):
     return folders
 
 
+def missing(node):
+    return sum(entry["blocks_missing"] for entry in entries(node))
+
+
+def check_safety(cluster, refilling):
+    """Whether any node calls the data safe. It must then have counted all that is lacking, and both others have that."""
+    verdicts = [status for status in (node.status() for node in cluster.nodes) if status.get("safety") == "safe"]
+    lacks = missing(refilling)
+    for status in verdicts:
+        counted = sum(row["behind"]["blocks"] for row in status["nodes"] if row["behind"])
+        assert counted >= lacks, f"the cluster is called safe with {counted} of {lacks} missing blocks counted"
+        assert not any(missing(node) for node in cluster.nodes if node is not refilling), "a last copy is called safe"
+    return bool(verdicts)
+
+
 @slow
 @with_control
-@known_issue(794, "is called safe while", by_chance=True)
 def test_a_node_refills_after_its_hung_disk_is_let_go_by_force(new_cluster, control):
     """One of gent's two data disks hangs during uploads, or in the control answers with errors."""
     cluster = new_cluster(partitions=64)
@@ -65,11 +79,30 @@ def test_a_node_refills_after_its_hung_disk_is_let_go_by_force(new_cluster, cont
         lyon.store("during", 60, 300_000)
         time.sleep(12)
         need(gent.cli("disk", "drain", bad, "--force"), "the disk to be let go")
-        missing, limit = lambda: sum(entry["blocks_missing"] for entry in entries(gent)), time.monotonic() + 45
-        when_safe = eventually(cluster.is_whole, 45) and missing()
-        is_refilled = eventually(lambda: cluster.is_whole() and not missing(), limit - time.monotonic())
-        assert is_refilled, f"45 s later gent lacks {missing()} of 120 blocks. {lyon.headline()}"
-        assert not when_safe, f"the cluster is called safe while gent lacks {when_safe} of 120 blocks"
+
+        def is_refilled():
+            check_safety(cluster, gent)
+            return cluster.is_whole() and not missing(gent)
+
+        assert eventually(is_refilled, 45), f"45 s later gent lacks {missing(gent)} of 120 blocks. {lyon.headline()}"
+
+
+@slow
+def test_a_disk_that_is_let_go_amid_a_long_round_of_resyncing_counts_at_once(new_cluster):
+    cluster = new_cluster(partitions=64)
+    lyon, gent, _ = cluster.nodes
+    with ExitStack() as cleanup:
+        bad, _ = two_data_disks(gent, cleanup)
+        lyon.store("before", 60, 300_000)
+        need(eventually(lambda: hold_the_same(cluster.nodes), 60) and packed(bad), "blocks on that disk")
+        gent.stop()
+        lyon.store("meanwhile", 60, 300_000)
+        add_setting(gent, "site_receive_mbit = 2")
+        gent.start()
+        is_fetching = lambda: (row_of(gent, lyon).get("behind") or {}).get("blocks", 0) > 40 and cluster.is_whole()
+        need(eventually(is_fetching, 60), "gent to fetch what it has missed")
+        need(gent.cli("disk", "drain", bad, "--force"), "the disk to be let go")
+        assert eventually(lambda: check_safety(cluster, gent), 60), lyon.headline()
 
 
 @slow

@@ -117,6 +117,8 @@ impl Admin {
             shared_verdict: Default::default(),
             shared_trends: Default::default(),
         });
+        let whole_at = admin.history.lock().whole_at;
+        whole_at.inspect(|&at| admin.cluster.inherit_lateness(admin.cluster.now().since(at)));
         let reporter = Arc::downgrade(&admin);
         admin.cluster.report_with(move |depth| reporter.upgrade()?.report(depth));
         let answerer = Arc::downgrade(&admin);
@@ -141,6 +143,7 @@ impl Admin {
     }
 
     pub async fn save_history(self: &Arc<Self>) {
+        self.note_lateness(self.verdict_alone().safety);
         let (admin, history) = (self.clone(), self.history.lock().clone());
         let _ = tokio::task::spawn_blocking(move || admin.machine.save_history(&history)).await;
     }

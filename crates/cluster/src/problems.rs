@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cobble_model::{NodeId, PartitionId, safety::Problems};
+use tokio::time::Instant;
 
 use crate::Cluster;
 
@@ -11,6 +12,19 @@ impl Cluster {
     pub fn late_copies(&self) -> (u64, u64, Duration) {
         let ((entries, age), (blocks, age_of_blocks)) = (self.table.late_entries(), self.blocks.late_blocks());
         (entries, blocks, age.max(age_of_blocks))
+    }
+
+    /// The most that any copy which this node lacks can have waited. Its next start is to [inherit](Self::inherit_lateness) that.
+    pub fn lateness(&self) -> Duration {
+        self.late_copies().2.max(self.table.unproven_entries_age()).max(self.blocks.unproven_blocks_age())
+    }
+
+    /// Says at the start how long ago this node last had every copy.
+    pub fn inherit_lateness(&self, age: Duration) {
+        if let Some(since) = Instant::now().checked_sub(age) {
+            self.table.inherit_late_entries(since);
+            self.blocks.inherit_late_blocks(since);
+        }
     }
 
     /// The room, on all three replicas, that this node would have freed if no node were away.

@@ -220,7 +220,7 @@ pub struct Vitals {
     pub recovering_partitions: usize,
     /// Entries that it holds, tombstones included.
     pub entries: u64,
-    /// At least this many have yet to be pulled.
+    /// About this many have yet to be pulled.
     pub entries_missing: u64,
     /// Blocks that this node should hold and does not.
     pub blocks_missing: u64,

@@ -1,5 +1,5 @@
-//! What a node remembers for operators: its members' waits over a day, how fast it fills, and when it last saw each
-//! other node.
+//! What a node remembers for operators: its members' waits over a day, how fast it fills, when it last had every
+//! copy, and when it last saw each other node.
 //!
 //! Each node keeps only its own, in a file that may be lost at no other cost. Nothing is sent until somebody looks.
 
@@ -30,6 +30,9 @@ pub struct History {
     /// The bytes that this node stored, oldest first, since its number of partitions last changed.
     weights: VecDeque<(Date, u64)>,
     partitions: u32,
+    /// No copy that this node lacks has waited since before this.
+    #[serde(default)]
+    pub(crate) whole_at: Option<Date>,
 }
 
 /// By how much a node has grown.

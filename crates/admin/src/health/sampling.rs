@@ -68,6 +68,7 @@ pub(crate) async fn keep_sampling(admin: Arc<Admin>) {
             saved = Instant::now();
         }
         safety = log_change(&admin, safety);
+        admin.note_lateness(safety);
         let now = Reading::take(&admin);
         let seconds = (now.at - before.at).as_secs_f64();
         let rate = |(site, sent): (&Site, &u64)| {
@@ -82,6 +83,16 @@ pub(crate) async fn keep_sampling(admin: Arc<Admin>) {
         }
         sampled.history.push_back(requests.sample((now.at - start).as_secs(), seconds));
         before = now;
+    }
+}
+
+impl Admin {
+    /// A node that is cut off cannot tell what it misses.
+    pub(crate) fn note_lateness(&self, safety: Safety) {
+        if safety != Safety::CutOff {
+            let whole_at = self.cluster.now() - self.cluster.lateness();
+            self.history.lock().whole_at = Some(whole_at);
+        }
     }
 }
 

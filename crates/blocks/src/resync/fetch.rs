@@ -135,7 +135,6 @@ impl AuditTrigger {
         }
         let seen = self.state.replace(state.clone());
         if seen.as_ref().is_none_or(|seen| !Arc::ptr_eq(seen, &state)) {
-            backlog.note_joining(state.own_partitions().any(|(partition, _)| !state.counts(partition)));
             let has_blocks = blocks.stored_bytes() > 0;
             for partition in (0..blocks.table.partitions()).map(PartitionId) {
                 let duty = blocks.duty(partition);
@@ -158,6 +157,7 @@ impl AuditTrigger {
                     }
                 }
             }
+            backlog.note_looked(state.own_partitions().any(|(partition, _)| !state.counts(partition)), surprises);
         }
         for block in backlog.take_overdue(blocks.peers.now().micros()) {
             if blocks.duty(block.partition).resyncs && !blocks.holds(&block).await {
@@ -423,6 +423,9 @@ impl Blocks {
 
     fn conclude(&self, partition: PartitionId, findings: &AuditFindings, outcome: &FetchOutcome) {
         let is_full = self.condition().full;
+        if findings.missing == outcome.fetched + self.backlog.ledger(partition, |ledger| ledger.unwanted.0) {
+            self.backlog.note_whole(partition);
+        }
         self.backlog.ledger(partition, |ledger| {
             if findings.missing == outcome.fetched + outcome.lost && !findings.awaits_more {
                 ledger.complete_since = findings.duty.knows_all_references;

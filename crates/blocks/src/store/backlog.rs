@@ -127,6 +127,10 @@ struct Notes {
     stretch: Option<(Instant, u64, Instant)>,
     /// Whether a partition had yet to be joined when the audit states were last brought up to date.
     was_joining: bool,
+    /// The disks' [surprises](cobble_host::BlockStore::surprises) by then.
+    surprises: Option<u64>,
+    /// For the partitions that have not been found whole since the start: when they last were. It is only for reports.
+    inherited: BTreeMap<PartitionId, Instant>,
 }
 
 impl Notes {
@@ -257,8 +261,14 @@ impl Backlog {
         result
     }
 
-    pub(crate) fn note_joining(&self, is_joining: bool) {
-        self.notes.lock().was_joining = is_joining;
+    /// Call it once the audit states are up to date.
+    pub(crate) fn note_looked(&self, is_joining: bool, surprises: u64) {
+        let mut notes = self.notes.lock();
+        (notes.was_joining, notes.surprises) = (is_joining, Some(surprises));
+    }
+
+    pub(crate) fn note_whole(&self, partition: PartitionId) {
+        self.notes.lock().inherited.remove(&partition);
     }
 
     /// For when a partition has been joined, which had a share of the line until now.
@@ -329,8 +339,8 @@ impl Blocks {
         backlog
     }
 
-    /// The blocks that wait for their third copy here, and for how long the oldest has, as far as this node has known since
-    /// its start. What a move has yet to bring is left out, since it still has its three old copies. Those that a stand-in
+    /// The blocks that wait for their third copy here, and for how long the oldest has, as far as this node
+    /// has known. What a move has yet to bring is left out, since it still has its three old copies. Those that a stand-in
     /// does without are counted, but have no age: they wait for no line.
     pub fn late_blocks(&self) -> (u64, Duration) {
         let state = self.table.replica.state();
@@ -342,8 +352,9 @@ impl Blocks {
                 None => placement.has_leavers() && !notes.ledgers.get(&partition).is_some_and(has_fewer),
             })
         };
-        let audited =
-            notes.ledgers.iter().filter_map(|(&partition, it)| Some((partition, it.missed(), it.short_since?)));
+        let audited = notes.ledgers.iter().filter_map(|(&partition, it)| {
+            Some((partition, it.missed(), notes.inherited.get(&partition).copied().or(it.short_since)?))
+        });
         let is_behind = notes.hinted.len() > BEHIND;
         let hinted = notes.unaudited().map(|(block, &since)| (block.partition, u64::from(is_behind), since));
         let late = audited.chain(hinted).filter(|&(partition, blocks, _)| blocks > 0 && !is_moving_in(partition));
@@ -354,9 +365,30 @@ impl Blocks {
         })
     }
 
+    /// Says that blocks may have been missing `since` before the start.
+    pub fn inherit_late_blocks(&self, since: Instant) {
+        let (state, notes) = (self.table.replica.state(), &mut *self.backlog.notes.lock());
+        let is_unproven = |partition: &PartitionId| {
+            notes.surprises.is_none()
+                || notes.ledgers.get(partition).is_some_and(|it| it.is_unchecked || it.missed() > 0)
+        };
+        notes.inherited = state.own_partitions().map(|(it, _)| it).filter(is_unproven).map(|it| (it, since)).collect();
+    }
+
+    /// The age that was inherited, while a partition has not been found whole.
+    pub fn unproven_blocks_age(&self) -> Duration {
+        self.backlog.notes.lock().inherited.values().next().map(Instant::elapsed).unwrap_or_default()
+    }
+
     /// See [`cobble_model::safety::Problems::lacking`].
     pub fn lacking_blocks(&self) -> BTreeMap<PartitionId, Vec<NodeId>> {
-        let notes = self.backlog.notes.lock();
+        let (surprises, notes) = (self.disk.surprises(), self.backlog.notes.lock());
+        // The audit states hear of a change of disks only between two rounds of resyncing.
+        if notes.surprises != Some(surprises) && rule("change_of_disks_voids_every_audit") {
+            drop(notes);
+            let own = (0..self.table.partitions()).map(PartitionId).filter(|&partition| self.duty(partition).resyncs);
+            return own.map(|partition| (partition, Vec::new())).collect();
+        }
         let lacking = notes.ledgers.iter().filter(|(_, ledger)| ledger.is_unchecked || ledger.missed() > 0);
         let holders = |ledger: &AuditState| if ledger.is_unchecked { Vec::new() } else { ledger.holders.clone() };
         lacking.map(|(&partition, ledger)| (partition, holders(ledger))).collect()

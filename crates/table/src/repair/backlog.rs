@@ -12,14 +12,14 @@ use tokio::time::Instant;
 use crate::Table;
 
 /// A partition that lacks fewer entries than this is only waiting for writes in flight.
-const IN_FLIGHT: u64 = 64;
+pub(super) const IN_FLIGHT: u64 = 64;
 
 /// This node's entries, against what its peers have shown it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct EntryBacklog {
     /// Entries held, tombstones included.
     pub held: u64,
-    /// At least this many have yet to be pulled.
+    /// About this many have yet to be pulled.
     pub missing: u64,
     /// At the pace since the backlog appeared.
     pub time_left: Option<Duration>,
@@ -30,8 +30,16 @@ pub struct EntryBacklog {
 }
 
 #[derive(Default)]
+struct Count {
+    /// By the latest comparison.
+    seen: u64,
+    /// With the [overwrites](super::overwrites) that the first one overlooked.
+    expected: u64,
+}
+
+#[derive(Default)]
 struct Figures {
-    missing: BTreeMap<PartitionId, u64>,
+    missing: BTreeMap<PartitionId, Count>,
     /// Partitions that have joined after forgetting, and may still lack their blocks.
     refilled: BTreeSet<PartitionId>,
     pulled: u64,
@@ -51,14 +59,21 @@ impl RepairBacklog {
             if figures.missing.is_empty() {
                 figures.began = Some((Instant::now(), figures.pulled));
             }
-            figures.missing.insert(partition, missing);
+            figures.missing.entry(partition).or_default().seen = missing;
         }
+    }
+
+    /// A count that is made amid a pull overlooks more, so the higher one stands.
+    pub(super) fn expects(&self, partition: PartitionId, missing: u64) {
+        self.0.lock().missing.entry(partition).and_modify(|count| count.expected = count.expected.max(missing));
     }
 
     pub(super) fn pulled(&self, partition: PartitionId, entries: u64) {
         let mut figures = self.0.lock();
         figures.pulled += entries;
-        figures.missing.entry(partition).and_modify(|missing| *missing = missing.saturating_sub(entries));
+        if let Some(Count { seen, expected }) = figures.missing.get_mut(&partition) {
+            (*seen, *expected) = (seen.saturating_sub(entries), expected.saturating_sub(entries));
+        }
     }
 
     pub(super) fn caught_up(&self, partition: PartitionId) {
@@ -118,15 +133,14 @@ impl Table {
         let own = || state.own_partitions().map(|(partition, _)| partition);
         let held = own().filter_map(|partition| self.replica.tree(partition)).map(|tree| tree.root().count).sum();
         let figures = self.repair.backlog.0.lock();
-        let counts = || own().filter_map(|partition| figures.missing.get(&partition).copied());
-        let missing: u64 = counts().sum();
+        let counts = own().filter_map(|partition| figures.missing.get(&partition));
+        // A count can overlook a few overwrites, and so be used up before its partition has caught up.
+        let missing: u64 = counts.map(|count| count.seen.max(count.expected).max(1)).sum();
         let time_left =
             figures.began.filter(|&(_, before)| missing > 0 && figures.pulled > before).and_then(|(at, before)| {
                 let seconds = at.elapsed().as_secs_f64() * missing as f64 / (figures.pulled - before) as f64;
                 Duration::try_from_secs_f64(seconds).ok()
             });
-        // A comparison of counts overlooks overwrites, so it can be used up long before the partition has caught up.
-        let missing = counts().map(|count| count.max(1)).sum();
         let Figures { pulled, purged, scrubbed, .. } = *figures;
         EntryBacklog { held, missing, time_left, pulled, purged, scrubbed }
     }

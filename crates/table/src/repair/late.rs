@@ -2,6 +2,8 @@
 //!
 //! An acknowledged entry that is missing here lies on both other replicas. So after a pull from either, whatever is still
 //! missing was acknowledged since that pull began. That bounds its age, whatever its stamp says.
+//!
+//! Until a partition's first such pull, the bound is the one that the node's last run has left.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -15,7 +17,11 @@ use crate::Table;
 const PROMPT: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(crate) struct LateEntries(Mutex<BTreeMap<PartitionId, Lag>>);
+pub(crate) struct LateEntries {
+    lags: Mutex<BTreeMap<PartitionId, Lag>>,
+    /// For the partitions that have not caught up since the start: when they last had. It is only for reports.
+    inherited: Mutex<BTreeMap<PartitionId, Instant>>,
+}
 
 struct Lag {
     /// All that was acknowledged before this is here. At first it is when the node began to look.
@@ -30,28 +36,31 @@ struct Lack {
     since: Instant,
     first_seen: Instant,
     last_seen: Instant,
+    /// No entry had an older stamp then.
+    stamp_age: Duration,
 }
 
 impl LateEntries {
     /// A comparison that began `at` has found entries missing, none with a stamp older than `age`.
     pub(super) fn found(&self, partition: PartitionId, at: Instant, entries: u64, age: Duration) {
-        let mut lags = self.0.lock();
+        let mut lags = self.lags.lock();
         let lag = lags.entry(partition).or_insert(Lag { whole_at: at, lack: None });
         if entries > 0 {
             let first_seen = lag.lack.map_or_else(Instant::now, |lack| lack.first_seen);
-            lag.lack = Some(Lack { entries, since: lag.since(age), first_seen, last_seen: at });
+            lag.lack = Some(Lack { entries, since: lag.since(age), first_seen, last_seen: at, stamp_age: age });
         }
     }
 
     pub(super) fn pulled(&self, partition: PartitionId, entries: u64) {
-        if let Some(lack) = self.0.lock().get_mut(&partition).and_then(|lag| lag.lack.as_mut()) {
+        if let Some(lack) = self.lags.lock().get_mut(&partition).and_then(|lag| lag.lack.as_mut()) {
             lack.entries = lack.entries.saturating_sub(entries);
         }
     }
 
     /// This replica has all that a peer had `at` that moment.
     pub(super) fn caught_up(&self, partition: PartitionId, at: Instant) {
-        let mut lags = self.0.lock();
+        let mut lags = self.lags.lock();
+        self.inherited.lock().remove(&partition);
         let lag = lags.entry(partition).or_insert(Lag { whole_at: at, lack: None });
         lag.whole_at = lag.whole_at.max(at);
         lag.lack =
@@ -60,11 +69,15 @@ impl LateEntries {
 
     /// Since when an entry whose stamp has this `age` may have been missing.
     pub(super) fn since(&self, partition: PartitionId, age: Duration) -> Instant {
-        self.0.lock().get(&partition).map_or_else(Instant::now, |lag| lag.since(age))
+        self.lags.lock().get(&partition).map_or_else(Instant::now, |lag| lag.since(age))
     }
 }
 
 impl Lag {
+    fn overdue(&self) -> Option<Lack> {
+        self.lack.filter(|lack| lack.entries > 0 && lack.first_seen.elapsed() > PROMPT)
+    }
+
     fn since(&self, age: Duration) -> Instant {
         Instant::now() - age.min(self.whole_at.elapsed())
     }
@@ -73,11 +86,33 @@ impl Lag {
 impl Table {
     /// At least so many entries wait for their copy on this node, the oldest for at most so long.
     pub fn late_entries(&self) -> (u64, Duration) {
-        let (state, lags) = (self.replica.state(), self.repair.late.0.lock());
-        let lacks = state.own_partitions().filter_map(|(partition, _)| lags.get(&partition)?.lack);
-        lacks
-            .filter(|lack| lack.entries > 0 && lack.first_seen.elapsed() > PROMPT)
-            .fold(Default::default(), |(sum, age), lack| (sum + lack.entries, lack.since.elapsed().max(age)))
+        let (state, lags) = (self.replica.state(), self.repair.late.lags.lock());
+        let inherited = self.repair.late.inherited.lock();
+        let late = |partition| {
+            let lack = lags.get(&partition)?.overdue()?;
+            let by_stamps = lack.stamp_age + lack.last_seen.elapsed();
+            let before_the_start = inherited.get(&partition).map(|at| at.elapsed().min(by_stamps));
+            Some((lack.entries, lack.since.elapsed().max(before_the_start.unwrap_or_default())))
+        };
+        let late = state.own_partitions().filter_map(|(partition, _)| late(partition));
+        late.fold(Default::default(), |(sum, oldest), (entries, age)| (sum + entries, age.max(oldest)))
+    }
+
+    /// Says that entries may have been missing `since` before the start.
+    pub fn inherit_late_entries(&self, since: Instant) {
+        let (state, lags) = (self.replica.state(), self.repair.late.lags.lock());
+        let own = state.own_partitions().map(|(partition, _)| partition);
+        let unproven = own.filter(|partition| lags.get(partition).is_none_or(|lag| lag.lack.is_some()));
+        self.repair.late.inherited.lock().extend(unproven.map(|partition| (partition, since)));
+    }
+
+    /// The age that was inherited, while a partition has neither caught up nor shown what it lacks.
+    pub fn unproven_entries_age(&self) -> Duration {
+        let (state, lags) = (self.replica.state(), self.repair.late.lags.lock());
+        let inherited = self.repair.late.inherited.lock();
+        let own = state.own_partitions().map(|(partition, _)| partition);
+        let mut unproven = own.filter(|partition| lags.get(partition).and_then(Lag::overdue).is_none());
+        unproven.find_map(|partition| inherited.get(&partition)).map(Instant::elapsed).unwrap_or_default()
     }
 
     /// How long ago the stamp clock showed this time.

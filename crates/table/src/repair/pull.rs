@@ -134,7 +134,7 @@ pub(crate) struct Pull {
     cleared: u64,
     /// The source's weight, and the first level of its tree. Empty if nothing differs.
     weight: u128,
-    outline: Vec<(Span, Fingerprint)>,
+    pub(super) outline: Vec<(Span, Fingerprint)>,
 }
 
 /// What a joiner turned out to have beyond its source.
@@ -188,7 +188,7 @@ impl Pull {
         !self.outline.is_empty()
     }
 
-    fn view(&self) -> Result<View, PullError> {
+    pub(super) fn view(&self) -> Result<View, PullError> {
         self.table.replica.live_view(self.terms.partition_epoch.partition).ok_or(PullError::Overtaken)
     }
 
@@ -200,7 +200,7 @@ impl Pull {
         self.compare_with(&self.view()?, parts).await
     }
 
-    async fn compare_with(&self, own: &View, parts: &[(Span, Fingerprint)]) -> Result<Vec<ComparedSpan>, PullError> {
+    pub(super) async fn compare_with(&self, own: &View, parts: &[(Span, Fingerprint)]) -> Result<Vec<ComparedSpan>, PullError> {
         let mut differing: Vec<ComparedSpan> = Vec::new();
         let spans: Vec<Span> = parts.iter().map(|&(span, _)| span).collect();
         for (&(span, theirs), mine) in parts.iter().zip(own.fingerprints(&spans, self.cleared).await?) {
@@ -295,7 +295,7 @@ impl Pull {
         Ok(Vec::new())
     }
 
-    async fn descend(&self, span: Span) -> Result<Vec<(Span, Fingerprint)>, PullError> {
+    pub(super) async fn descend(&self, span: Span) -> Result<Vec<(Span, Fingerprint)>, PullError> {
         let parts = self.table.peers.call(self.terms.source, &Descend(self.place(span))).await?;
         parts.within(span).ok_or(PullError::Inconsistent)
     }

@@ -16,6 +16,7 @@ use tokio::{
 use super::{
     anti_entropy::FULL_NODES_REST,
     calls::{Open, SnapshotRequest},
+    overwrites,
     pull::{Mode, Pull, PullError, Terms},
 };
 use crate::{Table, replica::calls::PartitionEpoch};
@@ -87,6 +88,12 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
         if let Some(survey) = survey.ok().filter(|survey| !waits(survey.source_is_behind)) {
             table.repair.backlog.lacks(order.partition_epoch.partition, survey.missing);
             walks.push((survey.missing, is_repair, pull));
+        }
+    }
+    let repairs = || walks.iter().filter(|walk| walk.1).map(|(missing, _, pull)| (*missing, pull));
+    if let Some(factor) = overwrites::factor(repairs().collect()).await {
+        for (missing, pull) in repairs() {
+            table.repair.backlog.expects(pull.terms.partition_epoch.partition, (missing as f64 * factor) as u64);
         }
     }
     walks.sort_by_key(|&(missing, ..)| missing);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use cobble_cluster::{Error, Tuning};
-use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
+use cobble_cluster::{EntryBacklog, Error, Tuning};
+use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
 use crate::staging::{
@@ -141,16 +141,20 @@ fn the_backlog_shows_between_two_partitions_too() {
     watch_a_catch_up(|_, _| {});
 }
 
-/// Known issue 791.
 #[test]
 fn so_does_the_time_that_is_left() {
-    known_issue(Shows::OnSomeDraws, "it shows no time left", || {
-        watch_a_catch_up(|done, time_left| assert!(time_left.is_some(), "it shows no time left after {done}"));
+    watch_a_catch_up(|done, backlog| assert!(backlog.time_left.is_some(), "it shows no time left after {done}"));
+}
+
+#[test]
+fn the_backlog_counts_overwrites() {
+    needs_rule("backlog_counts_overwrites", || {
+        watch_a_catch_up(|done, backlog| assert!((9000..15_000).contains(&(done + backlog.missing)), "after {done}: {backlog:?}"));
     });
 }
 
-/// `look` is given how many of 10,000 entries have been pulled, and the estimate for the rest.
-fn watch_a_catch_up(look: impl Fn(u64, Option<Duration>)) {
+/// `look` is given how many of 10,000 entries have been pulled, and what is said of the rest.
+fn watch_a_catch_up(look: impl Fn(u64, EntryBacklog)) {
     cost_of_missing(10_000, 10_000, async |w| {
         let c = w.cluster(w.replicas("k")[2]);
         let before = c.entry_backlog().pulled;
@@ -159,7 +163,7 @@ fn watch_a_catch_up(look: impl Fn(u64, Option<Duration>)) {
             let backlog = c.entry_backlog();
             if done >= 2000 {
                 assert!(backlog.missing > 0 && c.recovering_partitions() > 0, "after {done}: {backlog:?}");
-                look(done, backlog.time_left);
+                look(done, backlog);
             }
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
@@ -173,10 +177,8 @@ fn interrupt_a_catch_up(seconds_to_resume: u64) {
         w.net().choke(&w.site_of(c), Some(100_000));
         w.until("half is done", async || w.cluster(c).entry_backlog().pulled > before + 5000).await;
         let backlog = w.cluster(c).entry_backlog();
-        // Known issue 791: no time is shown once the count of each partition is used up.
-        let shows_time = backlog.time_left.is_some() || backlog.missing <= w.setup().partitions.into();
         assert!(
-            backlog.missing > 0 && shows_time && w.cluster(c).recovering_partitions() > 0,
+            backlog.missing > 0 && backlog.time_left.is_some() && w.cluster(c).recovering_partitions() > 0,
             "it shows no backlog: {backlog:?}"
         );
 

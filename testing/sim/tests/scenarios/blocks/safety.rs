@@ -300,3 +300,30 @@ fn old_blocks_are_at_risk_beside_a_stand_in_once_a_second_replica_is_away() {
         assert_eq!(at_risk(), 1);
     })
 }
+
+#[test]
+fn a_disk_that_goes_amid_a_round_of_resyncing_counts_at_once() {
+    needs_rule("change_of_disks_voids_every_audit", || {
+        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+            let [last, busy, behind] = w.replicas("k");
+            let _slow = w.net().hold(Calls::named("FetchBlock"));
+            let store_without = async |absent, key| {
+                w.crash(absent);
+                let stored = store(w, last, key, noise(w, 1, SMALL)).await;
+                w.restart(absent).await;
+                w.until("it misses the block", async || w.cluster(absent).block_backlog().missing == 1).await;
+                stored.blocks[0]
+            };
+            let block = store_without(behind, "first").await;
+            store_without(busy, "second").await;
+            w.until("any site can be lost", async || w.needed_sites().is_empty()).await;
+
+            w.disk(busy).swap_block_disk();
+            assert_eq!(copies(w, &block), [last]);
+            for _ in 0..300 {
+                assert!(w.needed_sites().contains(&w.site_of(last)), "the last copy's site is said to be spare");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        })
+    });
+}
