@@ -53,7 +53,7 @@ def missing(node):
 
 
 def check_safety(cluster, refilling):
-    """Whether any node calls the data safe. It must then have counted all that is lacking, and both others have that."""
+    """Whether any node calls the data safe. It must have counted all that is lacking, and both others have that."""
     verdicts = [status for status in (node.status() for node in cluster.nodes) if status.get("safety") == "safe"]
     lacks = missing(refilling)
     for status in verdicts:

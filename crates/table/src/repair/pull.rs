@@ -200,7 +200,11 @@ impl Pull {
         self.compare_with(&self.view()?, parts).await
     }
 
-    pub(super) async fn compare_with(&self, own: &View, parts: &[(Span, Fingerprint)]) -> Result<Vec<ComparedSpan>, PullError> {
+    pub(super) async fn compare_with(
+        &self,
+        own: &View,
+        parts: &[(Span, Fingerprint)],
+    ) -> Result<Vec<ComparedSpan>, PullError> {
         let mut differing: Vec<ComparedSpan> = Vec::new();
         let spans: Vec<Span> = parts.iter().map(|&(span, _)| span).collect();
         for (&(span, theirs), mine) in parts.iter().zip(own.fingerprints(&spans, self.cleared).await?) {

@@ -149,7 +149,9 @@ fn so_does_the_time_that_is_left() {
 #[test]
 fn the_backlog_counts_overwrites() {
     needs_rule("backlog_counts_overwrites", || {
-        watch_a_catch_up(|done, backlog| assert!((9000..15_000).contains(&(done + backlog.missing)), "after {done}: {backlog:?}"));
+        watch_a_catch_up(|done, backlog| {
+            assert!((9000..15_000).contains(&(done + backlog.missing)), "after {done}: {backlog:?}")
+        });
     });
 }
 
