@@ -138,6 +138,7 @@ impl LastRun {
 /// Keeps the notes of this run.
 pub struct Run {
     meta: PathBuf,
+    /// The one beside `meta/`, and then that in the cache folder, if there is one.
     notes: Vec<PathBuf>,
     /// As the start has written it.
     record: Option<LineageRecord>,
@@ -175,6 +176,14 @@ impl Run {
                 || self.touched().is_some_and(|it| record.touched_anchor(&self.meta) == Some(it))
         };
         lineage::read(&self.meta).ok().flatten().filter(is_ours)
+    }
+
+    /// Call it as a stop begins. It touches nothing on the node's disk, which may hang, and so keep the stop from ending.
+    pub fn note_progress(&self, rows: Progress) {
+        let (Some(record), Some(file)) = (&self.record, self.notes.get(1)) else { return };
+        let touched = read_checked(file).and_then(|note: Note| note.touched);
+        let note = Note { lineage: record.lineage, turn: record.turn, touched, end: None, uncounted: Some(rows) };
+        let _ = write_checked(file, &note);
     }
 
     /// Call it only once the node answers nobody. Unless it `may_vouch`, the note only outdates earlier folders.

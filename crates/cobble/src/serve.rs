@@ -183,7 +183,9 @@ impl Serve {
                 tracing::warn!("breaking off the requests still in flight");
             }
         }
-        futures::join!(cluster.announce_stop(), admin.save_history());
+        let (stopping, progress) = (run.clone(), machine.rows().progress());
+        let noted = tokio::task::spawn_blocking(move || stopping.note_progress(progress));
+        let _ = futures::join!(cluster.announce_stop(), noted, admin.save_history());
         machine.close().await;
         if !cluster.may_wait_as_copy() {
             lineage::clear_suspicion(&meta);

@@ -1,0 +1,62 @@
+"""A running node's disk is snapshotted. Later it hangs or fails, and is rolled back after the node was told to stop."""
+
+import subprocess
+import time
+from contextlib import suppress
+
+import pytest
+from data_disks import BadDisk
+from harness import eventually, need, slow
+from steps import done, kill, run
+
+
+@slow
+@pytest.mark.parametrize("case", ["hangs", "syncs_hang", "errors", "well"])
+def test_a_stop_on_a_hung_disk_exposes_an_earlier_snapshot(new_cluster, case):
+    """porto misses the changes, and lyon is away afterwards. `well` is the control. This needs real root."""
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    image, snapshot = map(gent.dir.with_suffix, (".image", ".snapshot"))
+    try:
+        gent.stop()
+        folder = gent.dir.rename(gent.dir.with_suffix(".folder"))
+        gent.dir.mkdir()
+        run("mkfs.ext4", "-q", "-m0", "-d", folder, image, "600M")
+        run("mount", "-o", "loop", image, gent.dir)
+        gent.dir.chmod(0o700)
+        # The shim takes every path that begins like its folder, and the log and the cache are on the system's disk.
+        gent.log = cluster.root / "system.log"
+        gent.env["XDG_CACHE_HOME"] = cluster.root / "system-cache"
+        disk = BadDisk(gent, gent.dir)
+        gent.start()
+        need(eventually(cluster.is_whole, 60), "it to count on its new disk")
+        objects = lyon.store("older", 20, 1000)
+        time.sleep(2)
+        porto.stop()
+        time.sleep(2)
+        run("fsfreeze", "--freeze", gent.dir)
+        try:
+            run("cp", "--sparse=always", image, snapshot)
+        finally:
+            run("fsfreeze", "--unfreeze", gent.dir)
+        for path in objects:
+            done(lyon.s3("DELETE", path))
+        objects = dict.fromkeys(objects) | lyon.store("newer", 20, 1000)
+        disk.set(case)
+        time.sleep(25)
+        gent.process.terminate()
+        with suppress(subprocess.TimeoutExpired):
+            gent.process.wait(90)  # Then systemd kills it.
+        ending = gent.process.poll()
+        kill(gent)
+        lyon.stop()
+        run("umount", gent.dir)
+        run("mount", "-o", "loop", snapshot, gent.dir)
+        disk.set("well")
+        gent.start()
+        porto.start()
+        are_wrong = eventually(lambda: {200, 404} & set(porto.wrong_reads(objects)), 20)
+        assert not are_wrong, f"after exit {ending}, deleted objects are back (200), saved ones absent (404): {porto.wrong_reads(objects)}"
+    finally:
+        kill(gent)
+        subprocess.run(["umount", gent.dir])
