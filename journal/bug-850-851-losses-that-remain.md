@@ -14,10 +14,13 @@ It would not help either if the untouched originals were started in place of the
 
 ## 851: old versions that `accept-loss` can still lose
 
-[Bug 670](bug-651-670-old-objects-on-two-replicas.md) has a replica keep a version that leaves one entry before it reaches the other. It does not in two cases. The first has a marked scenario in `versions/accepted_losses.rs`.
+[Bug 670](bug-651-670-old-objects-on-two-replicas.md) has a replica keep a version that leaves one entry before it reaches the other. It does not in two cases, each with a marked scenario in `versions/accepted_losses.rs`.
 
 **A promotion through release 0.4** removes the archive's copy by a tombstone that looks like a deletion. Keeping the version after every tombstone brings deleted ones back, as `DeletionLeavesItKept` in the model shows.
 The case ends with the upgrade.
 
 **A survivor that does not count** takes no writes, but pulls. It may have pulled the head and not yet the archive when the other two are lost. It keeps nothing aside, since it may have been away for so long
 that the version has been deleted and its tombstone purged. A survivor that is damaged or has a stand-in was not staged.
+Pulls bring the oldest entries first, so the archive's copy mostly comes before the head. Three stagings lost nothing. The scenario also crashes the survivor just as it has stored the head.
+
+No fix was built. By reading, keeping the version all the same trades this loss for the return of a version that was deleted long ago. Storing each page oldest first would narrow it, but pages travel side by side.

@@ -56,7 +56,7 @@ def test_a_stop_on_a_hung_disk_exposes_an_earlier_snapshot(new_cluster, case):
         gent.start()
         porto.start()
         are_wrong = eventually(lambda: {200, 404} & set(porto.wrong_reads(objects)), 20)
-        assert not are_wrong, f"after exit {ending}, deleted objects are back (200), saved ones absent (404): {porto.wrong_reads(objects)}"
+        assert not are_wrong, f"after exit {ending}, objects are back (200) or gone (404): {porto.wrong_reads(objects)}"
     finally:
         kill(gent)
         subprocess.run(["umount", gent.dir])

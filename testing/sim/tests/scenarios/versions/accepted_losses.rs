@@ -1,10 +1,10 @@
 //! An old version that has just moved between its key's head and the archive, when two replicas are lost.
 
-use cobble_sim::{Calls, Shows, known_issue};
+use cobble_sim::{Calls, Shows, known_issue, known_issue_among};
 use cobble_table::replica::rows::Keyspace;
 
 use super::*;
-use crate::staging::{accept_loss, missing_writes};
+use crate::staging::{accept_loss, missing_writes, write_in_bulk};
 
 impl Scene<'_> {
     fn survivor(&self) -> NodeId {
@@ -115,6 +115,33 @@ fn and_one_that_was_promoted_through_release_0_4() {
             });
             deleting.await.unwrap();
             s.lose_two(behind).await;
+            s.assert_whole(old).await;
+        })
+    });
+}
+
+/// Known issue 851. The survivor's folder has been moved, and it crashes once it has pulled the new head, but not the archive.
+#[test]
+fn an_old_version_outlasts_a_loss_although_the_survivor_was_joining_when_its_head_was_replaced() {
+    known_issue_among(Shows::OnSomeDraws, "the old version is gone", [300, 900, 2500], |between| {
+        scene_in(calm(), async |s| {
+            let old = s.put().await;
+            s.w.converge().await;
+            let head = async || {
+                let held = s.w.entries(s.survivor(), PartitionId(0)).await;
+                held.into_iter().find(|(key, _)| key.kind() == Kind::OBJECT && key.name.ends_with(b"k"))
+            };
+            let before = head().await;
+            s.w.move_folder(s.survivor());
+            write_in_bulk(s.w, s.near, 0..between, true).await;
+            s.put().await;
+            s.w.restart(s.survivor()).await;
+            while head().await == before {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            s.w.crash(s.survivor());
+            s.w.replicas("")[..2].iter().for_each(|&node| s.w.wipe(node));
+            s.accept().await;
             s.assert_whole(old).await;
         })
     });
