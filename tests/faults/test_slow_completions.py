@@ -4,13 +4,12 @@ import hashlib
 import os
 import time
 
-from harness import each, eventually, finish, known_issue, need, slow, with_control
+from harness import each, eventually, finish, need, slow, with_control
 from steps import MB, done, enable_versioning, texts
 from test_spare_sites_beside_a_backlog import thin_downlink
 
 
 @slow
-@known_issue(803, "beside it get .*503")
 @with_control
 def test_a_versioned_key_is_written_beside_a_slow_completion(new_cluster, control):
     """The control has no versioning."""

@@ -323,6 +323,11 @@ impl Upload {
         self.commit_after(self.first_trip.clone().await.ok(), content, least).await
     }
 
+    /// The part of a commit that may have to move bytes. It sends no entry, and may be dropped at any point.
+    pub async fn await_blocks(&self) -> Result<()> {
+        self.claims.prepare(0).await
+    }
+
     /// Swaps the entry for one that may name those blocks.
     pub async fn swap(&self, swap: &Swap<'_>, progress: &mut Progress) -> Result<Outcome> {
         let UploadClaims { blocks, key, id, .. } = &*self.claims;

@@ -16,4 +16,10 @@ impl Queues {
         queues.retain(|_, queue| Arc::strong_count(queue) > 1);
         queues.entry(key.clone()).or_default().clone()
     }
+
+    /// For the request whose turn it is: whether another waits behind it.
+    pub(crate) fn has_waiters(&self, key: &Key) -> bool {
+        // The map and the caller hold the queue too.
+        self.0.lock().get(key).is_some_and(|queue| Arc::strong_count(queue) > 2)
+    }
 }

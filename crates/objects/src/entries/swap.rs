@@ -70,7 +70,14 @@ pub(crate) enum Claims<'a> {
     Promoted(&'a Upload),
 }
 
-impl Claims<'_> {
+impl<'a> Claims<'a> {
+    pub(crate) fn upload(self) -> Option<&'a Upload> {
+        match self {
+            Self::New(upload) | Self::Within(upload, _) | Self::Promoted(upload) => Some(upload),
+            Self::None | Self::Kept | Self::Amended => None,
+        }
+    }
+
     pub(crate) fn are_kept(self) -> bool {
         matches!(self, Self::Kept | Self::Amended)
     }
@@ -87,11 +94,7 @@ impl Objects {
         (content, claims): (Option<Content>, Claims<'_>),
         test: Test<'_>,
     ) -> Result<Option<Stamp>> {
-        let (upload, bounds) = match claims {
-            Claims::New(upload) | Claims::Promoted(upload) => (Some(upload), None),
-            Claims::Within(upload, bounds) => (Some(upload), Some(bounds)),
-            _ => (None, None),
-        };
+        let bounds = if let Claims::Within(_, bounds) = claims { Some(bounds) } else { None };
         let was_tested = AtomicBool::new(false);
         let test = |held: Option<(Stamp, &Bytes)>| {
             was_tested.store(true, Relaxed);
@@ -107,7 +110,7 @@ impl Objects {
             latest_step: (adds_or_removes_a_version && rule("step_heeds_a_later_seal")).then(|| bucket.state.step()),
             ..Swap::new(content, &test)
         };
-        match self.swap_in_turn(bucket, key, swap, upload).await? {
+        match self.swap_in_turn(bucket, key, swap, claims.upload()).await? {
             None if bounds.is_some() && !was_tested.into_inner() => Err(Error::PreconditionFailed),
             made => Ok(made),
         }

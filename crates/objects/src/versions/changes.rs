@@ -2,13 +2,14 @@
 //! effect at one [step](Objects::step). If another request's step comes first, it begins again.
 
 use std::{
+    pin::pin,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
     time::Duration,
 };
 
-use cobble_cluster::{Swap, requester::note_progress};
+use cobble_cluster::{Swap, Upload, requester::note_progress};
 use cobble_model::{
-    Stamp, Watermark,
+    Key, Stamp, Watermark,
     lock::{Authority, Locked},
     mutation::{Limit, reached, rule},
     versions::{Number, Token},
@@ -30,6 +31,8 @@ const REMOVALS_IN_STEP: Limit = Limit::new(64, 2);
 const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// It makes this many attempts even so, since one on a large object may take longer than that.
 const MIN_ATTEMPTS: u32 = 3;
+/// How long a new version keeps others waiting while its blocks are short of copies: more than the longest trip.
+const BLOCKS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// What became of a version that was to be deleted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +61,13 @@ impl<T> Attempt<T> {
     }
 }
 
+/// A version that was added, unless the bucket has no versioning, and whether its step frees room.
+type Added = (Option<Summary>, bool);
+
+fn queue_of(bucket: &Bucket, key: &str) -> Key {
+    bucket.archived_key(key, Number::default())
+}
+
 impl Objects {
     /// Repeats `attempt` on the key's latest head until it is done. It keeps its place at the key's replicas meanwhile.
     /// Requests through one gateway queue there, since each would archive the same version.
@@ -67,7 +77,7 @@ impl Objects {
         key: &'k str,
         attempt: impl Fn(Seen<'k>) -> F,
     ) -> Result<T> {
-        let queue = self.queues.of(&bucket.archived_key(key, Number::default()));
+        let queue = self.queues.of(&queue_of(bucket, key));
         let deadline = Instant::now() + CONTENTION_TIMEOUT;
         let attempts = async move {
             let _turn = timeout(CONTENTION_TIMEOUT, queue.lock()).await.map_err(|_| Error::Contended)?;
@@ -107,38 +117,65 @@ impl Objects {
         (new, claims): (Version, Claims<'_>),
         check: impl Fn(&Seen<'_>) -> Result<()>,
     ) -> Result<Option<Summary>> {
-        let (new, check) = (&new, &check);
-        let attempt = |seen| async move {
-            check(&seen)?;
-            self.try_to_add(&seen, (new, claims)).await
-        };
-        let (summary, frees_room) = self.change_versions(bucket, key, attempt).await?;
-        if frees_room {
-            self.follow_up(bucket, key).await;
+        let (new, check, queue) = (&new, &check, &queue_of(bucket, key));
+        let mut awaited = claims.upload().filter(|_| rule("slow_blocks_leave_the_queue"));
+        loop {
+            let attempt = |seen| async move {
+                check(&seen)?;
+                self.try_to_add(&seen, (new, claims), awaited.map(|upload| (upload, queue))).await
+            };
+            if let Some((summary, frees_room)) = self.change_versions(bucket, key, attempt).await? {
+                if frees_room {
+                    self.follow_up(bucket, key).await;
+                }
+                return Ok(summary);
+            }
+            // It gives way only once, since its blocks must be counted again after each long wait in the queue.
+            if let Some(upload) = awaited.take() {
+                Box::pin(upload.await_blocks()).await?;
+            }
         }
-        Ok(summary)
     }
 
-    /// One attempt at that. It also says whether the step frees room.
+    /// Waits for an upload's blocks, unless they are slow and another request waits in its queue. Says whether it gave up.
+    async fn gives_way(&self, awaited: Option<(&Upload, &Key)>) -> Result<bool> {
+        let Some((upload, queue)) = awaited else { return Ok(false) };
+        let mut blocks = pin!(upload.await_blocks());
+        loop {
+            match timeout(BLOCKS_PATIENCE, &mut blocks).await {
+                Ok(awaited) => return Ok(awaited.map(|()| false)?),
+                Err(_) if self.queues.has_waiters(queue) => return Ok(true),
+                Err(_) => {}
+            }
+        }
+    }
+
+    /// One attempt at adding a version. It ends with `None`, and takes no step, if it [gives way](Self::gives_way).
     async fn try_to_add(
         &self,
         seen: &Seen<'_>,
         (new, claims): (&Version, Claims<'_>),
-    ) -> Result<Attempt<(Option<Summary>, bool)>> {
+        awaited: Option<(&Upload, &Key)>,
+    ) -> Result<Attempt<Option<Added>>> {
         // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
         let now =
             if rule("version_is_dated_by_the_later_time") { self.times().await?.of_new_objects() } else { self.now() };
         let mut new = Version { head: Head { modified: Some(now), ..new.head.clone() }, ..new.clone() };
         let settings = self.settings_to_add(seen, &new).await?;
         if settings.versioning.is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {
+            if Box::pin(self.gives_way(awaited)).await? {
+                return Ok(Attempt::Done(None));
+            }
             // If the fence is up, the attempt to enable versioning has not ended, or has failed.
             let plain = Some(&new).filter(|new| !new.head.is_marker);
-            let outcome = (plain.map(|new| new.head.summary(Stamp::default())), false);
+            let outcome = Some((plain.map(|new| new.head.summary(Stamp::default())), false));
             return Ok(Attempt::done_if(self.replace_head(seen, plain.map(Version::content), claims).await?, outcome));
         }
         let is_null = settings.versioning != Some(Versioning::Enabled);
         if !self.update_archive(seen, seen.history().is_some_and(|history| history.keeps_current(is_null))).await? {
             return Ok(Attempt::Again);
+        } else if Box::pin(self.gives_way(awaited)).await? {
+            return Ok(Attempt::Done(None));
         }
         let (token, random) = (self.token_after(seen), self.cluster.random());
         let locked_at = self.known_times().of_new_locks();
@@ -155,7 +192,7 @@ impl Objects {
         };
         // A null version that was never archived leaves nothing behind that would take room.
         let frees_room = history.removed.iter().any(|&it| Some(it) != seen.history().map(|it| it.current));
-        let outcome = (Some(new.summary(history.current, &history)), frees_room);
+        let outcome = Some((Some(new.summary(history.current, &history)), frees_room));
         Ok(Attempt::done_if(self.step(seen, Some((&new, history)), claims).await?, outcome))
     }
 

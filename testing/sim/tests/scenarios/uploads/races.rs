@@ -190,3 +190,24 @@ fn a_completion_that_was_forbidden_does_not_come_to_count_as_made() {
         });
     }
 }
+
+#[test]
+fn a_completion_that_waits_for_its_blocks_holds_up_no_other_write_of_its_key() {
+    needs_rule("slow_blocks_leave_the_queue", || {
+        for mode in MODES {
+            scene(calm(), mode, async |s| {
+                let upload = &s.uploads("k", 1).await[0];
+                let unclaimed = s.w.net().hold(cobble_sim::Calls::named("AdoptBlocks").from(s.near));
+                let completion = s.complete(s.near, upload);
+                s.w.wait(1).await;
+                s.put_if(upload, "first", Condition::absent()).await;
+                s.delete(upload).await;
+                s.put(upload, "last").await;
+                assert_eq!(s.held(upload).await, "last");
+                drop(unclaimed);
+                completion.await.unwrap();
+                assert_eq!(s.held(upload).await, "uploaded");
+            });
+        }
+    });
+}
