@@ -24,7 +24,6 @@ A model found both on real nodes.
 **The cost.** No call or format changes, and a PUT with room pays nothing. A disputed count takes one more call for each such shard, and waits up to a second for it. A refusal amid a move takes half a second and a listing.
 One gateway walks 1,000 entries a second for one quota on average. So a large bucket that is full and moving mostly answers 503, and not 403.
 
-**What is left.** The lower bound is too high while each of two replicas lacks other deletions and the third is away. That lasts until those two have compared. A moving bucket may still reach twice its quota.
-`key show`, the list of accounts and the members' page make no walk.
+**What is left.** A moving bucket may still reach twice its quota. The lower bound could be too high, and some counts made no walk, which became [bugs 840 and 841](bug-840-841-false-bounds.md).
 
 **Tests.** The first five scenarios of `counts.rs`, and `tests/faults/test_counts.py`.

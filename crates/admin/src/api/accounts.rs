@@ -175,6 +175,9 @@ pub struct KeyDetails {
     pub buckets: Vec<String>,
     /// Of those buckets together.
     pub usage: Amount,
+    /// Whether the usage may be lower than it says, since a large bucket is moving or its replicas differ.
+    #[serde(default)]
+    pub usage_is_a_bound: bool,
     /// What counts toward the quota besides: the bytes of metadata, and the number of unfinished uploads.
     pub overhead: Amount,
     pub quota: Amount,

@@ -59,15 +59,15 @@ pub(super) fn created(account: &str, key: &AccessKey) -> Noted<CreatedKey> {
 #[utoipa::path(get, path = "/keys/{id}", responses((status = OK, body = KeyDetails)))]
 async fn key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<KeyDetails> {
     let (objects, account) = (&admin.objects, account_of(&admin, &id).await?);
-    let (buckets, usage, uses) = futures::try_join!(
-        objects.buckets_of(&account.id),
-        objects.account_usage(&account.id),
-        objects.last_uses(&account.id)
-    )?;
+    let (buckets, uses) = futures::try_join!(objects.buckets_of(&account.id), objects.last_uses(&account.id))?;
+    let buckets: Vec<_> = buckets.into_iter().map(Arc::unwrap_or_clone).collect();
+    let census = objects.count_closely(&buckets).await?;
+    let usage = census.usage;
     Ok(Json(KeyDetails {
         key: describe(&admin, &account, key_in(&account, &id)?, uses.get(&id)),
         buckets: buckets.iter().map(|bucket| bucket.name.clone()).collect(),
         usage: usage.into(),
+        usage_is_a_bound: !census.is_exact(),
         overhead: Amount::overhead(usage),
         quota: account.quota.into(),
     }))

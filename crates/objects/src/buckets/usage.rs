@@ -24,6 +24,9 @@ const SHARDS_AT_ONCE: usize = 128;
 /// An operator's look walks this many objects at most, which are about 2 MB on a line, and for this long.
 const WALKED_FOR_A_LOOK: u64 = 20_000;
 const LONGEST_LOOK: Duration = Duration::from_secs(10);
+/// The members' page and the list of accounts, which are asked for far more often, walk this many.
+const WALKED_FOR_A_GLANCE: u64 = 5_000;
+const LONGEST_GLANCE: Duration = Duration::from_secs(5);
 
 /// What some buckets hold.
 #[derive(Clone, Default)]
@@ -57,17 +60,24 @@ impl Census {
 }
 
 impl Objects {
+    /// By the running counts alone.
     pub async fn bucket_usage(&self, bucket: &Bucket) -> Result<Usage> {
-        self.usage_of(std::slice::from_ref(bucket)).await
+        Ok(self.count(std::slice::from_ref(bucket)).await?.usage)
     }
 
     /// Of all the buckets that the account owns.
     pub async fn account_usage(&self, id: &str) -> Result<Usage> {
-        self.usage_of(&self.known_buckets_of(id).await?).await
+        self.usage_of(&self.known_buckets_of(id).await?, drop).await
     }
 
-    pub async fn usage_of(&self, buckets: &[Bucket]) -> Result<Usage> {
-        Ok(self.count(buckets).await?.usage)
+    /// It is exact unless that takes a long walk. `on_walk` is first told how many entries a short one meets.
+    pub async fn usage_of(&self, buckets: &[Bucket], on_walk: impl FnOnce(u64)) -> Result<Usage> {
+        let census = self.count(buckets).await?;
+        if census.entries_to_walk() > WALKED_FOR_A_GLANCE || !rule("shown_usage_is_walked") {
+            return Ok(census.usage);
+        }
+        on_walk(census.entries_to_walk());
+        Ok(timeout(LONGEST_GLANCE, self.walk(&census)).await.ok().and_then(Result::ok).unwrap_or(census.usage))
     }
 
     /// This node's copies of the buckets that an account owns.
@@ -180,13 +190,11 @@ impl Objects {
             |(shard, prefix, kinds)| self.cluster.tally(shard, prefix, kinds).map_ok(move |it| (prefix, kinds, it));
         let (mut tallies, mut counts) =
             (stream::iter(shards).map(count).buffer_unordered(SHARDS_AT_ONCE), BTreeMap::new());
-        while let Some((prefix, kinds, ShardTally { tallies, least, is_agreed, seal, digest })) =
-            tallies.try_next().await?
-        {
+        while let Some((prefix, kinds, ShardTally { tallies, is_agreed, seal, digest })) = tallies.try_next().await? {
             let count: &mut Count = counts.entry(prefix).or_default();
-            let [usage, least] = [(count.usage, tallies), (count.least, least)].map(|(sum, tallies)| {
-                kinds.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally)).fold(sum, Usage::add)
-            });
+            let of_shard = || kinds.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally));
+            let usage = of_shard().fold(count.usage, Usage::add);
+            let least = of_shard().filter(|_| is_agreed).fold(count.least, Usage::add);
             let is_disputed = count.is_disputed || !is_agreed;
             let (seal, digest) = (count.seal.max(seal), count.digest.wrapping_add(digest));
             *count = Count { usage, least, is_disputed, seal, digest };
@@ -199,6 +207,7 @@ impl Objects {
 #[derive(Clone, Copy, Default)]
 struct Count {
     usage: Usage,
+    /// Of the shards on which a quorum agrees.
     least: Usage,
     is_disputed: bool,
     seal: u64,

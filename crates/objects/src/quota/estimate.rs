@@ -76,6 +76,7 @@ struct Counted {
     doubt: Charge,
     /// The part of it that only a [walk](super::walks) can confirm.
     unconfirmed: Charge,
+    is_walked: bool,
     at: Instant,
     /// The version of the published count that it overrules.
     overrules: u64,
@@ -136,9 +137,13 @@ impl Estimate {
         !self.may_have_room(quota, published, more, now) && !least.exceeds(quota, |limit| limit)
     }
 
-    /// Says by how much the last count may be too high.
-    pub(super) fn set_unconfirmed(&mut self, unconfirmed: Charge) {
-        self.counted.iter_mut().for_each(|counted| counted.unconfirmed = unconfirmed);
+    /// Says by how much the last count may be too high, and whether it has followed a walk.
+    pub(super) fn set_unconfirmed(&mut self, unconfirmed: Charge, is_walked: bool) {
+        self.counted = self.counted.map(|counted| Counted { unconfirmed, is_walked, ..counted });
+    }
+
+    pub(super) fn is_walked(&self) -> bool {
+        self.counted.is_some_and(|counted| counted.is_walked)
     }
 
     /// A restart forgets what was added, so a gateway hands out the last two steps only after a count of its own.
@@ -179,8 +184,8 @@ impl Estimate {
     pub(super) fn end_count(&mut self, before: Before, charge: Charge, is_agreed: bool, overrules: u64, at: Instant) {
         let missed = if is_agreed { Charge::default() } else { before.recent };
         let doubt = before.estimate.minus(charge).combine(missed, u64::min);
-        self.counted =
-            Some(Counted { charge: charge.plus(doubt), doubt, unconfirmed: Charge::default(), at, overrules });
+        let (unconfirmed, is_walked) = Default::default();
+        self.counted = Some(Counted { charge: charge.plus(doubt), doubt, unconfirmed, is_walked, at, overrules });
         self.added = self.added.minus(before.added);
     }
 }

@@ -112,7 +112,9 @@ impl Reservation {
             // For each limit, whether it may fit as counted, and whether it may after a walk.
             let judge = |(QuotaLimit { quota, book, .. }, is_walked): (&QuotaLimit, &bool)| {
                 let (published, estimate, now) = (self.objects.published(book), book.estimate.lock(), Instant::now());
-                let needs_a_walk = !is_walked && estimate.needs_a_walk(*quota, published, more, now);
+                // A later count takes the place of a walk.
+                let needs_a_walk =
+                    !(*is_walked && estimate.is_walked()) && estimate.needs_a_walk(*quota, published, more, now);
                 (
                     estimate.may_have_room(*quota, published, more, now),
                     needs_a_walk && rule("quota_refuses_by_an_exact_count"),
@@ -124,7 +126,8 @@ impl Reservation {
                 && may_fit
                 && asked.elapsed() >= WALK_AFTER
             {
-                self.objects.walk_for(&self.limits[index], asked, deadline).await?;
+                let since = if walked[index] { Instant::now() } else { asked };
+                self.objects.walk_for(&self.limits[index], since, deadline).await?;
                 walked[index] = true;
                 continue;
             }
@@ -311,7 +314,7 @@ impl Objects {
         {
             let mut estimate = book.estimate.lock();
             estimate.end_count(before, charge, !census.is_disputed, published.version, began);
-            estimate.set_unconfirmed(charge.minus(census.least.into()));
+            estimate.set_unconfirmed(charge.minus(census.least.into()), walked.is_some());
         }
 
         let (latest, now) = (self.published(book), self.now().micros());

@@ -68,6 +68,8 @@ const PAYERS_AT_FULL_RATE: usize = 4;
 /// What is charged for a request that nobody signed, and for asking three replicas about a bucket or an access key.
 pub(crate) const COST_OF_UNSIGNED: u64 = 256;
 pub(crate) const COST_OF_LOOKUP: u64 = 1024;
+/// And for each entry that a count has to list.
+pub(crate) const COST_OF_ENTRY: u64 = 100;
 
 /// A flood that is refused at once comes back at once, and the refusals then take the processor from everybody else.
 const REFUSAL_DELAY: Duration = Duration::from_secs(2);

@@ -20,7 +20,7 @@ use hyper::StatusCode;
 use quick_xml::escape::escape;
 
 use crate::{
-    admission::{COST_OF_LOOKUP, Payer},
+    admission::{COST_OF_ENTRY, COST_OF_LOOKUP, Payer},
     call::{Context, Query},
     dates::iso_date,
     error::{Refusal, Result},
@@ -297,7 +297,8 @@ impl Call<'_> {
         let buckets = objects.known_buckets_of(&self.account.id).await?;
         let shards: usize = buckets.iter().map(|bucket| bucket.all_shards().count()).sum();
         admission.owe(self.payer, shards as u64 * COST_OF_LOOKUP);
-        let (usage, Quota { bytes, objects: most }) = (objects.usage_of(&buckets).await?, self.account.quota);
+        let usage = objects.usage_of(&buckets, |entries| admission.owe(self.payer, entries * COST_OF_ENTRY)).await?;
+        let Quota { bytes, objects: most } = self.account.quota;
         let counts = [
             ("Bytes", Some(usage.bytes)),
             ("MetadataBytes", Some(usage.metadata)),

@@ -68,9 +68,8 @@ async fn count(
 pub struct ShardTally {
     /// For each kind, the greatest numbers that any of its replicas gave.
     pub tallies: [Tally; 3],
-    /// And the smallest.
-    pub least: [Tally; 3],
-    /// If not, writes are on their way, or a replica is behind while another is away.
+    /// If not, writes are on their way, or a replica is behind while another is away. Even the smallest numbers may then be too
+    /// high, since each replica may lack other deletions.
     pub is_agreed: bool,
     /// The highest.
     pub seal: u64,
@@ -90,15 +89,12 @@ impl Table {
         }
         let (agreed, seal) = (agreed(&votes), votes.answers().map(|counted| counted.seal).max().unwrap_or(0));
         let heeded = || votes.answers().filter(|counted| agreed.is_none_or(|digest| counted.digest == digest));
-        let extreme = |by| {
-            std::array::from_fn(|index| {
-                let tallies = heeded().filter_map(|counted| counted.tallies.get(index).copied());
-                tallies.reduce(|one, other| one.combine(other, by)).unwrap_or_default()
-            })
-        };
+        let tallies = std::array::from_fn(|index| {
+            let tallies = heeded().filter_map(|counted| counted.tallies.get(index).copied());
+            tallies.reduce(|one, other| one.combine(other, u64::max)).unwrap_or_default()
+        });
         let digest = BTreeSet::from_iter(heeded().map(|counted| counted.digest)).into_iter().fold(0, u64::wrapping_add);
-        let [tallies, least] = [u64::max, u64::min].map(extreme);
-        Ok(ShardTally { tallies, least, is_agreed: agreed.is_some(), seal, digest })
+        Ok(ShardTally { tallies, is_agreed: agreed.is_some(), seal, digest })
     }
 
     /// Adds the votes of the other replicas that are well, until a quorum agrees.

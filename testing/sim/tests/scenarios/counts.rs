@@ -5,6 +5,7 @@ use std::{ops::Range, sync::Arc};
 use cobble_model::{NodeId, shard_move::Stage};
 use cobble_objects::{Attributes, Bucket, Date, Expiry, Rule, Versioning};
 use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
+use futures::{StreamExt, stream};
 
 use crate::{
     quotas::{bucket_with, bytes, fitted, put, usage},
@@ -77,6 +78,19 @@ fn deleting_makes_room_while_one_replica_is_behind_and_another_away() {
             w.wait(10).await;
             assert!(!fitted(put(w, a, bucket, 11, 10_000).await));
         })
+    });
+}
+
+#[test]
+fn deleting_makes_room_while_each_of_two_replicas_lacks_other_deletions() {
+    nearly_full(async |w, bucket, [a, b, c]| {
+        let _behind = stop_anti_entropy(w);
+        unknown_to(w, a, async || delete(w, c, bucket, 0..3).await).await;
+        unknown_to(w, b, async || delete(w, c, bucket, 3..6).await).await;
+        w.crash(c);
+        assert!(fitted(put(w, a, bucket, 10, 60_000).await));
+        w.wait(10).await;
+        assert!(!fitted(put(w, a, bucket, 11, 10_000).await));
     });
 }
 
@@ -182,6 +196,31 @@ fn an_operator_is_shown_all_objects_although_each_replica_lacks_others() {
             assert!(matches!(shown(w, a, bucket).await, (13, true, _)));
         })
     });
+}
+
+/// The objects that a member is shown, after she has deleted five of so many amid a stalled move.
+fn check_what_a_member_is_shown(objects: usize) {
+    Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+        let [a, _, c] = w.replicas("");
+        let bucket = &w.create_bucket(a, "photos").await.unwrap();
+        let store = async |key: usize| _ = w.objects(a).put(bucket, &key.to_string(), "x".into()).await.unwrap();
+        stream::iter(0..objects).for_each_concurrent(100, store).await;
+        let bucket = &stall_a_move(w, bucket, a, c).await;
+        delete(w, a, bucket, 0..5).await;
+        let shown = w.objects(a).account_usage(&bucket.owner).await.unwrap().objects;
+        assert!(shown == objects as u64 - 5, "deleted objects are shown: {shown} of {objects}");
+    });
+}
+
+#[test]
+fn a_member_is_shown_her_deletions_amid_a_stalled_move() {
+    needs_rule("shown_usage_is_walked", || check_what_a_member_is_shown(9));
+}
+
+/// Known issue 841.
+#[test]
+fn a_member_is_shown_her_deletions_amid_the_stalled_move_of_a_large_bucket() {
+    known_issue(Shows::Always, "deleted objects are shown", || check_what_a_member_is_shown(5_100));
 }
 
 #[test]
