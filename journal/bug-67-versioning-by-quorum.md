@@ -24,7 +24,10 @@ The fresh start's page had rejected this for two reasons. Step 2 answers the gat
 **What it assumes** is what failed writes and revoked keys assume already: monotonic clocks that run at about the right speed. With all replicas there and no move, no clock matters, as before.
 
 **The cost.** Every plain write of an object decodes its bucket's record once more, and allocates a few bytes. The request takes a term of the stamp clock, which is 4 s more than there are sites, and 10 s more if the absence is not yet noticed.
-Then it takes one swap for each object, as bulk work, which the absent replica must later fetch. After 25 s of that it gets 503, and a repeated request goes on from there. That stays as known issue 67. Before format 9 all replicas are needed.
+Then it takes one swap for each object, as bulk work, which the absent replica must later fetch. Before format 9 all replicas are needed, which stays as known issue 67.
 A failed PUT of a key that had no object may still appear as its `null` version.
 
-**Tests.** `versions/by_quorum.rs`, and `test_versioning_can_be_turned_on_while_one_site_is_away`. The model is `fences.rs`.
+**A limit that went.** At first the request got 503 after 25 s of that work, which on real nodes was too little for 5,000 objects of 15 kB on 8 Mbit/s. It now goes on for as long as its client waits, with the signs of life of a long copy.
+A repeated request still goes on from where the last stopped. The members' page cannot see those signs, and repeats it every 40 s.
+
+**Tests.** `versions/by_quorum.rs`, `tests/faults/test_long_requests.py`, and `test_versioning_can_be_turned_on_while_one_site_is_away`. The model is `fences.rs`.

@@ -18,8 +18,8 @@ EDITS = ("PUT tags", "PUT acl")  # These take turns, and may be told to slow dow
 NO_TURN = 20  # seconds for which they wait before that
 STRAY = 30  # seconds for which a write that failed may still get in the way of a conditional one
 FIRST_SWITCH = "PUT first"
-# Known issue 67: what a bucket's first setting of versioning is told before format 9, or if the bucket is large.
-FIRST_SWITCH_ERRORS = ("to be given versioning", "the bucket is still moving", "a replica is away, so each")
+# Known issue 67: what a bucket's first setting of versioning is told before format 9.
+FIRST_SWITCH_ERRORS = ("to be given versioning", "the bucket is still moving")
 
 
 @dataclass

@@ -60,11 +60,6 @@ pub enum Error {
          catching up; try again later"
     )]
     VersioningNeedsAllReplicas,
-    #[error(
-        "a replica is away, so each of the bucket's objects must be prepared for versioning, and some are left; send the \
-         request again, which goes on where this one stopped"
-    )]
-    VersioningUnderWay,
     #[error("a replica of the bucket's shards is away, moving or catching up")]
     ReplicaAway,
     #[error(

@@ -99,7 +99,6 @@ impl From<Error> for Refusal {
             | Error::StillMoving
             | Error::ReplicaAway
             | Error::VersioningNeedsAllReplicas
-            | Error::VersioningUnderWay
             | Error::KeysInDoubt(_)
             | Error::Cluster(_) => S3ErrorCode::ServiceUnavailable,
         };

@@ -12,14 +12,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_cluster::requester::{note_progress, regardless};
+use cobble_cluster::requester::{self, note_progress, regardless, while_wanted};
 use cobble_model::{
     Format, Key, Kind, Watermark,
     mutation::{reached, rule},
     shard_move::Stage,
 };
 use futures::future::try_join_all;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     Bucket, Error, Objects, Result,
@@ -33,8 +33,6 @@ use crate::{
 /// How long a member waits for all three replicas: enough for a node that has just been restarted.
 const FENCE_LIMIT: Duration = Duration::from_secs(10);
 const FENCE_PAUSE: Duration = Duration::from_millis(500);
-/// How long one request stores objects again. With the waits before it, that is less than the minute for which SDKs wait.
-const BURIAL_LIMIT: Duration = Duration::from_secs(25);
 
 impl Objects {
     /// `bucket` is the record in force.
@@ -105,7 +103,7 @@ impl Objects {
     }
 
     /// Does what [`Self::raise_fence`] does, with two replicas of each shard, and also in a move.
-    /// A repeated request goes on where the last stopped.
+    /// It goes on for as long as its client waits, and a repeated request goes on where the last stopped.
     async fn fence_by_quorum(&self, bucket: &Bucket) -> Result<Bucket> {
         let begun = self.begin_fence(bucket, true).await?;
         if begun.versioning().is_some() || !begun.exists() {
@@ -119,7 +117,7 @@ impl Objects {
         note_progress();
         let fenced = Bucket { fence: Some(Fence { set: begun.shards.prefix, floor }), ..begun };
         if rule("fence_buries_failed_writes") {
-            timeout(BURIAL_LIMIT, self.bury_plain_writes(&fenced)).await.map_err(|_| Error::VersioningUnderWay)??;
+            while_wanted(self.bury_plain_writes(&fenced)).await?;
         }
         note_progress();
         Ok(fenced)
@@ -127,9 +125,9 @@ impl Objects {
 
     /// Stores each object again that a failed plain write could still replace.
     async fn bury_plain_writes(&self, fenced: &Bucket) -> Result<()> {
-        let (shared, floor) = (Arc::new(fenced.clone()), fenced.least_stamp());
+        let (shared, floor, client) = (Arc::new(fenced.clone()), fenced.least_stamp(), requester::current());
         let bury = move |objects: Arc<Self>, key: Key| {
-            let bucket = shared.clone();
+            let (bucket, client) = (shared.clone(), client.clone());
             async move {
                 // A write to a move's new set replaces an old entry whatever its stamp, but has left an intent.
                 let new = bucket.current_place(&key);
@@ -137,10 +135,18 @@ impl Objects {
                     && !bucket.has_frozen(&key)
                     && objects.read_entry(&bucket, &key).await?.1.is_some_and(|entry| entry.stamp > floor)
                     && !objects.has_intent(&new).await?;
-                if is_safe { Ok(()) } else { objects.bury_swaps_of(&bucket, &parse_object(&key.name)?, floor).await }
+                if !is_safe {
+                    objects.bury_swaps_of(&bucket, &parse_object(&key.name)?, floor).await?;
+                }
+                // Most batches run in tasks of their own, which know no requester.
+                client.inspect(|client| client.note_progress());
+                Ok(())
             }
         };
-        let is_exposed = |row: &Row| row.stamp <= floor || row.key.bucket() != Some(fenced.shards.prefix);
+        let is_exposed = |row: &Row| {
+            note_progress();
+            row.stamp <= floor || row.key.bucket() != Some(fenced.shards.prefix)
+        };
         self.for_each_row(self.scan_bucket(fenced, Kind::OBJECT, b""), is_exposed, bury).await
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use cobble_model::{Kind, PartitionId, mutation, shard_move::Stage};
 use cobble_objects::{Condition, VersionId, Versioning};
 use cobble_sim::{Calls, Setup, needs_rule};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::sleep;
 
 use super::{Scene, calm};
@@ -40,6 +41,27 @@ fn a_deletion_that_failed_on_the_absent_replica_takes_no_object_once_versioning_
             })
         });
     }
+}
+
+#[test]
+fn one_request_gives_a_bucket_versioning_however_long_its_objects_take() {
+    scene(async |s| {
+        let (objects, bucket) = (&s.w.objects(s.near), &s.bucket);
+        let put = |number: u32| async move { objects.put(bucket, &number.to_string(), vec![7; 3000].into()).await };
+        stream::iter(0..3000).map(put).buffered(50).try_for_each(async |_| Ok(())).await.unwrap();
+        s.w.crash(s.w.replicas("")[2]);
+        s.w.wait(30).await;
+        s.w.net().choke(&s.w.site_of(s.near), Some(20_000));
+        let began = s.w.elapsed();
+        s.set(Versioning::Enabled).await;
+        assert!(
+            s.w.elapsed() - began > Duration::from_secs(45),
+            "the line is not thin enough: {:?}",
+            s.w.elapsed() - began
+        );
+        s.w.net().choke(&s.w.site_of(s.near), None);
+        assert_eq!([s.put().await, VersionId::Null][..], s.versions().await);
+    })
 }
 
 #[test]
