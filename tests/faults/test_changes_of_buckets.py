@@ -17,7 +17,7 @@ from kept_connections import Link
 from layouts import join
 from locks import WITH_LOCK, default_of
 from small_machines import NEAR, limit_uplinks, small_cluster  # noqa: F401
-from steps import FOUR_SITES, MB, answered, done, kill, texts, timed
+from steps import FAR_APART, FOUR_SITES, MB, answered, done, kill, texts, timed
 from test_forced_deletions import Question
 
 
@@ -68,6 +68,27 @@ def test_a_bucket_that_never_held_an_object_is_not_called_not_empty(new_cluster,
         return "BucketNotEmpty" if b"BucketNotEmpty" in reply.body else reply.status
 
     answers = Counter(each(race, range(30), 5))
+    assert set(answers) == {204}, dict(answers)
+
+
+@slow
+def test_an_empty_bucket_is_deleted_while_its_versioning_is_changed_six_times(new_cluster):
+    nodes = new_cluster(delays_ms=FAR_APART).nodes
+
+    def race(number):
+        def change():
+            for status in ["Enabled", "Suspended"] * 3:
+                body = f"<VersioningConfiguration><Status>{status}</Status></VersioningConfiguration>"
+                nodes[number % 3].s3("PUT", f"{path}?versioning", body.encode())
+
+        done(nodes[0].s3("PUT", path := f"/bucket{number}"))
+        (rival := threading.Thread(target=change)).start()
+        time.sleep(number * 0.05)
+        reply = nodes[(number + 1) % 3].s3("DELETE", path)
+        rival.join()
+        return reply.status
+
+    answers = Counter(each(race, range(18), 3))
     assert set(answers) == {204}, dict(answers)
 
 

@@ -8,18 +8,23 @@
 //! answer to the write reports the number. A gateway that is told of an attempt whose end it has not seen consults the
 //! register, where it and the attempt race to decide, and exactly one of them wins.
 
+use std::time::Duration;
+
 use cobble_cluster::requester::regardless;
 use cobble_model::{Kind, mutation::rule};
+use tokio::time::Instant;
 
 use crate::{Bucket, Error, Objects, Result, schema::bucket_state::State};
 
-/// Of one request to delete a bucket that it finds empty each time.
-const ATTEMPTS: usize = 3;
+/// How long a request goes on that finds the bucket empty each time, and in how many attempts at least. Clients wait longer.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+const MIN_ATTEMPTS: usize = 3;
 
 impl Objects {
     /// Deletes a bucket if it holds no object. Its unfinished uploads go with it.
     pub async fn delete_bucket(&self, bucket: &Bucket) -> Result<()> {
-        for _ in 0..ATTEMPTS {
+        let began = Instant::now();
+        for _ in (0..).take_while(|&attempts| attempts < MIN_ATTEMPTS || began.elapsed() < CONTENTION_TIMEOUT) {
             if self.attempt_deletion(bucket).await? {
                 return Ok(());
             }
