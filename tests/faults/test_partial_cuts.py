@@ -10,7 +10,7 @@ import pytest
 from absences import id_of
 from blake3 import blake3
 from botocore.credentials import Credentials
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 
 ROUTER = "198.51.100.1"
 
@@ -77,7 +77,6 @@ def stray_node(new_cluster, is_voter, porto_reaches_lyon):
 
 
 @slow
-@known_issue(793, "is served for no object")
 @with_control
 def test_a_node_that_reaches_one_other_site_serves_the_objects_that_the_two_hold(new_cluster, control):
     """In the control it is its site's voter."""
@@ -92,8 +91,7 @@ def test_a_node_that_reaches_one_other_site_serves_the_objects_that_the_two_hold
 @pytest.mark.parametrize("is_voter", [True, False], ids=["voter", "other"])
 def test_a_node_that_reaches_one_other_site_obeys_no_revoked_key(new_cluster, is_voter, control):
     with stray_node(new_cluster, is_voter, porto_reaches_lyon=control) as (lyon, stray, keys, objects):
-        if is_voter:  # For the other, see known issue 793.
-            need(200 in each(lambda path: stray.s3("GET", path).status, objects, 16), "an object that it can read")
+        need(200 in each(lambda path: stray.s3("GET", path).status, objects, 16), "an object that it can read")
         got = Counter()
         for key in keys:
             if lyon.cli("key", "revoke", key.access_key):  # Lyon has a quorum of about half of the accounts.

@@ -42,11 +42,8 @@ const TIMEOUT: Duration = Duration::from_secs(20);
 const MIN_LOOKS: u32 = 8;
 
 impl Table {
-    /// A register's value, by quorum. It finishes a change that it finds half made.
-    ///
-    /// `is_chosen` says whether a value is known from elsewhere to have been chosen in that round. Such a one is returned
-    /// without waiting for a change that has begun since.
-    pub async fn read_register(
+    /// [`Self::read_register`], by this node's own calls to the replicas.
+    pub(super) async fn read_register_directly(
         self: &Arc<Self>,
         name: &[u8],
         is_chosen: impl Fn(&Agreed) -> bool + Send + Sync + 'static,

@@ -7,6 +7,7 @@ mod crowds;
 mod decide;
 mod fast_write;
 mod fence;
+mod forwarded_lookup;
 mod list;
 mod lookup;
 mod median;
@@ -102,6 +103,7 @@ impl Weighter<Key, Entry> for EntryBytes {
 pub(crate) fn routes(router: &mut Router<Table>) {
     acknowledged::routes(router);
     site_cache::routes(router);
+    forwarded_lookup::routes(router);
     fence::routes(router);
     open_ballots::routes(router);
     riders::routes(router);

@@ -53,6 +53,24 @@ fn one_side_of_a_cut_through_a_site_revokes_keys_and_neither_obeys_a_revoked_one
     scenario(3);
 }
 
+/// It has no leases, and reaches no quorum of the keys whose replica in its own site is its mate.
+#[test]
+fn a_node_that_reaches_one_other_site_obeys_good_keys_and_no_revoked_one() {
+    needs_rule("lookup_is_forwarded", || {
+        with_nodes_per_site(2).run(async |w| {
+            let ([_, stray], keys) = (grantor_and_mate(w, 0), keys(w, w.site(1)[0]).await);
+            w.net().cut(&[stray], &w.nodes_except(&[w.site(1), vec![stray]].concat()));
+            w.wait(20).await;
+            assert!(!w.cluster(stray).judges_by_gossip());
+            for key in &keys {
+                assert!(works(w, stray, key).await.unwrap());
+                revoke(w, w.site(2)[0], key).await.unwrap();
+                assert!(!works(w, stray, key).await.unwrap());
+            }
+        })
+    });
+}
+
 /// The first site's grantor is cut off from its mate, and the other two sites from each other.
 #[test]
 fn no_node_obeys_a_revoked_key_where_two_partial_cuts_meet() {
