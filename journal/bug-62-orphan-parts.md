@@ -6,7 +6,7 @@
 
 **Fix.** After storing a part, the gateway looks for its upload again in the background, and removes the parts if that is gone. A completion or an abort waits up to 2 s for its parts to go
 before it answers, and a repeated completion removes them too. What a gateway leaves by dying in between, or in a longer removal, still waits for housekeeping.
-That is known issue 711, with a scenario in `uploads/long_jobs.rs`. A cure needs a record of the ended upload that outlives its parts, and was not built.
+That became [bug 711](bug-711-parts-of-dead-gateways.md).
 
 **Cost.** Counted from the code: one read for each part, which no answer waits for, and about three round trips for each completion or abort.
 

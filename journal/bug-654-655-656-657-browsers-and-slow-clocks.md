@@ -11,7 +11,7 @@ A model found these on real nodes of ba22673. No release had them.
 
 For 655 we weighed having the page wait for as long as a small request is answered. After a failover that would reach another node, and the upload would hang.
 
-For 657, such a request has the same bytes and dates as one that was given up before its bucket was deleted and made again. Only a bucket that is known to be the first of its name could be spared, and that was not built.
+For 657, such a request has the same bytes and dates as one that was given up before its bucket was deleted and made again. Only a bucket that is known to be the first of its name could be spared, which [was built later](bug-657-first-of-its-name.md).
 
 **The cost.** A member with a browser and tools gets two shares of a full line. A connection may hold up to 5 MiB more.
 

@@ -5,7 +5,7 @@
 | A41 | Two nodes whose disks are full of each other's blocks wait for each other. | No loss. Every block keeps three copies and can be read. With 2 MB to spare they sort the blocks out, and with none they wait for room, as any full node does: `two_full_nodes_with_each_others_disks_lose_nothing_and_sort_them_out_with_a_little_room`. Its nodes are old ones with swapped disks |
 | A53 | A version could not be replaced while the only possible holder of one of its blocks was away. | Mended with [63](bug-63-versions-waited-for-their-bytes.md): `a_version_is_replaced_while_the_only_holder_of_its_blocks_is_away` |
 | A54 | A copy, a completion or an object of one block failed if a site was lost in over 3 s before its entry, beside a full or dead node. | [Mended](bug-84-block-tied-to-its-partition.md): `a_slow_copy_outlasts_a_site_beside_a_dead_node` and the two after it |
-| A56 | Parts that a dead gateway left count toward the quota for a day. | Marked as 711, with a README row: `parts_take_no_room_after_their_gateway_has_died_amid_an_abort`. No fix was tried |
+| A56 | Parts that a dead gateway left count toward the quota for a day. | Mended as [bug 711](bug-711-parts-of-dead-gateways.md) |
 | A60 | On some draws, a node with a dead node's disk found no block, or did not get their partitions. | No bug. In both failing draws of 62, the dead node had held no block, and all had their three copies. The scenario now kills a node that has some |
 | A61 | In one run under faults, a PUT of 1.2 MB had no answer in 47 s, and a completion among rivals got 503. | The PUT was not examined. The completion fits known issue 56 |
 | A66 | On one draw 500 reads took 527 seeks, and on another a write sent its body another way. | Speed, and not traced. The first now passes under its shift, 41010 |

@@ -313,7 +313,7 @@ impl Cluster {
         &self,
         partition: PartitionId,
         kind: Kind,
-        wanted: fn(&[u8]) -> bool,
+        wanted: fn(Option<&[u8]>) -> bool,
     ) -> Result<Vec<Bytes>> {
         self.table.local_names(partition, kind, wanted).await
     }

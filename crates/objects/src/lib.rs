@@ -126,6 +126,7 @@ impl Objects {
         objects.cluster.gossip().watch(|name, value| {
             upkeep::moving::is_moving(name, value) || upkeep::last_count::is_being_counted(name, value)
         });
+        objects.cluster.spawn(uploads::leftovers::run(objects.clone()));
         objects.cluster.spawn(uploads::unwritten_parts::run(objects.clone()));
         objects.cluster.spawn(upkeep::housekeeping::run(objects.clone()));
         objects.cluster.spawn(upkeep::housekeeping::resolve_uploads(objects.clone()));
@@ -163,10 +164,14 @@ impl Objects {
         self.cluster.was_away_since(time)
     }
 
-    /// How long ago this node's copy of a bucket's record was made.
-    pub fn bucket_unchanged_for(&self, name: &str) -> Duration {
-        let round = self.cluster.gossip().version(&<Bucket as record::Registered>::register(name));
-        self.now().since(Date::from_micros(round))
+    /// How far back the entries under this bucket's name surely tell of each write, by this node's copy of its record. A move
+    /// leaves the keys' past behind, and so does making the bucket again.
+    pub fn known_past_of(&self, name: &str) -> Duration {
+        let changed = Date::from_micros(self.cluster.gossip().version(&<Bucket as record::Registered>::register(name)));
+        match self.known_bucket(name).filter(|bucket| bucket.has_never_moved()) {
+            Some(bucket) if bucket.is_first_of_its_name => Duration::MAX,
+            _ => self.now().since(changed),
+        }
     }
 
     /// Refuses a feature whose records some node may be unable to read.

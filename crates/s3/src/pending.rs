@@ -185,7 +185,7 @@ impl Pending {
             let node_was_away = self.presence.silent_since().is_some_and(|since| objects.was_away_since(since));
             let mut commit = Commit { unchanged_for, is_plain, node_was_away };
             for name in self.grounds.lock().iter().flat_map(|grounds| grounds.rights.keys()) {
-                commit.heed_bucket(objects.bucket_unchanged_for(name));
+                commit.heed_bucket(objects.known_past_of(name));
             }
             self.presence.dispel_doubt(commit).await?;
         }

@@ -11,7 +11,7 @@ use std::{
 
 use cobble_cluster::requester::regardless;
 use cobble_model::{
-    BucketId, PartitionId, Site, Watermark,
+    BucketId, Format, PartitionId, Site, Watermark,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
@@ -143,6 +143,7 @@ impl Objects {
             held_bytes: 0,
             // Nobody can know of it without knowing of its versioning, so its shards need no seal.
             fence: new.settings.versioning.map(|_| Fence { set: id, floor: Watermark::default() }),
+            is_first_of_its_name: self.cluster.has_format(Format::RELEASE_0_5),
             settings: new.settings,
             standing: Standing::InService,
         };
@@ -157,7 +158,9 @@ impl Objects {
             times.fetch_add(1, Relaxed);
             let (found, is_free) = (held.as_ref().map(|held| held.id), held.is_none_or(|held| !held.exists()));
             let is_first = *first_found.get_or_init(|| found) == found || !rule("bucket_id_lives_once");
-            (is_free && is_first && found != Some(bucket.id)).then(|| bucket.clone())
+            // A register keeps the record of a deleted bucket for good.
+            let is_first_of_its_name = bucket.is_first_of_its_name && found.is_none();
+            (is_free && is_first && found != Some(bucket.id)).then(|| Bucket { is_first_of_its_name, ..bucket.clone() })
         };
         let change = async {
             if needs_most_sites { self.change_rights(name, make).await } else { self.change(name, make).await }

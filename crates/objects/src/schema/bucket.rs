@@ -42,6 +42,9 @@ pub struct Bucket {
     /// From the first attempt to give it versioning.
     #[serde(skip)]
     pub(crate) fence: Option<Fence>,
+    /// Whether it is known that no bucket has had its name before.
+    #[serde(skip)]
+    pub(crate) is_first_of_its_name: bool,
 }
 
 /// Everything about a bucket that can change.
@@ -118,6 +121,11 @@ impl Bucket {
         !matches!(self.state, State::Deleted { .. })
     }
 
+    /// Whether its keys lie where they have always lain, and so have kept their stamps and tombstones.
+    pub(crate) fn has_never_moved(&self) -> bool {
+        self.shards.prefix == self.id && self.moving.is_none()
+    }
+
     /// Keys the hashes of its blocks, so that one member's blocks are never shared with another's.
     pub(crate) fn salt(&self) -> [u8; 32] {
         blake3::derive_key("cobble 2027 block salt of an owner", self.owner.as_bytes())
@@ -137,6 +145,7 @@ impl Bucket {
             state: State::default(),
             held_bytes: 0,
             fence: None,
+            is_first_of_its_name: false,
             settings: BucketSettings::default(),
             standing: Standing::InService,
         }

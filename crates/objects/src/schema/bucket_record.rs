@@ -14,6 +14,8 @@ enum Stored {
     V2(Bucket, Additions),
     /// Since [`Format::RELEASE_0_4`](cobble_model::Format::RELEASE_0_4).
     V3(Bucket, Additions, BucketLock),
+    /// The first bucket of its name, since [`Format::RELEASE_0_5`](cobble_model::Format::RELEASE_0_5).
+    V4(Bucket, Additions, Option<BucketLock>),
 }
 
 /// The fields that [`Bucket`] leaves out of its own bytes.
@@ -46,6 +48,7 @@ impl Registered for Bucket {
         let (mut bucket, mut additions) = (self.clone(), Additions::default());
         additions.exchange_with(&mut bucket);
         BUCKET.encode(&match self.settings.lock {
+            lock if self.is_first_of_its_name => Stored::V4(bucket, additions, lock),
             Some(lock) => Stored::V3(bucket, additions, lock),
             None if additions == Additions::default() => Stored::V1(bucket),
             None => Stored::V2(bucket, additions),
@@ -57,6 +60,7 @@ impl Registered for Bucket {
             Stored::V1(bucket) => return Ok(bucket),
             Stored::V2(bucket, additions) => (bucket, additions, None),
             Stored::V3(bucket, additions, lock) => (bucket, additions, Some(lock)),
+            Stored::V4(bucket, additions, lock) => (Bucket { is_first_of_its_name: true, ..bucket }, additions, lock),
         };
         additions.exchange_with(&mut bucket);
         bucket.settings.lock = lock;

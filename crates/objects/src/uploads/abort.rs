@@ -27,12 +27,16 @@ impl Objects {
 
     /// For an abort that finds no upload: the gateway of an earlier one may have died before it removed the parts.
     pub async fn repeat_abort(self: &Arc<Self>, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<()> {
-        // Parts do not name their key. Only a tombstone shows that the id is not that of another key's upload.
-        let (_, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
-        if entry.is_some_and(|entry| entry.content.is_none()) && rule("repeated_abort_removes_the_parts") {
+        if self.has_ended(bucket, key, id).await? && rule("repeated_abort_removes_the_parts") {
             self.clear_parts(bucket, id).await;
         }
         Ok(())
+    }
+
+    /// Parts do not name their key. Only a tombstone shows that the id is not that of another key's upload.
+    pub(super) async fn has_ended(&self, bucket: &Bucket, key: &str, id: MultipartId) -> Result<bool> {
+        let (_, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
+        Ok(entry.is_some_and(|entry| entry.content.is_none()))
     }
 
     /// The upload is gone afterwards. The result says whether it has certainly taken no effect.
@@ -74,8 +78,9 @@ impl Objects {
     /// Ends the uploads in one of this node's partitions whose gateways have died amid their completion. Its own disk
     /// shows which those may be.
     pub(crate) async fn resolve_uploads_in(&self, partition: PartitionId) -> Result<()> {
-        let half_completed = self.cluster.local_names(partition, MULTIPART, is_half_completed).await?;
-        for name in self.cluster.local_names(partition, MULTIPART, |_| true).await? {
+        let half_completed =
+            self.cluster.local_names(partition, MULTIPART, |head| head.is_some_and(is_half_completed)).await?;
+        for name in self.cluster.local_names(partition, MULTIPART, |head| head.is_some()).await? {
             let key = Key { partition, name };
             let has_it = |bucket: &Bucket| bucket.exists() && key.bucket().is_some_and(|set| bucket.has_prefix(set));
             if (half_completed.binary_search(&key.name).is_ok() || self.holds_object_of(&key).await?)

@@ -2,6 +2,7 @@
 
 pub(crate) mod abort;
 pub(crate) mod completion;
+pub(crate) mod leftovers;
 pub(crate) mod multipart;
 pub(crate) mod parts;
 pub(crate) mod receipt;

@@ -204,10 +204,9 @@ pub(crate) struct Commit {
 }
 
 impl Commit {
-    /// A move leaves a key's past behind, and so does making its bucket again. So a change of the bucket's record counts as
-    /// one of the key, if it surely came after the request.
-    pub(crate) fn heed_bucket(&mut self, unchanged_for: Duration) {
-        self.unchanged_for = self.unchanged_for.min(unchanged_for + CLOCKS_DIFFER + ROUNDING);
+    /// Where the known past of a bucket's keys begins counts as a change of the key, if that surely came after the request.
+    pub(crate) fn heed_bucket(&mut self, known_past: Duration) {
+        self.unchanged_for = self.unchanged_for.min(known_past.saturating_add(CLOCKS_DIFFER + ROUNDING));
     }
 }
 

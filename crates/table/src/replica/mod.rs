@@ -197,19 +197,19 @@ impl Table {
         }
     }
 
-    /// The names of this node's own live entries of one kind whose heads are `wanted`. They may be out of date.
+    /// The names of this node's own entries of one kind whose heads are `wanted`. A tombstone has none. They may be out of date.
     pub async fn local_names(
         &self,
         partition: PartitionId,
         kind: Kind,
-        wanted: fn(&[u8]) -> bool,
+        wanted: fn(Option<&[u8]>) -> bool,
     ) -> Result<Vec<Bytes>> {
         let (store, mut from, mut names) = (self.replica.store.background(), Bytes::new(), Vec::new());
         loop {
             let heads = rows::scan_heads(&*store, partition, &from, &[kind.0], ROWS_PER_SCAN.get()).await?;
             let Some((last, _)) = heads.last() else { return Ok(names) };
             from = rows::successor(last);
-            names.extend(heads.into_iter().filter(|(_, row)| row.head.as_deref().is_some_and(wanted)).map(|it| it.0));
+            names.extend(heads.into_iter().filter(|(_, row)| wanted(row.head.as_deref())).map(|it| it.0));
         }
     }
 }

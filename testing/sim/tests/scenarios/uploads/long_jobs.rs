@@ -166,7 +166,6 @@ fn a_retry_goes_on_at_a_node_that_has_not_seen_the_earlier_attempts() {
     });
 }
 
-/// Known issue 711.
 #[test]
 fn parts_take_no_room_after_their_gateway_has_died_amid_an_abort() {
     let abort = |dies: bool| {
@@ -180,5 +179,5 @@ fn parts_take_no_room_after_their_gateway_has_died_amid_an_abort() {
         })
     };
     abort(false);
-    known_issue(Shows::Always, "the parts still count", || abort(true));
+    needs_rule("tombstone_leads_to_the_parts", || abort(true));
 }

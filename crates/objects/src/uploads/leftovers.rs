@@ -1,0 +1,76 @@
+//! Removing the parts that a gateway has left, by dying just after it had ended their upload.
+//!
+//! An upload that has ended leaves a tombstone, which is kept for a collection delay. The housekeeper of its partition finds
+//! that on its own disk, and looks once for its parts. So the work follows the uploads that end, and not those that lie idle.
+//!
+//! Invariant: parts are removed only once a quorum has shown the tombstone.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use cobble_cluster::bulk::in_bulk;
+use cobble_model::{Key, PartitionId, mutation::rule};
+use futures::{StreamExt, stream};
+use tokio::time::sleep;
+
+use crate::{
+    Bucket, Objects, Result,
+    schema::names::{self, MULTIPART, PART},
+};
+
+const LOOK_EVERY: Duration = Duration::from_secs(4 * 60);
+const UPLOADS_AT_ONCE: usize = 16;
+
+pub(crate) async fn run(objects: Arc<Objects>) {
+    // Only tombstones that are still on the disk stay in it.
+    let mut cleared = BTreeSet::new();
+    while rule("tombstone_leads_to_the_parts") {
+        sleep(LOOK_EVERY).await;
+        let ended = objects.ended_uploads().await;
+        cleared.retain(|key| ended.contains(key));
+        let due: Vec<Key> = ended.difference(&cleared).cloned().collect();
+        if !due.is_empty() {
+            cleared.extend(objects.clear_leftovers(due).await);
+        }
+    }
+}
+
+impl Objects {
+    /// By this node's disk, in the partitions where it keeps house.
+    async fn ended_uploads(&self) -> BTreeSet<Key> {
+        let mut ended = BTreeSet::new();
+        for partition in (0..self.cluster.partitions()).map(PartitionId).filter(|&it| self.is_housekeeper_of(it)) {
+            let names = self.cluster.local_names(partition, MULTIPART, |head| head.is_none()).await;
+            ended.extend(names.into_iter().flatten().map(|name| Key { partition, name }));
+        }
+        ended
+    }
+
+    /// Returns the uploads that need no further look.
+    async fn clear_leftovers(&self, uploads: Vec<Key>) -> Vec<Key> {
+        let sets: BTreeSet<_> = uploads.iter().filter_map(Key::bucket).collect();
+        let is_named = |bucket: &Bucket| bucket.exists() && bucket.sets().any(|set| sets.contains(&set.prefix));
+        let buckets: &Vec<_> = &self.all_cached().filter(is_named).collect();
+        let clear = |upload: Key| async move {
+            let bucket = buckets.iter().find(|bucket| upload.bucket().is_some_and(|set| bucket.has_prefix(set)));
+            let Some(bucket) = bucket else { return Some(upload) };
+            let outcome = in_bulk(Box::pin(self.remove_leftovers(bucket, &upload))).await;
+            let note =
+                |error: &_| tracing::debug!(bucket = bucket.name, %error, "will look for an upload's parts again");
+            outcome.inspect_err(note).is_ok().then_some(upload)
+        };
+        stream::iter(uploads)
+            .map(clear)
+            .buffer_unordered(UPLOADS_AT_ONCE)
+            .filter_map(std::future::ready)
+            .collect()
+            .await
+    }
+
+    async fn remove_leftovers(&self, bucket: &Bucket, upload: &Key) -> Result<()> {
+        let (key, id) = names::parse_multipart(&upload.name)?;
+        if !self.scan_bucket(bucket, PART, &id.0).rows(1).await?.is_empty() && self.has_ended(bucket, &key, id).await? {
+            self.remove_parts(bucket, id).await?;
+        }
+        Ok(())
+    }
+}
