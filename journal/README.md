@@ -380,6 +380,12 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-803-slow-completions.md](bug-803-slow-completions.md): open: a slow completion fails other writes of its key
 - [bug-850-851-losses-that-remain.md](bug-850-851-losses-that-remain.md): open: backups from before a run elsewhere, and old versions that `accept-loss` can still lose
 - [bug-852-859-admitted-shortfalls.md](bug-852-859-admitted-shortfalls.md): eight shortfalls that the guides admitted: the audit log, quotas in a move, `fetch` and more
+- [bug-803-slow-completions.md](bug-803-slow-completions.md): a slow completion failed other writes of its key
+- [bug-840-841-false-bounds.md](bug-840-841-false-bounds.md): a quota refused by a bound that was none, and members were shown stale counts
+- [bug-793-forwarded-lookups.md](bug-793-forwarded-lookups.md): a node that reached one other site refused good keys
+- [bug-711-parts-of-dead-gateways.md](bug-711-parts-of-dead-gateways.md): parts counted for a day after their gateway had died
+- [bug-657-first-of-its-name.md](bug-657-first-of-its-name.md): behind a proxy, a slow clock could not fill a new bucket
+- [bug-56-730-773-cures-on-paper.md](bug-56-730-773-cures-on-paper.md): open: three cures that were weighed and not built
 - [remainders-clocks-and-rights.md](remainders-clocks-and-rights.md): what became of 0.4's known faults of clocks and rights
 - [remainders-upgrades.md](remainders-upgrades.md): what became of the known faults of the upgrade from 0.3
 - [remainders-checks.md](remainders-checks.md): what became of loosened tests, the judges' excuses and untraced failures

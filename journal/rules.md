@@ -96,6 +96,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
 | An operator's change goes before any number of members' | `urgent_change_jumps` | `a_thief_who_changes_keys_through_sixty_nodes_keeps_no_key_from_being_revoked` |
 | Also before those of its own node | `urgent_changes_queue_apart` | `a_revocation_does_not_wait_for_a_thiefs_slow_changes_through_its_own_node` |
+| A lookup finds its way around a partial cut | `lookup_is_forwarded` | `a_node_that_reaches_one_other_site_obeys_good_keys_and_no_revoked_one` |
 | A lookup finishes a half-made change before it returns it | `lookup_finishes_changes` | `a_half_made_change_that_one_lookup_saw_is_seen_by_all_later_ones` |
 | A value that repair has copied past a promise is not thereby chosen | `copy_past_a_promise_is_no_vote` | `a_lookup_returns_no_value_that_repair_has_copied_past_a_promise`, and the model |
 | Lookups share a ballot only for one value, and only once a quorum has promised it | `finishing_ballot_names_its_value`, `finishing_ballot_needs_its_promises` | the model in `testing/proofs/src/registers.rs` |
@@ -113,6 +114,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A quota holds while a move waits to copy | `quota_adds_the_sets_until_copying` | `a_quota_holds_amid_a_stalled_move` |
 | A deletion's question names all that goes | `operator_is_shown_all_that_is_there` | `an_operator_is_shown_both_sets_of_a_stalled_move`, `an_operator_is_shown_all_objects_although_each_replica_lacks_others` |
 | A first pass outlasts its node | `first_pass_is_resumed` | `new_rules_are_applied_although_their_node_restarts_or_dies` |
+| A member is shown what is there | `shown_usage_is_walked` | `a_member_is_shown_her_deletions_amid_a_stalled_move` |
 | A repetition frees what a dead gateway has left | `repeated_abort_removes_the_parts`, `repeated_removal_frees_the_room` | the last two in `counts.rs` |
 | Nodes hear of each other's uploads | `counts_are_published` | `through_many_nodes_in_turn_a_quota_is_passed_by_a_tenth_at_most` |
 | Failed uploads count | `failed_uploads_count` | `failed_uploads_leave_room_for_one_retry_and_then_count_until_their_blocks_are_freed` |
@@ -518,6 +520,8 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Also across a move | `permit_holds_in_one_set` | `nor_does_it_take_a_tombstone_that_a_move_has_left_behind_for_that_absence` |
 | An answer and an abort exclude each other | `upload_changes_as_it_was_read` | `a_completion_whose_object_was_deleted_unseen_and_an_abort_do_not_both_succeed` |
 | A busy key keeps no completion out | `permit_runs_ahead_of_a_busy_key` | `a_completion_succeeds_although_its_key_is_overwritten_all_the_time` |
+| Slow blocks hold up no other write | `slow_blocks_leave_the_queue` | `a_completion_that_waits_for_its_blocks_holds_up_no_other_write_of_its_key` |
+| Parts go although their gateway has died | `tombstone_leads_to_the_parts` | `parts_take_no_room_after_their_gateway_has_died_amid_an_abort` |
 | Blocks are claimed before their entry leaves | `entry_waits_for_its_adoption` | `no_object_shows_before_its_blocks_are_claimed` |
 | An attempt of format 7 stays listed while it may have been made | `attempt_leaves_only_on_proof` | `an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended` |
 | So does a step that replaces its object | `step_ends_the_upload_first` | `a_repetition_undoes_no_write_that_replaced_the_object` |
