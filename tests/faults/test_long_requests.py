@@ -12,7 +12,8 @@ COPY = """
 const { S3Client, CopyObjectCommand } = require("@aws-sdk/client-s3");
 const { FetchHttpHandler } = require("@smithy/fetch-http-handler");
 const [endpoint, CopySource] = process.argv.slice(1);
-new S3Client({ endpoint, region: "us-east-1", forcePathStyle: true, maxAttempts: 1, requestHandler: new FetchHttpHandler() })
+const requestHandler = new FetchHttpHandler();
+new S3Client({ endpoint, region: "us-east-1", forcePathStyle: true, maxAttempts: 1, requestHandler })
   .send(new CopyObjectCommand({ Bucket: "photos", Key: "copy", CopySource }))
   .catch((error) => { console.error(error.message, error.cause?.message); process.exit(1); });
 """

@@ -45,22 +45,23 @@ fn a_deletion_that_failed_on_the_absent_replica_takes_no_object_once_versioning_
 
 #[test]
 fn one_request_gives_a_bucket_versioning_however_long_its_objects_take() {
-    scene(async |s| {
-        let (objects, bucket) = (&s.w.objects(s.near), &s.bucket);
-        let put = |number: u32| async move { objects.put(bucket, &number.to_string(), vec![7; 3000].into()).await };
-        stream::iter(0..3000).map(put).buffered(50).try_for_each(async |_| Ok(())).await.unwrap();
-        s.w.crash(s.w.replicas("")[2]);
-        s.w.wait(30).await;
-        s.w.net().choke(&s.w.site_of(s.near), Some(20_000));
-        let began = s.w.elapsed();
+    // With three sites no node can stand in.
+    Setup { sites: 3, ..calm() }.run(async |w| {
+        let [near, far, third] = w.replicas("");
+        let s = Scene { w, bucket: w.create_bucket(near, "photos").await.unwrap(), near, far };
+        let (objects, bucket) = (&w.objects(near), &s.bucket);
+        let noise = || (0..400).flat_map(|_| w.cluster(near).random().to_le_bytes()).collect();
+        let put = |number: u32| async move { objects.put(bucket, &number.to_string(), noise()).await };
+        stream::iter(0..1500).map(put).buffered(50).try_for_each(async |_| Ok(())).await.unwrap();
+        w.crash(third);
+        w.wait(30).await;
+        w.net().choke(&w.site_of(far), Some(50_000));
+        let began = w.elapsed();
         s.set(Versioning::Enabled).await;
-        assert!(
-            s.w.elapsed() - began > Duration::from_secs(45),
-            "the line is not thin enough: {:?}",
-            s.w.elapsed() - began
-        );
-        s.w.net().choke(&s.w.site_of(s.near), None);
-        assert_eq!([s.put().await, VersionId::Null][..], s.versions().await);
+        let took = w.elapsed() - began;
+        assert!(took > Duration::from_secs(45), "it is no long request, since it took {took:?}");
+        w.net().heal();
+        assert_eq!([s.put().await][..], s.versions().await);
     })
 }
 
