@@ -4,7 +4,7 @@ A model found it as what was left of [bug 62](bug-62-orphan-parts.md).
 
 **The cause.** A gateway ends an upload, and then removes its parts. If it died in between, only the daily pass found them, since parts do not name their key.
 
-**The fix** (`objects/src/uploads/leftovers.rs`). We had thought that a cure needs a new record of the ended upload. Its tombstone is one, and stays for an hour.
+**The fix** (`objects/src/upkeep/leftovers.rs`). We had thought that a cure needs a new record of the ended upload. Its tombstone is one, and stays for an hour.
 Every four minutes a partition's housekeeper looks for new ones on its own disk, and lists their parts. If there are any, it reads the tombstone by quorum, and removes them.
 
 | Rejected, on paper | Why |

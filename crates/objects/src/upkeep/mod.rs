@@ -6,6 +6,7 @@ pub(crate) mod fitting;
 pub(crate) mod forced_deletion;
 pub(crate) mod housekeeping;
 pub(crate) mod last_count;
+pub(crate) mod leftovers;
 pub(crate) mod moving;
 pub(crate) mod notes;
 pub(crate) mod notice;

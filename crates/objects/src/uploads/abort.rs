@@ -27,14 +27,14 @@ impl Objects {
 
     /// For an abort that finds no upload: the gateway of an earlier one may have died before it removed the parts.
     pub async fn repeat_abort(self: &Arc<Self>, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<()> {
-        if self.has_ended(bucket, key, id).await? && rule("repeated_abort_removes_the_parts") {
+        if self.has_tombstone_of_upload(bucket, key, id).await? && rule("repeated_abort_removes_the_parts") {
             self.clear_parts(bucket, id).await;
         }
         Ok(())
     }
 
     /// Parts do not name their key. Only a tombstone shows that the id is not that of another key's upload.
-    pub(super) async fn has_ended(&self, bucket: &Bucket, key: &str, id: MultipartId) -> Result<bool> {
+    pub(crate) async fn has_tombstone_of_upload(&self, bucket: &Bucket, key: &str, id: MultipartId) -> Result<bool> {
         let (_, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
         Ok(entry.is_some_and(|entry| entry.content.is_none()))
     }

@@ -2,7 +2,6 @@
 
 pub(crate) mod abort;
 pub(crate) mod completion;
-pub(crate) mod leftovers;
 pub(crate) mod multipart;
 pub(crate) mod parts;
 pub(crate) mod receipt;

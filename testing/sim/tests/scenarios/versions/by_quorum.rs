@@ -61,7 +61,9 @@ fn one_request_gives_a_bucket_versioning_however_long_its_objects_take() {
         let took = w.elapsed() - began;
         assert!(took > Duration::from_secs(45), "it is no long request, since it took {took:?}");
         w.net().heal();
-        assert_eq!([s.put().await][..], s.versions().await);
+        let bucket = &w.known_record(near, bucket);
+        objects.delete(bucket, "7").await.unwrap();
+        assert!(objects.get_version(bucket, "7", Some(VersionId::Null)).await.unwrap().is_some());
     })
 }
 

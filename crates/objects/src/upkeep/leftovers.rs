@@ -68,7 +68,9 @@ impl Objects {
 
     async fn remove_leftovers(&self, bucket: &Bucket, upload: &Key) -> Result<()> {
         let (key, id) = names::parse_multipart(&upload.name)?;
-        if !self.scan_bucket(bucket, PART, &id.0).rows(1).await?.is_empty() && self.has_ended(bucket, &key, id).await? {
+        if !self.scan_bucket(bucket, PART, &id.0).rows(1).await?.is_empty()
+            && self.has_tombstone_of_upload(bucket, &key, id).await?
+        {
             self.remove_parts(bucket, id).await?;
         }
         Ok(())
