@@ -20,7 +20,7 @@ Only a disk that hangs, fails or has no byte left refuses them, and it can save 
 New grantors had the same fault: they took over the old ones' records in memory. They now answer once all is saved. Until the switch to format 9 a relay speaks for its site, as before.
 
 **Cost.** For changes of keys and buckets, a voter with such a disk counts as a dead one. Where its site then lacks a majority, and too many other sites are away, they get 503. The change still spreads to all nodes in reach.
-A voter that is only slow has about 6 s to save.
+A voter that is only slow is asked again for about 6 s.
 
 **Tests.** The model `forgetful_grantors.rs`, and in `grantors.rs` the scenario `nor_does_one_whose_disk_has_hung_or_had_no_room` and the two after it.
 

@@ -191,21 +191,30 @@ fn nor_does_one_whose_disk_has_hung_or_had_no_room() {
 
 #[test]
 fn keys_are_revoked_with_a_site_away_beside_a_disk_that_hangs_or_is_slow() {
-    for (nodes_per_site, hangs) in [(3, true), (2, true), (1, false)] {
+    for nodes_per_site in [3, 2] {
         with_nodes_per_site(nodes_per_site).run(async |w| {
             let (near, keys) = (w.site(0)[0], keys(w, w.site(0)[0]).await);
             w.isolate(&w.site(1));
             w.wait(90).await;
-            let disk = w.disk(w.site(2)[0]);
-            if hangs {
-                disk.hang()
-            } else {
-                disk.slow_down(300)
-            }
+            w.disk(w.site(2)[0]).hang();
             w.wait(20).await;
             assert!(revoke_and_try(w, &keys, near, near).await > 0);
         })
     }
+    with_nodes_per_site(1).run(async |w| {
+        let (near, slow, keys) = (w.site(0)[0], w.site(2)[0], keys(w, w.site(0)[0]).await);
+        w.isolate(&w.site(1));
+        w.wait(20).await;
+        let pushes = w.net().hold(Calls::named("PushRecords").to(slow));
+        let stall = async {
+            pushes.catches(1).await;
+            w.disk(slow).hang();
+            pushes.release();
+            w.wait(3).await;
+            w.disk(slow).mend();
+        };
+        join(revoke(w, near, &keys[0]), stall).await.0.unwrap();
+    })
 }
 
 /// The heir has missed a revocation, and its disk hangs just as it is to take over.
