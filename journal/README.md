@@ -375,6 +375,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-758-stops-on-ailing-disks.md](bug-758-stops-on-ailing-disks.md): a stop on an ailing disk did not outdate its snapshots
 - [bug-759-ends-of-http2.md](bug-759-ends-of-http2.md): over HTTP/2, long downloads lost their last bytes
 - [bug-870-874-clients-that-are-kept-waiting.md](bug-870-874-clients-that-are-kept-waiting.md): signs of life that hung boto3, or that other clients could not read
+- [bug-875-876-what-an-operator-met.md](bug-875-876-what-an-operator-met.md): an upgrade with no free inode, and a repeated rotation
 - [bug-800-uncounted-pulls.md](bug-800-uncounted-pulls.md): entries that an interrupted pull had stored were not counted
 - [bug-801-802-after-votes-moved.md](bug-801-802-after-votes-moved.md): a loss that no voter survives, and many large policies at once
 - [bug-803-slow-completions.md](bug-803-slow-completions.md): open: a slow completion fails other writes of its key

@@ -22,4 +22,4 @@ The code is in `s3/src/presence/probe.rs`, `page/src/api/http.ts` and `names/src
 **Cost.** Clients are told apart by their headers. botocore under an agent's name of its user's own, or behind a proxy that speaks HTTP and passes half lines on, is treated as before.
 After a silence, the page notices a site that has gone away later, until it is loaded again. A connection that is handed on can keep its place for two minutes more.
 
-**Tests.** Unit tests in `probe.rs`, and the slow `test_signs_of_life.py`, `test_page_beside_backups.py` and `test_ends_of_handed_http2.py`.
+**Tests.** Unit tests in `probe.rs`, `test_fetch.py`, and the slow `test_signs_of_life.py`, `test_page_beside_backups.py` and `test_ends_of_handed_http2.py`.

@@ -6,9 +6,9 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import each, eventually, finish, need, slow, with_control
-from small_machines import limit_uplinks, small_cluster  # noqa: F401
-from steps import answered, done, enable_versioning, kill, texts, timed
+from harness import eventually, finish, need, slow, with_control
+from small_machines import limit_uplinks
+from steps import done, kill, timed
 from test_thin_lines import MIB, Home, aws, boto3
 
 SCRIPT = """const [how, handler] = process.argv.slice(1), { S3 } = require("@aws-sdk/client-s3");
@@ -16,18 +16,14 @@ const { FetchHttpHandler } = require("@smithy/fetch-http-handler");
 const s3 = new S3({ forcePathStyle: true, requestHandler: handler === "fetch" ? new FetchHttpHandler() : undefined });
 const [to, CopySource] = [{ Bucket: "photos", Key: "copy" }, "photos/film"];
 const secret = { SSECustomerAlgorithm: "AES256", SSECustomerKey: "k".repeat(32) };
-async function act() {
-  if (how === "batch") {
-    const Objects = [...Array(1000).keys()].map((number) => ({ Key: `${number}` }));
-    return console.log((await s3.deleteObjects({ Bucket: "photos", Delete: { Objects } })).Deleted.length);
-  }
+async function copy() {
   if (how === "encrypted") return s3.copyObject({ ...to, CopySource, ...secret });
   if (how === "checksum") return s3.copyObject({ ...to, CopySource, ChecksumAlgorithm: "SHA256" });
   const { UploadId } = await s3.createMultipartUpload(to);
   const { CopyPartResult: { ETag } } = await s3.uploadPartCopy({ ...to, UploadId, PartNumber: 1, CopySource });
   await s3.completeMultipartUpload({ ...to, UploadId, MultipartUpload: { Parts: [{ PartNumber: 1, ETag }] } });
 }
-act().catch((error) => (console.error(error.message, error.cause?.message, error.$metadata), process.exit(1)));"""
+copy().catch((error) => (console.error(error.message, error.cause?.message, error.$metadata), process.exit(1)));"""
 
 
 def by_javascript(node, how, is_on_http):
@@ -36,21 +32,6 @@ def by_javascript(node, how, is_on_http):
     env |= {"AWS_ACCESS_KEY_ID": key.access_key, "AWS_SECRET_ACCESS_KEY": key.secret_key}
     command = ["node", "--no-warnings", "-e", SCRIPT, how, "http" if is_on_http else "fetch"]
     return subprocess.run(command, capture_output=True, text=True, timeout=600, env=env, cwd=folder)
-
-
-@slow
-@with_control
-def test_a_long_batch_of_deletions_succeeds_on_fetch(small_cluster, control):  # noqa: F811
-    """The sites are far apart, and have 1 Mbit/s to spare. In the control the SDK runs on Node's `http`."""
-    cluster = small_cluster(delays_ms=(145, 145, 145))
-    lyon, gent, _ = cluster.nodes
-    enable_versioning(lyon)
-    each(lambda number: answered(lambda: lyon.s3("PUT", f"/photos/{number}", b"a photo")), range(1000), 100)
-    limit_uplinks(cluster, ("lyon", "gent", "porto"), 1)
-    deleted, seconds = timed(lambda: by_javascript(lyon, "batch", control))
-    assert deleted.stdout == "1000\n", f"after {seconds} s: {deleted.stdout}{deleted.stderr}"
-    assert texts(gent.s3("GET", "/photos?list-type=2"), "KeyCount") == ["0"]
-    need(seconds > 6, f"a batch that takes over 6 s, not {seconds}")
 
 
 @slow

@@ -110,6 +110,8 @@ async fn rotate_key(
 ) -> Answer<RotatedKey> {
     let account = account_of(&admin, &id).await?;
     if let Some(successor) = &key_in(&account, &id)?.replaced_by {
+        // The node of that rotation may have died before every other knew of it. An empty one tells them.
+        admin.objects.rotate_keys(&account.id, |_| false, Duration::ZERO).await?.everywhere()?;
         return Err(Refusal::bad_request(format!("this key was already replaced by {successor}: rotate that one")));
     }
     let InForce { value: mut made, spread } =
