@@ -27,6 +27,7 @@ def test_a_rotation_that_succeeds_shuts_the_thief_out_of_an_account_without_acce
         node, own = nodes[number % 3], Passkey()
         _, session = invited_member(node, f"ada{number}")
         done(call(node, session, "AddSignInMethod", **own.make(call(node, session, "BeginPasskey"))))
+        done(node.s3("PUT", f"/ada{number}", key=session))
         link = key_in(call(node, session, "CreateLink", Bucket=f"ada{number}", Path="", Seconds=86400))
         need(not control or node.cli("key", "create", "laptop", "--account", f"ada{number}"), "a key")
         return session, link, own
