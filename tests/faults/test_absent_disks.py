@@ -1,12 +1,12 @@
 """Disks of blocks that are only absent for a while must not cost a large object its blocks."""
 
 import os
-import subprocess
 import time
 
 import pytest
 from harness import STRANGER, eventually, need, slow, with_control
-from steps import enable_versioning, move, put, run, stage, version_of
+from steps import enable_versioning, move, put, stage, version_of
+from test_mounts import mount  # noqa: F401
 
 
 def boot(nodes):
@@ -18,9 +18,9 @@ def boot(nodes):
 @slow
 @with_control
 @pytest.mark.parametrize("step", ["overwrite", "move"])
-def test_a_large_object_is_whole_again_once_its_disks_are_mounted(new_cluster, step, control):
-    """porto is away during the upload. Then lyon and gent boot once without the disk of blocks/. In the control the
-    object is small enough for its entry to name its blocks."""
+def test_a_large_object_is_whole_again_once_its_disks_are_mounted(new_cluster, mount, step, control):  # noqa: F811
+    """porto is away during the upload. Then lyon and gent boot once without the disk of blocks/, which they have
+    never seen mounted, and so cannot miss. In the control the object is small enough for its entry to name its blocks."""
     cluster = new_cluster(tuning='collection_delay = "2s"')
     lyon, gent, porto = cluster.nodes
     if step == "overwrite":
@@ -32,20 +32,18 @@ def test_a_large_object_is_whole_again_once_its_disks_are_mounted(new_cluster, s
     time.sleep(4)
     for node in (lyon, gent):
         node.stop()
-        run("mount", "-t", "tmpfs", "bare", node.dir / "blocks")  # The empty folder that the disk is mounted on.
-    try:
-        boot(cluster.nodes)
-        time.sleep(3)
-        if step == "overwrite":
-            lyon.s3("PUT", "/photos/big", b"new")
-        else:
-            move(lyon, 4)
-            eventually(lambda: stage(lyon) is None, 40)
-        for node in (lyon, gent):
-            node.stop()
-    finally:
-        for node in (lyon, gent):
-            subprocess.run(["umount", "-l", node.dir / "blocks"])
+        (node.dir / "blocks").rename(node.dir.with_suffix(".disk"))
+        (node.dir / "blocks").mkdir()  # The empty folder that the disk is mounted on.
+    boot(cluster.nodes)
+    time.sleep(3)
+    if step == "overwrite":
+        lyon.s3("PUT", "/photos/big", b"new")
+    else:
+        move(lyon, 4)
+        eventually(lambda: stage(lyon) is None, 40)
+    for node in (lyon, gent):
+        node.stop()
+        mount(node.dir.with_suffix(".disk"), node.dir / "blocks")
     boot((lyon, gent))
 
     def sizes():
