@@ -93,7 +93,7 @@ pub struct Objects {
     passes: upkeep::housekeeping::Passes,
     account_lookups: Semaphore,
     uses: accounts::Uses,
-    skipped_time: skipped_time::LastRead,
+    skipped_time: skipped_time::Skips,
     enforced: buckets::enforcing::Enforced,
 }
 

@@ -164,6 +164,29 @@ fn confirming_the_right_time_expires_only_what_is_older_than_the_blackout() {
 }
 
 #[test]
+fn so_it_does_in_the_first_moment_after_the_blackout() {
+    needs_rule("confirmation_awaits_the_blackouts_note", || {
+        scene(async |s| {
+            let (node, rule) = (s.nodes[0], Rule { expiry: Some(Expiry::AfterDays(1)), ..Rule::default() });
+            let bucket = s.w.create_bucket(node, "backups").await.unwrap();
+            let bucket = s.w.objects(node).configure(&bucket, |it| it.lifecycle = vec![rule.clone()]).await.unwrap();
+            s.w.objects(node).put(&bucket, "older", "a backup".into()).await.unwrap();
+            s.w.wait(10).await;
+            s.nodes.into_iter().for_each(|node| s.w.crash(node));
+            set_clocks(s.w, &s.nodes, 72 * 3600).await;
+            join_all(s.nodes.map(|node| s.w.restart(node))).await;
+            while s.w.as_member(node, |objects| async move { objects.confirm_time().await }).await.is_err() {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            s.w.wait(10).await;
+            s.w.objects(s.nodes[1]).tidy_soon(bucket.clone());
+            s.w.wait(60).await;
+            assert!(s.w.objects(node).get(&bucket, "older").await.unwrap().is_none());
+        })
+    });
+}
+
+#[test]
 fn a_time_that_the_operators_clock_does_not_show_is_not_confirmed() {
     needs_rule("confirmed_time_is_the_operators", || {
         scene(async |s| {
