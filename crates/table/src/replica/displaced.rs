@@ -4,6 +4,9 @@
 //! may get in the wrong order. It then keeps the **displaced** version in a table of its own. No vote, read or pull looks
 //! there. Only an accepted loss does, and puts the version into the archive.
 //!
+//! Only a head says which version is `null`. So that table also notes which was, until the archive has its deletion. Otherwise a
+//! loss would bring it back under a number that no client was ever given.
+//!
 //! Invariant: a replica that counts gives up a version only for a write which shows that it was deleted.
 
 use std::sync::Arc;
@@ -11,13 +14,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows, Scan};
 use cobble_model::{
-    Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
+    Content, Entry, Key, Kind, PartitionId, Stamp,
     mutation::{Limit, reached, rule},
     ranges::Ranges,
-    versions::{History, Number, Token, archived_key, head_and_number, is_removed_copy},
+    record,
+    versions::{History, Token, archived_key, head_and_number, is_removed_copy},
 };
 use cobble_peers::rpc::Refusal;
 use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
 
 use super::{
     State, Txn,
@@ -31,12 +36,20 @@ const PAGE: Limit = Limit::new(256, 2);
 /// Splits the head of an object's entry into its history, and the head that its version would have in the archive.
 pub type SplitHead = fn(&[u8], Stamp) -> Option<(History<()>, Bytes)>;
 
+#[derive(Serialize, Deserialize)]
+struct Displaced {
+    /// `None` if it lies in the archive.
+    content: Option<Content>,
+    is_null: bool,
+}
+
+record!(const DISPLACED: Displaced = "displaced version");
+
 /// A version that a batch has taken out of an entry, and that may belong in the archive.
 pub(super) struct Leaving {
     pub archived: Key,
-    /// The row that had its body.
-    row: Bytes,
-    head: Bytes,
+    /// The row that had its body, and its head. `None` if it has only ceased to be the `null` version.
+    parts: Option<(Bytes, Bytes)>,
 }
 
 fn row_of(archived: &Key) -> Bytes {
@@ -60,7 +73,7 @@ impl Txn {
         };
         // One that has been out of the partition may have missed a deletion of which nothing is left.
         if let Some(((archived, head), old)) = leaving.zip(self.held(key)).filter(|_| counts) {
-            self.leaving.push(Leaving { archived, row: rows::version_key(key, old.stamp), head });
+            self.leaving.push(Leaving { archived, parts: Some((rows::version_key(key, old.stamp), head)) });
         }
     }
 
@@ -70,6 +83,9 @@ impl Txn {
         let (after, _) = (self.split_head)(new.head()?, new.stamp)?;
         if after.current < before.current {
             self.set_row(row_of(&archived_key(key, after.current)), None);
+        }
+        if let Some(null) = before.null.filter(|_| after.null != before.null) {
+            self.leaving.push(Leaving { archived: archived_key(key, null), parts: None });
         }
         after.has_archived(&before).then(|| (archived_key(key, before.current), head))
     }
@@ -91,13 +107,19 @@ impl Txn {
             let row = self.readable(store, rows::head_key(key), |_| true).await?;
             Ok::<_, DiskError>(row.and_then(|row| rows::HEAD.decode(&row).ok()))
         };
-        if self.awaited(held(&key).await?.as_ref(), number, held(&it.archived).await?.as_ref()).is_none() {
+        let keep = |content, is_null| (row_of(&it.archived), DISPLACED.encode(&Displaced { content, is_null }));
+        let archived = held(&it.archived).await?;
+        let Some((row, head)) = it.parts.clone() else {
+            return Ok(archived.is_some_and(|it| it.version().live).then(|| keep(None, true)));
+        };
+        let history = history_in(held(&key).await?.as_ref(), self.split_head);
+        let Some(history) = history.filter(|it| it.awaits(number, archived.as_ref().map(Head::version)).is_some())
+        else {
             return Ok(None);
-        }
-        let row = self.readable(store, it.row.clone(), Option::is_some).await?;
+        };
+        let row = self.readable(store, row, Option::is_some).await?;
         let content = row.and_then(|row| rows::CONTENT.decode(&row).ok()?);
-        let content = content.map(|Content { body, .. }| Content { head: it.head.clone(), body });
-        Ok(content.is_some().then(|| (row_of(&it.archived), rows::CONTENT.encode(&content))))
+        Ok(content.map(|Content { body, .. }| keep(Some(Content { head, body }), history.null == Some(number))))
     }
 
     /// The last value that the batch gives a row and that `is_wanted`, or else the store's. Damage must not fail the batch.
@@ -120,14 +142,16 @@ impl Txn {
         }
     }
 
-    fn awaited(&self, head: Option<&Head>, number: Number, archived: Option<&Head>) -> Option<Watermark> {
-        history_in(head, self.split_head)?.awaits(number, archived.map(Head::version))
-    }
-
-    fn still_lacks(&self, archived: &Key) -> bool {
-        let awaited =
-            head_and_number(archived).and_then(|(key, it)| self.awaited(self.held(&key), it, self.held(archived)));
-        awaited.is_some_and(|awaited| awaited > self.state().partition(archived.partition).watermarks.resolved)
+    /// The write that the archive still lacks, if any: the version, or its deletion.
+    fn still_lacks(&self, archived: &Key, Displaced { content, is_null }: Displaced) -> Option<Option<Content>> {
+        let (key, number) = head_and_number(archived)?;
+        let (history, held) = (history_in(self.held(&key), self.split_head)?, self.held(archived).map(Head::version));
+        let is_deleted = is_null && history.null != Some(number) && rule("loss_heeds_the_end_of_a_null_version");
+        if is_deleted {
+            return held.is_some_and(|it| it.live).then_some(None);
+        }
+        let resolved = self.state().partition(archived.partition).watermarks.resolved;
+        content.filter(|_| history.awaits(number, held).is_some_and(|awaited| awaited > resolved)).map(Some)
     }
 }
 
@@ -138,12 +162,17 @@ fn is_hidden(state: &State, archived: &Key) -> bool {
 impl Table {
     /// For a loss that is being accepted at these names. No other replica may have begun to join from this one.
     pub async fn put_back_displaced(&self, partition: PartitionId, lost: Ranges) -> Result<(), Refusal> {
-        let put_back = move |txn: &mut Txn, key: Key, content| {
+        let put_back = move |txn: &mut Txn, key: Key, displaced| {
             let is_lost = |key: &Key| lost.contains(&key.name);
-            if txn.still_lacks(&key) && (is_lost(&key) || head_and_number(&key).is_some_and(|(it, _)| is_lost(&it))) {
+            if let Some(content) = txn.still_lacks(&key, displaced)
+                && (is_lost(&key) || head_and_number(&key).is_some_and(|(it, _)| is_lost(&it)))
+            {
                 let closed = txn.state().partition(partition).watermarks.closed;
-                let stamp = Token::stamp_to_put_back(&key, txn.held(&key).map(|held| held.stamp), closed);
-                txn.merge(&key, &Entry { stamp, content: Some(content) });
+                // Only a removed copy loses to every other stamp of its time.
+                let passed =
+                    |held: &Head| if held.version().live { Stamp::after(held.stamp, 0, 0) } else { held.stamp };
+                let stamp = Token::stamp_to_put_back(&key, txn.held(&key).map(passed), closed);
+                txn.merge(&key, &Entry { stamp, content });
             }
         };
         self.with_each_displaced(partition, put_back).await
@@ -151,8 +180,8 @@ impl Table {
 
     /// Most go when their entry comes. These are the rest: of a key that has been deleted wholly and made again, say.
     pub(crate) async fn drop_needless_displaced(&self, partition: PartitionId) -> Result<(), Refusal> {
-        let drop_it = |txn: &mut Txn, key: Key, _| {
-            if !txn.still_lacks(&key) {
+        let drop_it = |txn: &mut Txn, key: Key, displaced| {
+            if txn.still_lacks(&key, displaced).is_none() {
                 txn.set_row(row_of(&key), None);
             }
         };
@@ -162,7 +191,7 @@ impl Table {
     async fn with_each_displaced(
         &self,
         partition: PartitionId,
-        change: impl Fn(&mut Txn, Key, Content) + Send + Sync + 'static,
+        change: impl Fn(&mut Txn, Key, Displaced) + Send + Sync + 'static,
     ) -> Result<(), Refusal> {
         let (mut rest, change) =
             (rows::all_with(Keyspace::Displaced.key(&[&partition.0.to_be_bytes()])), Arc::new(change));
@@ -177,10 +206,10 @@ impl Table {
             let (keys, change) = (keys.collect(), change.clone());
             let change_all = move |txn: &mut Txn| {
                 for (row, value) in page {
-                    match rows::CONTENT.decode(&value) {
+                    match DISPLACED.decode(&value) {
                         _ if is_hidden(txn.state(), &key_of(&row)) => {}
-                        Ok(Some(content)) => change(txn, key_of(&row), content),
-                        _ => txn.set_row(row, None),
+                        Ok(displaced) => change(txn, key_of(&row), displaced),
+                        Err(_) => txn.set_row(row, None),
                     }
                 }
             };

@@ -148,6 +148,41 @@ fn an_old_version_outlasts_a_loss_although_the_survivor_was_joining_when_its_hea
 }
 
 #[test]
+fn a_null_version_that_the_survivors_head_shows_to_be_gone_does_not_return_under_a_number() {
+    needs_rule("loss_heeds_the_end_of_a_null_version", || {
+        for (before, has_its_copy) in
+            [None, Some(Versioning::Suspended)].into_iter().flat_map(|it| [(it, false), (it, true)])
+        {
+            unversioned(calm(), async |mut s| {
+                if let Some(versioning) = before {
+                    s.set(Versioning::Enabled).await;
+                    s.bucket = s.set(versioning).await;
+                }
+                assert_eq!(s.put().await, VersionId::Null);
+                let s = Scene { bucket: s.set(Versioning::Enabled).await, ..s };
+                let put = async || s.w.put_version(s.near, &s.bucket, "k").await.unwrap();
+                let mut kept = Vec::from_iter(if has_its_copy { Some(put().await) } else { None });
+                s.w.converge().await;
+                let behind = (s.w.stop_repair(), missing_writes(s.w, &[s.survivor()]));
+                if !has_its_copy {
+                    kept.push(put().await);
+                    s.w.until("it is displaced", async || s.displaced() == 1).await;
+                }
+                s.delete(&[VersionId::Null]).await;
+                kept.insert(0, put().await);
+                // A read leaves the latest head with the survivor.
+                let unheard = s.w.net().lose(Calls::named("Read").to(s.near));
+                s.w.get_version(s.survivor(), &s.bucket, "k", None).await.unwrap();
+                unheard.release();
+                s.lose_two(behind).await;
+                let listed = s.w.list_versions(s.near, &s.bucket, (&["k"], 2)).await.unwrap();
+                assert_eq!(listed["k"], kept);
+            })
+        }
+    });
+}
+
+#[test]
 fn a_replica_that_catches_up_keeps_nothing_aside() {
     for ends_between in [false, true] {
         scene(async |s| {
