@@ -116,9 +116,9 @@ def test_a_removed_node_that_was_expelled_by_mistake_keeps_the_last_copies(new_c
 
 @slow
 @with_control
-def test_a_removed_node_whose_disk_was_not_mounted_for_a_while_keeps_the_last_copies(new_cluster, control):
-    """The same with no expulsion. Porto boots without the disk of blocks/, except in the control. Its operator stops
-    it, mounts the disk and starts it again. It fails by chance."""
+def test_a_removed_node_whose_disk_was_not_mounted_for_a_while_keeps_the_last_copies(new_cluster, request, control):
+    """The same with no expulsion. Porto boots with an empty disk in the place of blocks/, except in the control. Its
+    operator stops it, mounts the right one and starts it again."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
     graz = join(cluster, "graz")
@@ -130,6 +130,9 @@ def test_a_removed_node_whose_disk_was_not_mounted_for_a_while_keeps_the_last_co
         porto.stop()
         replace_disks(lyon)
         (bare := cluster.root / "bare").mkdir()
+        # A node that has seen a disk there does not use the bare folder, so the right disk must be a mount too.
+        run("mount", "--bind", porto.dir / "blocks", porto.dir / "blocks")
+        request.addfinalizer(lambda: run("umount", "--lazy", porto.dir / "blocks"))
         control or run("mount", "--bind", bare, porto.dir / "blocks")
         for seconds in (2, 4, 6):  # It must be off again when the layout next changes.
             porto.start()
