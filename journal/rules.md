@@ -40,6 +40,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Nor does it stamp anything in the past | `time_heeds_the_calendar` | `a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_the_past` |
 | No clocks bring an expiry forward | `rules_wait_for_the_proven_time` | `clocks_that_are_ahead_expire_nothing_early_after_a_blackout`, `clocks_that_are_slewed_ahead_bring_no_expiry_forward` |
 | Nor does confirming the time | `confirmed_time_ages_nothing_newer`, `confirmed_time_is_the_operators` | `confirming_the_right_time_expires_only_what_is_older_than_the_blackout`, `a_time_that_the_operators_clock_does_not_show_is_not_confirmed` |
+| It ends the delay however soon it comes | `confirmation_awaits_the_blackouts_note` | `so_it_does_in_the_first_moment_after_the_blackout` |
 | Not by dating back either | `no_date_before_the_proven_time` | `clocks_that_are_all_behind_make_nothing_expire_early_once_they_are_set_right` |
 | Retired sites do not stop the calendar | `calendar_counts_the_layouts_sites` | `rules_lose_no_time_once_half_of_the_sites_have_retired` |
 | No clocks revive a URL or a key | `what_ran_out_stays_so` | `clocks_that_go_back_in_a_blackout_revive_nothing` |
@@ -339,8 +340,10 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A refill ends although new blocks are on their way | `refill_waits_for_no_new_block` | `a_refill_ends_although_some_new_block_is_always_on_its_way` |
 | A block that nobody can read holds up no recovery | `recovery_ends_without_unreadable_blocks` | `a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery` |
 | Nobody counts before the heir has all that is left | `only_the_heir_joins_from_nobody`, `heir_gathers`, `damaged_range_is_gathered` | those of `accepted_losses.rs` |
-| A loss takes no version that was moving between head and archive | `displaced_version_is_kept`, `removed_copy_is_no_deletion` | those of `versions/accepted_losses.rs` |
+| A loss takes no version that was moving between head and archive | `displaced_version_is_kept`, `removed_copy_is_no_deletion`, `loss_heeds_the_end_of_a_null_version` | those of `versions/accepted_losses.rs` |
 | Nor a record that only a stopped node has | `record_newer_than_the_loss_is_put_back` | `a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_deleted_later` |
+| A loss waits for a node that may alone know of a record | `loss_waits_for_who_may_know_more` | `a_loss_waits_for_a_stopped_node_that_may_alone_know_of_a_record` |
+| Without a quorum of voters, all survivors decide | `every_survivor_votes` | `the_halves_of_a_last_pair_do_not_each_decide_a_layout` |
 | Blocks that were held at a loss go with their objects | `rebuilt_reference_takes_over` | `blocks_that_were_held_at_a_loss_go_with_their_versions` |
 | An accepted loss applies only the layout that was shown | `loss_applies_what_was_shown` | `a_removal_that_is_staged_after_the_survey_is_left_for_the_next_change` |
 | Nothing purged comes back with it | `heir_takes_nothing_dead`, `old_disk_keeps_its_resolved_watermark` | `the_older_of_two_backups_brings_back_nothing_that_the_newer_has_purged` |

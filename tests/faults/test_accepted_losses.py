@@ -173,3 +173,28 @@ def test_a_node_that_falls_silent_after_the_question_is_not_passed_over(new_clus
     each(os.close, (keyboard, terminal))
     assert survivor.s3("GET", "/photos/note0").status not in (200, 404)
     assert f"what only they know is lost: {id_of(other)[:8]}" in try_to_accept(survivor).stdout
+
+
+def test_a_bucket_that_only_a_stopped_node_knows_of_is_not_replaced(new_cluster):
+    """Two sites of six miss its making. Of the other four, three lose their disks and one is off."""
+    cluster = new_cluster(zones=(*FOUR_SITES, "oslo", "bern"), delays_ms=(0,) * 6, partitions=1)
+    cluster.nodes[0].store("note", 1, 10)
+    holders = lambda: [node for node in cluster.nodes if "note0" in (node.cli("inspect", "entries") or "")]
+    need(eventually(lambda: len(holders()) == 3, 60), "three copies")
+    survivor, *lost = replicas = holders()
+    stopped, unaware, third = (node for node in cluster.nodes if node not in replicas)
+    lost.append(third)
+    kill(survivor, unaware)
+    need(eventually(lambda: stopped.s3("PUT", "/letters").status == 200, 25), "a bucket")
+    kill(stopped, *lost)
+    for node in lost:
+        node.wipe("meta", "blocks")
+    for node in (survivor, unaware, *lost):
+        node.start()
+    need(eventually(lambda: all(node.status().get("layout_version") for node in lost), 60), "a layout")
+    need(eventually(lambda: all(is_up(node, survivor) for node in (*lost, unaware)), 60), "them to be back")
+    said = try_to_accept(survivor)
+    assert "the last record of a bucket" in said.stderr and id_of(stopped)[:8] in said.stderr, said
+    stopped.start()
+    accept_loss(survivor)
+    assert eventually(lambda: survivor.s3("HEAD", "/letters").status == 200, 30)

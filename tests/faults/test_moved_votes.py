@@ -21,7 +21,6 @@ def version(node):
 
 
 @slow
-@known_issue(801, "no quorum")
 @with_control
 def test_a_loss_is_accepted_on_a_site_that_has_no_votes(new_cluster, control):
     """Lyon is off and has stand-ins (in the control it is just off). It returns, and then the others are destroyed."""

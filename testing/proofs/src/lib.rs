@@ -30,6 +30,7 @@ mod registers;
 mod removed_rules;
 mod shard_moves;
 mod split_sites;
+mod survivors;
 mod swaps;
 mod third_copies;
 mod turns;

@@ -126,18 +126,21 @@ impl Cluster {
         self.table.keep_chosen(chosen.collect()).await
     }
 
-    /// Call it before the `lost` partitions answer again. It fails unless the `replicas` have all taken the records.
+    /// Call it before the `lost` partitions answer again. It fails unless the `replicas` have all taken the records,
+    /// and the `witnesses` have all given theirs. Any other node is asked unless it is away.
     pub(crate) async fn restore_registers(
         self: &Arc<Self>,
         lost: BTreeSet<PartitionId>,
         replicas: &BTreeSet<NodeId>,
+        witnesses: &BTreeSet<NodeId>,
     ) -> Result<()> {
         if lost.is_empty() || !rule("accepted_loss_keeps_gossiped_records") {
             return Ok(());
         }
         let (layout, mut known) = (self.layout().ok_or(Error::NoLayout)?, Recollection::default());
-        let nodes: Vec<NodeId> = self.nodes().into_iter().map(|node| node.id).collect();
-        let mut answers = stream::iter(nodes).map(|node| self.copies_on(node, &lost)).buffer_unordered(NODES_AT_ONCE);
+        let nodes = BTreeSet::from_iter(self.nodes().into_iter().map(|node| node.id).chain(witnesses.iter().copied()));
+        let ask = |node| self.copies_on(node, &lost, witnesses.contains(&node));
+        let mut answers = stream::iter(nodes).map(ask).buffer_unordered(NODES_AT_ONCE);
         let mut dropped_through = 0;
         while let Some(copies) = answers.next().await {
             if let Some((copies, dropped_at_last)) = copies? {
@@ -164,9 +167,14 @@ impl Cluster {
         try_join_all(replicas.iter().map(fill)).await.map(drop)
     }
 
-    /// `None` if the node is away. Also returns how far it had dropped tombstones by its last page.
-    async fn copies_on(self: &Arc<Self>, node: NodeId, lost: &BTreeSet<PartitionId>) -> Result<Option<(Copies, u64)>> {
-        let is_away = || node != self.id() && self.peers.is_away(node);
+    /// `None` if the node is away, and not needed. Also returns how far it had dropped tombstones by its last page.
+    async fn copies_on(
+        self: &Arc<Self>,
+        node: NodeId,
+        lost: &BTreeSet<PartitionId>,
+        is_needed: bool,
+    ) -> Result<Option<(Copies, u64)>> {
+        let is_away = || !is_needed && node != self.id() && self.peers.is_away(node);
         let mut all =
             Copies { records: Vec::new(), next: Some(Bytes::new()), dropped_through: u64::MAX, is_caught_up: true };
         let mut dropped_at_last = 0;

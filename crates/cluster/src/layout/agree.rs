@@ -1,6 +1,13 @@
 //! The Paxos proposer for layouts: it proposes the step to the next epoch, and tells all nodes what was decided.
+//!
+//! Once the voters can make no quorum, an accepted loss asks the **survivors** instead: all nodes that are not gone, with a vote
+//! or without. Each must agree. So two such elections meet, and neither overlooks a step that some living node has learnt.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cobble_model::{
     Ballot, Epoch, Layout, NodeId,
@@ -19,8 +26,12 @@ use tokio::time::{Instant, timeout};
 use super::voter::{RequestVote, VoterState};
 use crate::{Cluster, Error, Result};
 
-/// How long one round waits for its quorum: a layout of 1,000 nodes for each of 36 voters, over 5 Mbit/s.
+/// How long one round waits for its quorum: a layout of 1,000 nodes for each of [`VOTERS_PER_LIMIT`], over 5 Mbit/s.
 const ROUND_LIMIT: Duration = Duration::from_secs(8);
+const VOTERS_PER_LIMIT: usize = 36;
+/// The survivors' ballots lie above this, and so above any date. A proposal that has the promises of voters that have died since
+/// must not come between them.
+const SURVIVORS_FLOOR: Ballot = Ballot { round: 1 << 62, random: 0 };
 /// How long the proposer waits for its decision to spread before it returns. Heartbeats carry it to whoever misses it.
 const SPREAD_WAIT: Duration = Duration::from_secs(2);
 
@@ -32,6 +43,8 @@ pub(crate) struct Election<'a> {
     voters: Voters,
     /// Whether this node has found that `base` names it in a life that is over.
     is_reborn: bool,
+    /// They take the place of the voters.
+    survivors: Option<&'a BTreeSet<NodeId>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -62,14 +75,13 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 impl Cluster {
-    /// Starts the election of the step after `base`. Voters that are `struck` off are not asked, which is safe only if
-    /// they never vote again.
-    pub(crate) fn election<'a>(self: &'a Arc<Self>, base: Arc<Layout>, struck: &[NodeId]) -> Election<'a> {
+    /// Starts the election of the step after `base`.
+    pub(crate) fn election<'a>(self: &'a Arc<Self>, base: Arc<Layout>) -> Election<'a> {
         let voters = match base.version {
             0 => Voters::choose(&self.joined_nodes(), |node| node == self.founder()),
-            _ => base.voters(struck),
+            _ => base.voters(),
         };
-        Election { cluster: self, base, voters, is_reborn: false }
+        Election { cluster: self, base, voters, is_reborn: false, survivors: None }
     }
 
     /// Catches up with the layout. Afterwards [`Self::layout`] is no older than any that a node held when this was
@@ -81,7 +93,7 @@ impl Cluster {
     /// Fewer voters can show which layout is the latest than can give a vote back.
     pub(crate) async fn catch_up_with_layout(self: &Arc<Self>, needs_vote: bool) -> Result<()> {
         loop {
-            let mut election = self.election(self.layout().unwrap_or_default(), &[]);
+            let mut election = self.election(self.layout().unwrap_or_default());
             let votes = match election.look().await {
                 Ok(votes) => votes,
                 Err(Stop::Failed(error)) => return Err(error),
@@ -175,10 +187,16 @@ impl Decision for Proposal<'_> {
     }
 }
 
-impl Election<'_> {
+impl<'a> Election<'a> {
+    /// Has the `survivors` decide, if there are any. That is safe only if all other nodes never run again.
+    pub(super) fn among(self, survivors: Option<&'a BTreeSet<NodeId>>) -> Self {
+        Self { survivors, ..self }
+    }
+
     /// Runs Paxos and adopts the decided step: one that may have been chosen already, and otherwise `proposal`.
     pub(super) async fn decide(&self, proposal: Option<Step>) -> Result<()> {
-        self.cluster.peers.propose(Proposal { election: self, step: proposal }, Ballot::default()).await
+        let floor = if self.survivors.is_some() { SURVIVORS_FLOOR } else { Ballot::default() };
+        self.cluster.peers.propose(Proposal { election: self, step: proposal }, floor).await
     }
 
     async fn canvass(&self, ballot: Ballot, step: Option<Step>) -> Result<Vec<Vote<Step>>, Stop<()>> {
@@ -214,8 +232,12 @@ impl Election<'_> {
         request: RequestVote,
         enough: impl Fn(&[NodeId]) -> bool,
     ) -> Result<Vec<Vote<Step>>, Stop<()>> {
+        let (asked, limit): (Vec<NodeId>, _) = match self.survivors {
+            Some(all) => (all.iter().copied().collect(), ROUND_LIMIT * all.len().div_ceil(VOTERS_PER_LIMIT) as u32),
+            None => (self.voters.nodes().collect(), ROUND_LIMIT),
+        };
         let mut calls = Calls::default();
-        for node in self.voters.nodes() {
+        for node in asked {
             let (table, call) = (self.cluster.table.clone(), self.cluster.peers.call(node, &request));
             calls.start(node, None, async move {
                 let reply = call.await;
@@ -225,13 +247,16 @@ impl Election<'_> {
                 reply
             });
         }
-        let (ballot, deadline, votes) = (request.ballot, Instant::now() + ROUND_LIMIT, BTreeMap::new());
+        let (ballot, deadline, votes) = (request.ballot, Instant::now() + limit, BTreeMap::new());
         gather(&mut Canvass { election: self, ballot, enough, deadline, calls, votes }).await?
     }
 
     /// Whether these voters may decide. A first layout also needs the founder, the one node that all others have heard
     /// of.
     fn is_quorum(&self, voted: &[NodeId]) -> bool {
+        if let Some(survivors) = self.survivors {
+            return survivors.iter().all(|node| voted.contains(node)) || !mutation::rule("every_survivor_votes");
+        }
         if self.is_reborn {
             return self.voters.suffice_for_rebirth(self.cluster.id(), |node| voted.contains(&node));
         }
@@ -242,23 +267,27 @@ impl Election<'_> {
     }
 
     fn counts(&self, node: NodeId, voter_state: &VoterState) -> bool {
-        self.base.voter(node).is_none_or(|voter| voter.life == voter_state.life)
+        self.survivors.is_some()
+            || self.base.voter(node).is_none_or(|voter| voter.life == voter_state.life)
             || !mutation::rule("vote_dies_with_disk")
     }
 
     fn shortfall(&self, voted: &[NodeId]) -> Error {
+        if let Some(survivors) = self.survivors {
+            let missing = Vec::from_iter(survivors.iter().copied().filter(|node| !voted.contains(node)));
+            return Error::Refused(format!(
+                "every node that is left must agree, and {} could not; run this again. If a node has a failing disk, stop \
+                 it and remove it first",
+                self.cluster.named(&missing)
+            ));
+        }
         if self.voters.is_quorum(|node| voted.contains(&node)) && !self.is_quorum(voted) {
             return Error::Refused("the first layout needs the node that founded the cluster; start it".into());
         }
         Error::NoQuorum { unreachable: self.voters.absent_sites(|node| voted.contains(&node)) }
     }
 
-    /// Whether no voter is left who remembers a vote.
-    pub(super) fn has_no_voters(&self) -> bool {
-        self.voters.nodes().next().is_none()
-    }
-
-    pub(super) async fn announce(&self, step: Step) -> Result<()> {
+    async fn announce(&self, step: Step) -> Result<()> {
         let cluster = self.cluster;
         cluster.table.adopt_layout(step.take_from(&self.base)).await?;
         let announce = Announce { base: self.base.epoch, step, relay: true };

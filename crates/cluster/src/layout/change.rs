@@ -97,16 +97,25 @@ impl Cluster {
         if self.layout().is_some() {
             self.latest_layout().await?;
         }
-        self.apply(&[], None, shown).await
+        self.apply(None, None, shown).await
     }
 
     /// For an accepted loss. Its nodes are shut out by now, so it goes on although others of the layout are silent.
     /// What has been staged since `goal` is left for the next change.
-    pub(super) async fn apply_without(self: &Arc<Self>, struck: &[NodeId], goal: &Goal) -> Result<u32> {
-        self.apply(struck, Some(goal), None).await
+    pub(super) async fn apply_after_loss(
+        self: &Arc<Self>,
+        survivors: Option<&BTreeSet<NodeId>>,
+        goal: &Goal,
+    ) -> Result<u32> {
+        self.apply(survivors, Some(goal), None).await
     }
 
-    async fn apply(self: &Arc<Self>, struck: &[NodeId], rescue: Option<&Goal>, shown: Option<&str>) -> Result<u32> {
+    async fn apply(
+        self: &Arc<Self>,
+        survivors: Option<&BTreeSet<NodeId>>,
+        rescue: Option<&Goal>,
+        shown: Option<&str>,
+    ) -> Result<u32> {
         let (is_rescue, mut announced) = (rescue.is_some(), None);
         for _ in 0..MAX_REPLANS {
             let base = self.layout().unwrap_or_default();
@@ -126,11 +135,11 @@ impl Cluster {
             let step = self.version_step(&base, plan.layout, |node| is_rescue && base.node(node).is_some()).await?;
             let next = step.take_from(&base);
             let proposal = (base.version, wanted.clone(), next.voters.clone());
-            // Where voters are struck off, most sites may be gone.
-            if struck.is_empty() && announced.replace(proposal.clone()) != Some(proposal) {
+            // Where the survivors decide, most sites may be gone.
+            if survivors.is_none() && announced.replace(proposal.clone()) != Some(proposal) {
                 self.announce_sites(&base, &next).await?;
             }
-            self.election(base.clone(), struck).decide(Some(step)).await?;
+            self.election(base.clone()).among(survivors).decide(Some(step)).await?;
             let decided = self.layout().unwrap_or_default();
             if decided.version > base.version && decided.nodes == wanted.0 && decided.fail_together == wanted.1 {
                 return Ok(decided.version);

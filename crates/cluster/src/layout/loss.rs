@@ -4,7 +4,8 @@
 //! A node counts as gone only if it has been staged for removal and does not answer, or says itself that its disk has
 //! forgotten. The others then join from an [heir](super::heirs), and what only the lost two had acknowledged is lost.
 //! The same goes for the names at which two replicas are damaged. Whatever any disk can still read is kept,
-//! and so is every bucket and account that some node has in its gossip.
+//! and so is every bucket and account that some node has in its gossip. No node that may alone know of one, or of a later
+//! layout, is passed over unless the operator has removed it.
 //!
 //! Invariant: accepting acts on one [`LossSurvey`], which the operator was shown. It shuts out no other node, strikes no
 //! other vote, applies no other layout, and gives up nothing in any other partition.
@@ -147,14 +148,14 @@ impl LossSurvey {
         &self.gone
     }
 
-    /// The nodes that stay in the cluster, and whose records of buckets and keys accepting has to do without.
+    /// The nodes that stay in the cluster, and do not answer.
     pub fn silent(&self) -> &[NodeId] {
         &self.silent
     }
 
     /// Whether the nodes that do not answer could be the larger side of a cut, or half of one.
     pub fn lacks_majority(&self) -> bool {
-        !self.gone.is_empty() && !self.layout.voters(&[]).is_quorum(|node| self.answers.contains_key(&node))
+        !self.gone.is_empty() && !self.layout.voters().is_quorum(|node| self.answers.contains_key(&node))
     }
 
     /// The names of a partition that this node no longer knows about, unless it has forgotten them all.
@@ -185,10 +186,10 @@ impl LossSurvey {
         self.layout.voters.iter().filter_map(|named| now(named).filter(|now| now != named)).collect()
     }
 
-    /// The voters that the election must do without: none, if the rest could make a quorum.
+    /// The voters whose votes are lost: none, if the rest could make a quorum.
     pub fn struck(&self) -> Vec<NodeId> {
         let lost: Vec<NodeId> = self.reborn().iter().map(|voter| voter.node).chain(self.gone.clone()).collect();
-        if self.layout.voters(&[]).is_quorum(|node| !lost.contains(&node)) { Vec::new() } else { lost }
+        if self.layout.voters().is_quorum(|node| !lost.contains(&node)) { Vec::new() } else { lost }
     }
 }
 
@@ -197,7 +198,8 @@ impl Cluster {
     pub async fn survey_loss(self: &Arc<Self>) -> Result<LossSurvey> {
         let layout = self.layout().ok_or(Error::NoLayout)?;
         let holders = layout.placements.iter().flat_map(|placement| placement.holders());
-        let nodes: BTreeSet<NodeId> = holders.chain(layout.nodes.iter().map(|node| node.id)).collect();
+        let joined = self.nodes().into_iter().map(|node| node.id).filter(|&node| self.is_wanted(&layout, node));
+        let nodes: BTreeSet<NodeId> = holders.chain(layout.nodes.iter().map(|node| node.id)).chain(joined).collect();
         let answers = BTreeMap::from_iter(self.poll(nodes.iter().copied(), &AskDamage).await);
         let missing = nodes.into_iter().filter(|node| !answers.contains_key(node));
         let (silent, gone) = missing.partition(|&node| self.is_wanted(&layout, node));
@@ -227,24 +229,23 @@ impl Cluster {
         self.plan_from(&survey.layout, &survey.goal).await
     }
 
-    /// Expels the nodes that are gone, applies the staged changes by the votes of the sites that are left, and has the
+    /// Expels the nodes that are gone, applies the staged changes by the votes of those that are left, and has the
     /// lost partitions go on with all that is left of them.
     pub async fn accept_loss(self: &Arc<Self>, survey: &LossSurvey) -> Result<()> {
         self.check_acceptable(survey).await?;
         // Should they come back after all, they must not vote, or answer a gateway that knows no better.
         try_join_all(survey.gone.iter().map(|&node| self.expel(node))).await?;
+        let survivors = BTreeSet::from_iter(survey.answers.keys().chain(&survey.silent).copied());
+        let deciders = |survey: &LossSurvey| (!survey.struck().is_empty()).then_some(&survivors);
         let reborn = survey.reborn();
         if !reborn.is_empty() {
             let step = Step::MoveProgressStep(MoveProgressStep { reborn, ..MoveProgressStep::default() });
-            let election = self.election(survey.layout.clone(), &survey.struck());
-            // With nobody left to ask, the operator's word decides. The step only gives the same voters their votes
-            // back.
-            if election.has_no_voters() { election.announce(step).await? } else { election.decide(Some(step)).await? }
+            self.election(survey.layout.clone()).among(deciders(survey)).decide(Some(step)).await?;
         }
         if !survey.gone.is_empty() {
             let mut now = self.survey_loss().await?;
             now.gone.retain(|node| survey.gone.contains(node));
-            self.apply_without(&now.struck(), &survey.goal).await?;
+            self.apply_after_loss(deciders(&now), &survey.goal).await?;
         }
 
         let (layout, lost) = (self.layout().ok_or(Error::NoLayout)?, &survey.lost());
@@ -258,7 +259,8 @@ impl Cluster {
             self.call_patiently(node, &accept).await
         };
         try_join_all(holders.iter().map(|&node| tell(node, false))).await?;
-        self.restore_registers(lost.keys().copied().collect(), holders).await?;
+        self.restore_registers(lost.keys().copied().collect(), holders, &survey.answers.keys().copied().collect())
+            .await?;
         try_join_all(holders.iter().map(|&node| tell(node, true))).await.map(drop)
     }
 
@@ -269,28 +271,39 @@ impl Cluster {
             .await
             .into_iter()
             .partition(|node| survey.answers.contains_key(node));
-        if !silent.is_empty() {
-            return Err(Error::Refused(format!(
-                "there is no answer from {}, where the last copy of some objects may be. Start what can run, remove the \
-                 rest with `cobble layout remove`, and run this again",
-                self.named(&silent)
-            )));
-        }
+        self.require_answers(&silent, "where the last copy of some objects may be")?;
         if !old.is_empty() {
             return Err(Error::Refused(format!(
                 "an older release would lose what is left; install this one on {}, and run this again",
                 self.named(&old)
             )));
         }
+        let are_votes_lost = !survey.struck().is_empty();
+        let needs_records = !survey.silent.is_empty() && !survey.lost().is_empty();
+        if (are_votes_lost || needs_records && !self.is_caught_up() && self.catch_up().await.is_err())
+            && rule("loss_waits_for_who_may_know_more")
+        {
+            self.require_answers(&survey.silent, "where the last record of a bucket, a key or the layout may be")?;
+        }
         if !survey.gone.is_empty() {
-            let (voters, answered) =
-                (survey.layout.voters(&survey.struck()), |node| survey.answers.contains_key(&node));
-            if voters.nodes().next().is_some() && !voters.is_quorum(answered) {
+            let (voters, answered) = (survey.layout.voters(), |node| survey.answers.contains_key(&node));
+            if !are_votes_lost && !voters.is_quorum(answered) {
                 return Err(Error::NoQuorum { unreachable: voters.absent_sites(answered) });
             }
             self.plan_after_loss(survey).await?;
         }
         Ok(())
+    }
+
+    fn require_answers(&self, silent: &[NodeId], why: &str) -> Result<()> {
+        if silent.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Refused(format!(
+            "there is no answer from {}, {why}. Start what can run, remove the rest with `cobble layout remove`, and run \
+             this again",
+            self.named(silent)
+        )))
     }
 
     pub async fn confirm_folder(&self) -> Result<(usize, usize)> {

@@ -122,7 +122,7 @@ async fn note_progress(cluster: &Arc<Cluster>, layout: Arc<Layout>) -> Result<()
     if progress == MoveProgressStep::default() {
         return Ok(());
     }
-    cluster.election(layout, &[]).decide(Some(Step::MoveProgressStep(progress))).await
+    cluster.election(layout).decide(Some(Step::MoveProgressStep(progress))).await
 }
 
 impl Cluster {

@@ -41,12 +41,12 @@ impl Cluster {
     pub(super) async fn propose_version(self: &Arc<Self>, base: Arc<Layout>, next: Layout) -> Result<()> {
         let step = self.version_step(&base, next, |_| false).await?;
         self.announce_sites(&base, &step.take_from(&base)).await?;
-        self.election(base, &[]).decide(Some(step)).await
+        self.election(base).decide(Some(step)).await
     }
 
     /// Announces the sites and the voters of `next`, where they are new. Call it before `next` is proposed.
     pub(super) async fn announce_sites(self: &Arc<Self>, base: &Layout, next: &Layout) -> Result<()> {
-        let quorum = async { self.election(Arc::new(base.clone()), &[]).require_a_quorum().await };
+        let quorum = async { self.election(Arc::new(base.clone())).require_a_quorum().await };
         self.announce_proposal(base, next, Box::pin(quorum)).await
     }
 

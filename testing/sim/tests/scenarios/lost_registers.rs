@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use cobble_cluster::{DELETED, Tuning};
+use cobble_cluster::{DELETED, Staged, Tuning};
 use cobble_model::NodeId;
 use cobble_objects::AccountState;
-use cobble_sim::{Calls, Setup, Shows, World, fake::Image, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
 
 use crate::staging::{accept_loss, outsider, stop_anti_entropy};
 
@@ -40,12 +40,27 @@ async fn outlast_tombstones(w: &World) {
     w.wait(150).await;
 }
 
-async fn lose_and_accept(w: &World, [a, b, c]: [NodeId; 3]) {
+async fn lose_and_accept(w: &World, replicas: [NodeId; 3]) {
+    lose(w, replicas).await;
+    accept(w, replicas).await;
+}
+
+/// The operator takes a node that is `stopped` for lost, if any survivor has heard of it.
+async fn lose_and_accept_without(w: &World, replicas: [NodeId; 3], stopped: NodeId) {
+    lose(w, replicas).await;
+    let _ = w.stage(replicas[2], stopped, Staged::Remove).await;
+    accept(w, replicas).await;
+}
+
+async fn lose(w: &World, [a, b, c]: [NodeId; 3]) {
     [a, b].into_iter().for_each(|node| w.wipe(node));
     for node in [a, b, c] {
         w.restart(node).await;
     }
     w.wait(30).await;
+}
+
+async fn accept(w: &World, [a, b, c]: [NodeId; 3]) {
     assert_eq!(accept_loss(w, c, true).await.unwrap().len(), 1);
     w.until("they count again", async || [a, b, c].iter().all(|&it| w.cluster(it).not_counting().is_empty())).await;
 }
@@ -123,7 +138,7 @@ fn a_record_that_returns_only_after_the_loss_was_accepted_is_put_back() {
             set(w, a, "made", b"new").await;
             set(w, a, "revoked", b"revoked").await;
             w.crash(late);
-            lose_and_accept(w, replicas).await;
+            lose_and_accept_without(w, replicas, late).await;
             w.restart(late).await;
             w.wait(30).await;
             let unchanged = w.on(a, |cluster| async move { cluster.change(b"revoked", |_| None).await }).await;
@@ -144,7 +159,7 @@ fn one_that_was_deleted_long_ago_is_not() {
             w.crash(late);
             set(w, a, "name", DELETED).await;
             outlast_tombstones(w).await;
-            lose_and_accept(w, replicas).await;
+            lose_and_accept_without(w, replicas, late).await;
 
             let behind = w.net().lose(Calls::named("BranchSums").from(late));
             w.restart(late).await;
@@ -205,7 +220,7 @@ fn a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_delete
             w.crash(c);
             set(w, a, "made", b"new").await;
             w.crash(late);
-            lose_and_accept(w, replicas).await;
+            lose_and_accept_without(w, replicas, late).await;
             set(w, a, "other", DELETED).await;
             outlast_tombstones(w).await;
             w.restart(late).await;
@@ -216,17 +231,80 @@ fn a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_delete
     });
 }
 
-/// Known issue 700.
 #[test]
-fn nor_is_it_called_absent_until_that_node_returns() {
-    known_issue(Shows::Always, "it is called absent", || {
+fn a_loss_waits_for_a_stopped_node_that_may_alone_know_of_a_record() {
+    needs_rule("loss_waits_for_who_may_know_more", || {
         one_partition(3).run(async |w| {
             let (replicas @ [a, _, c], late) = (w.replicas("k"), w.add_node(3).await);
+            w.wait(10).await;
             w.crash(c);
             set(w, a, "made", b"new").await;
             w.crash(late);
-            lose_and_accept(w, replicas).await;
+            lose(w, replicas).await;
+            let refusal = accept_loss(w, c, true).await.unwrap_err();
+            assert!(format!("{refusal:?}").contains("the last record"), "{refusal:?}");
             assert_ne!(live(w, a, "made").await, Some(None), "it is called absent");
+            w.restart(late).await;
+            w.wait(10).await;
+            accept(w, replicas).await;
+            assert_everywhere(w, "made", Some("new")).await;
         })
     });
+}
+
+/// The third replica has missed the bucket, and so have two other sites. The votes are not lost.
+#[test]
+fn so_it_does_where_most_sites_run_but_two_of_those_have_forgotten() {
+    needs_rule("loss_waits_for_who_may_know_more", || {
+        one_partition(7).run(async |w| {
+            let replicas @ [a, _, c] = w.replicas("k");
+            let others = w.nodes_except(&replicas);
+            let (missing, knowing) = others.split_at(2);
+            [c].iter().chain(missing).for_each(|&node| w.crash(node));
+            w.wait(10).await;
+            let made = w.create_bucket(a, "photos").await.unwrap();
+            [&replicas[..2], knowing].concat().into_iter().for_each(|node| w.crash(node));
+            for &node in missing {
+                w.restart(node).await;
+            }
+            lose(w, replicas).await;
+            let refusal = accept_loss(w, c, true).await.unwrap_err();
+            assert!(format!("{refusal:?}").contains("the last record"), "{refusal:?}");
+            w.create_bucket(c, "photos").await.unwrap_err();
+            w.restart(knowing[0]).await;
+            w.wait(30).await;
+            accept(w, replicas).await;
+            assert_eq!(w.objects(c).bucket("photos").await.unwrap().id, made.id);
+        })
+    });
+}
+
+#[test]
+fn it_does_not_wait_for_one_while_those_that_run_have_every_record() {
+    one_partition(7).run(async |w| {
+        let (replicas @ [a, _, c], stopped) = (w.replicas("k"), outsider(w, "k"));
+        let made = w.create_bucket(a, "photos").await.unwrap();
+        w.crash(stopped);
+        lose_and_accept(w, replicas).await;
+        assert_eq!(w.objects(c).bucket("photos").await.unwrap().id, made.id);
+    })
+}
+
+#[test]
+fn a_node_that_stops_while_a_loss_is_accepted_is_not_passed_over() {
+    one_partition(3).run(async |w| {
+        let (replicas @ [a, _, c], late) = (w.replicas("k"), w.add_node(3).await);
+        w.wait(10).await;
+        let _no_gossip = w.net().lose(Calls::named("BranchSums").to(late));
+        w.crash(c);
+        set(w, a, "made", b"new").await;
+        lose(w, replicas).await;
+        let unasked = w.net().lose(Calls::named("AskCopies").to(late));
+        let accepting = accept_loss(w, c, true);
+        w.wait(10).await;
+        w.crash(late);
+        accepting.await.unwrap_err();
+        unasked.release();
+        assert_ne!(live(w, a, "made").await, Some(None), "it is called absent");
+    })
 }

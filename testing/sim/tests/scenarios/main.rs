@@ -74,6 +74,7 @@ mod spinning;
 mod staging;
 mod stamp_clock;
 mod stored_edits;
+mod survivors;
 mod swaps;
 mod swaps_in_moves;
 mod theft;
