@@ -8,10 +8,10 @@ A model found 811 in a slow test that failed, and 812 by reading. No release has
 
 **The cause.** A node [notes a blackout](bug-306-confirmed-time.md) after a random pause of up to 2 s. A confirmation that came sooner found no note, and so put off the expiry of all that was stored, for good.
 
-**The fix** (`objects/src/skipped_time.rs`). A confirmation waits until its node has made its note, and for 2 s more, since another may have given an earlier date. After 10 s it is refused.
+**The fix** (`objects/src/skipped_time.rs`). A confirmation waits until its node has made its note, and for 3 s more, since another may have given an earlier date. At first a node that had seen no blackout did not wait, and the test still failed now and then. After 10 s it is refused.
 Making the note itself would skip that wait, and could expire an object early.
 
-**The cost.** The command takes up to 4 s longer just after a power cut. The scenario is `so_it_does_in_the_first_moment_after_the_blackout`.
+**The cost.** The command takes up to 5 s longer just after its node has started. The scenario is `so_it_does_in_the_first_moment_after_the_blackout`.
 
 ## 812: a deleted `null` version came back under a number
 

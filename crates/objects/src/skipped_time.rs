@@ -22,6 +22,8 @@ use crate::{Objects, Result, record::Registered};
 
 /// Many nodes note a blackout together. They pause for up to this long, so that the first spares most others the change.
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// What the change itself usually takes.
+const NOTING: Duration = Duration::from_secs(1);
 /// How long a confirmation waits for that.
 const NOTING_LIMIT: Duration = Duration::from_secs(10);
 /// By then every node that takes writes has heard of a confirmation.
@@ -53,9 +55,9 @@ pub(crate) struct Skips {
 pub(crate) async fn note_blackout(objects: Arc<Objects>) {
     if let Some(date) = objects.cluster.end_of_blackout().await {
         note_first_date(&objects, date).await;
-        // Another node may have given an earlier date, and still pause.
-        sleep(LONGEST_PAUSE).await;
     }
+    // Another node may have started first, and still pause. It may also have been the only one to see the blackout.
+    sleep(LONGEST_PAUSE + NOTING).await;
     objects.skipped_time.is_noted.send_replace(true);
 }
 
