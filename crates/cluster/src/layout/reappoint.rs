@@ -39,7 +39,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     loop {
         sleep(CHECK_EVERY).await;
         let Some(base) = cluster.layout().filter(|layout| layout.voter(cluster.id()).is_some()) else { continue };
-        let can_decide = base.voters().is_quorum(|node| cluster.is_up(node)) && rule("voters_are_appointed_anew");
+        let can_decide = base.voters(&[]).is_quorum(|node| cluster.is_up(node)) && rule("voters_are_appointed_anew");
         let silent = if can_decide { silent_voters_that_matter(&cluster, &base) } else { Vec::new() };
         let is_weak = weakened.lasted(&base, !silent.is_empty()) >= PATIENCE;
         let is_due = announced.lasted(&base, cluster.are_other_grantors_announced(&base)) >= PROPOSAL_LIFE

@@ -159,7 +159,7 @@ impl Cluster {
         let layout = self.layout().unwrap_or_default();
         let is_lost = |voter: &&LayoutVoter| self.published_life(voter.node).is_some_and(|life| life != voter.life);
         let lost: Vec<NodeId> = layout.voters.iter().filter(is_lost).map(|voter| voter.node).collect();
-        let (voters, votes) = (layout.voters(), |node| self.is_up(node) && !lost.contains(&node));
+        let (voters, votes) = (layout.voters(&[]), |node| self.is_up(node) && !lost.contains(&node));
         let mends_itself = |&node: &NodeId| self.is_up(node) && voters.suffice_for_rebirth(node, votes);
         if voters.is_quorum(votes) || lost.iter().any(mends_itself) { Vec::new() } else { lost }
     }

@@ -23,7 +23,7 @@ impl Sites {
 
     /// Those that count for changes of rights: all but the ones that have lost their votes because others stand in for them.
     pub fn present_in(layout: &Layout) -> Self {
-        let voters = layout.voters().by_site;
+        let voters = layout.voters(&[]).by_site;
         let is_present = |site: &Site| layout.nodes.iter().any(|it| it.site == *site && !layout.has_given_up(it.id));
         Self::among(layout, |site| voters.is_empty() || voters.contains_key(site) || is_present(site))
     }
