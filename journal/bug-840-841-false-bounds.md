@@ -8,6 +8,7 @@ A model found both by reading what [bug 780](bug-780-781-inexact-counts.md) had 
 
 **The fix.** A shard on which no quorum agrees adds nothing to the lower bound, so no write is refused by it without a walk. Reading showed a second way to the same answer: a later count could take the place of a walk before the write was judged.
 Such a write now asks for another walk. That race has no test.
+The test on real nodes still failed then. By reading, a disputed count that another node had published could arrive during the wait for a walk, and overrule the gateway's own. That now calls for another count.
 
 **How 841 showed.** Amid a stalled move, `key show` said 50 objects of 100. The list of accounts and the members' page went by the same count.
 

@@ -142,6 +142,13 @@ impl Estimate {
         self.counted = self.counted.map(|counted| Counted { unconfirmed, is_walked, ..counted });
     }
 
+    /// The published count as it was when an own count began, if that was not before `since`. One that has come meanwhile may
+    /// be older or disputed, so it calls for another count, and not for a refusal.
+    pub(super) fn overruled_since(&self, published: Published, since: Instant) -> Published {
+        let own = self.counted.filter(|own| own.at >= since);
+        own.map_or(published, |own| Published { version: own.overrules, ..published })
+    }
+
     pub(super) fn is_walked(&self) -> bool {
         self.counted.is_some_and(|counted| counted.is_walked)
     }

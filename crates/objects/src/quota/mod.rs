@@ -112,6 +112,7 @@ impl Reservation {
             // For each limit, whether it may fit as counted, and whether it may after a walk.
             let judge = |(QuotaLimit { quota, book, .. }, is_walked): (&QuotaLimit, &bool)| {
                 let (published, estimate, now) = (self.objects.published(book), book.estimate.lock(), Instant::now());
+                let published = estimate.overruled_since(published, asked);
                 // A later count takes the place of a walk.
                 let needs_a_walk =
                     !(*is_walked && estimate.is_walked()) && estimate.needs_a_walk(*quota, published, more, now);
