@@ -55,7 +55,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
     });
     router.on(|cluster, hung, ReplaceMe| async move {
         let layout = cluster.layout().unwrap_or_default();
-        if layout.node(hung).is_none() || !is_one_fault_now(&cluster, &layout) {
+        if layout.node(hung).is_none() || !is_one_fault_now(&cluster, &layout, &[hung]) {
             return Ok(());
         }
         tracing::warn!("the disk of node {hung} has hung for too long");
@@ -69,7 +69,8 @@ pub(super) async fn run(cluster: Arc<Cluster>, was_kept: bool) {
     let mut timer = Timer::load(&cluster, was_kept).await;
     loop {
         timer.save(&cluster).await;
-        sleep(next_pause(tick, started)).await;
+        // A look can commit, so only a data disk that is known to hang brings it forward.
+        let _ = timeout(tick, until_blocks_stall(&cluster)).await;
         let (mut recovery, mut complaint) = (pin!(until_disks_work(&cluster, tick)), Complaint::default());
         let (mut counted_at, mut has_hung) = (Instant::now(), false);
         while timeout(timer.until_due(tuning).min(next_pause(tick, started).max(POLL_LIMIT)), &mut recovery)
@@ -98,6 +99,12 @@ pub(super) async fn run(cluster: Arc<Cluster>, was_kept: bool) {
         if has_hung || started.elapsed() >= PROBATION {
             timer.hung_for = Duration::ZERO;
         }
+    }
+}
+
+async fn until_blocks_stall(cluster: &Cluster) {
+    while !cluster.host.blocks.health().is_stalled() {
+        sleep(POLL_LIMIT).await;
     }
 }
 

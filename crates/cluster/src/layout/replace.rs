@@ -27,7 +27,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     POLL_LIMIT, POLL_PAUSE,
-    silences::{Overdue, Remedy, Silences, agreed, are_one_fault, sites_away},
+    silences::{Overdue, Remedy, Silences, agreed, are_one_fault, sites_out_of_order},
     voter::AskLife,
 };
 use crate::{Cluster, Error, Result};
@@ -90,16 +90,18 @@ async fn resume_replacing(cluster: &Arc<Cluster>, layout: Arc<Layout>, due: Over
     let mut dead = dead.unwrap_or_default();
     dead.retain(|&node| due.contains(&(Remedy::Replacement, node)) && !back.contains(&Some(node)));
     if !dead.is_empty()
-        && is_one_fault_now(cluster, &layout)
+        && is_one_fault_now(cluster, &layout, &dead)
         && let Err(error) = replace(cluster, layout, dead).await
     {
         tracing::debug!("cannot replace a dead node yet: {error}");
     }
 }
 
-pub(super) fn is_one_fault_now(cluster: &Cluster, layout: &Layout) -> bool {
-    let silent = layout.nodes.iter().map(|node| node.id).filter(|&node| !cluster.is_up(node)).collect();
-    are_one_fault(layout, &sites_away(layout, &silent))
+/// The `leavers` count as silent, even if they answer.
+pub(super) fn is_one_fault_now(cluster: &Cluster, layout: &Layout, leavers: &[NodeId]) -> bool {
+    let is_silent = |node: &NodeId| !cluster.is_up(*node) || leavers.contains(node) && rule("hung_site_is_a_fault");
+    let silent = layout.nodes.iter().map(|node| node.id).filter(is_silent).collect();
+    are_one_fault(layout, &sites_out_of_order(layout, &silent))
 }
 
 async fn watch(cluster: Arc<Cluster>, mut silences: Silences) {

@@ -86,7 +86,9 @@ impl Timers {
         let (away, mut overdue) = (sites_away(layout, silent), Overdue::new());
         let mut unrelieved = away.clone();
         unrelieved.retain(|site| !(has_stand_ins(layout, site) && rule("site_with_stand_ins_is_no_second_fault")));
-        for (remedy, faults) in [(Remedy::StandIns, &unrelieved), (Remedy::Replacement, &away)] {
+        for (remedy, faults) in
+            [(Remedy::StandIns, &unrelieved), (Remedy::Replacement, &sites_out_of_order(layout, silent))]
+        {
             if !are_one_fault(layout, faults) {
                 continue;
             }
@@ -196,9 +198,15 @@ pub(super) async fn agreed(cluster: &Arc<Cluster>, layout: &Layout, mut due: Ove
 }
 
 /// The sites of the layout in which no node answers.
-pub(super) fn sites_away<'a>(layout: &'a Layout, silent: &BTreeSet<NodeId>) -> BTreeSet<&'a Site> {
+fn sites_away<'a>(layout: &'a Layout, silent: &BTreeSet<NodeId>) -> BTreeSet<&'a Site> {
     let present: BTreeSet<_> = layout.nodes.iter().filter(|it| !silent.contains(&it.id)).map(|it| &it.site).collect();
     layout.nodes.iter().map(|node| &node.site).filter(|site| !present.contains(site)).collect()
+}
+
+/// Those in which no node works. One whose disk hangs answers, but has stand-ins.
+pub(super) fn sites_out_of_order<'a>(layout: &'a Layout, silent: &BTreeSet<NodeId>) -> BTreeSet<&'a Site> {
+    let absent = layout.absent_nodes().into_keys().filter(|_| rule("hung_site_is_a_fault"));
+    sites_away(layout, &absent.chain(silent.iter().copied()).collect())
 }
 
 /// Whether others stand in for the site: for some node, and for each that has a place.

@@ -1,7 +1,11 @@
 //! A node whose disk hangs while the layout changes.
 
+use std::time::Duration;
+
 use cobble_sim::{Setup, fake::Disk, needs_rule};
 use futures::future::try_join_all;
+
+use crate::replacement::{impatient, retired};
 
 #[test]
 fn requests_pass_through_a_node_that_cannot_save_the_new_layout() {
@@ -51,4 +55,23 @@ fn a_node_with_a_hung_disk_fetches_a_layout_once_and_votes_by_it_only_once_it_is
             assert_eq!(w.get(hung, "k").await.unwrap(), Some(value));
         })
     }
+}
+
+#[test]
+fn nobody_is_replaced_while_one_site_hangs_and_another_is_away() {
+    needs_rule("hung_site_is_a_fault", || {
+        let mut setup = Setup { nodes_per_site: 1, ..impatient(5) };
+        [setup.tuning.stand_in_after, setup.tuning.stand_in_for_site_after] = [Duration::from_secs(10); 2];
+        setup.run(async |w| {
+            let [hung, off] = [0, 1].map(|site| w.site(site)[0]);
+            w.crash(off);
+            w.wait(40).await;
+            w.disk(hung).hang_block_disk();
+            w.wait(400).await;
+            assert_eq!(retired(w), []);
+
+            w.disk(hung).mend();
+            w.until("the site that stays away is replaced", async || retired(w) == [off]).await;
+        })
+    });
 }
