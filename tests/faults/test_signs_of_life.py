@@ -4,11 +4,13 @@ import os
 import subprocess
 import time
 from pathlib import Path
+from types import SimpleNamespace
 
+import proxies
 import pytest
-from harness import eventually, finish, need, slow, with_control
-from small_machines import limit_uplinks
-from steps import done, kill, timed
+from harness import each, eventually, finish, need, slow, with_control
+from small_machines import limit_uplinks, small_cluster  # noqa: F401
+from steps import answered, done, enable_versioning, kill, texts, timed
 from test_thin_lines import MIB, Home, aws, boto3
 
 SCRIPT = """const [how, handler] = process.argv.slice(1), { S3 } = require("@aws-sdk/client-s3");
@@ -96,3 +98,22 @@ def test_s3cmd_renames_a_film_of_over_a_gibibyte(new_cluster, control):
     moved, seconds = timed(lambda: s3cmd(lyon, "mv", "s3://photos/film", "s3://photos/holiday"))
     assert not moved.returncode, f"after {seconds} s it says: {moved.stderr}"
     assert [gent.s3("HEAD", f"/photos/{key}").status for key in ("film", "holiday")] == [404, 200]
+
+
+@slow
+@with_control
+def test_s3cmd_deletes_a_long_batch_behind_a_proxy(small_cluster, monkeypatch, control):  # noqa: F811
+    """The sites are far apart, and have 1 Mbit/s to spare. In the control the proxy does not make itself known."""
+    cluster = small_cluster(delays_ms=(145, 145, 145))
+    lyon, gent, _ = cluster.nodes
+    enable_versioning(lyon)
+    each(lambda number: answered(lambda: lyon.s3("PUT", f"/photos/{number}", b"a photo")), range(1000), 100)
+    limit_uplinks(cluster, ("lyon", "gent", "porto"), 1)
+    command, settings = proxies.recipe("haproxy_http")
+    settings = settings if control else settings.replace("mode http", "mode http\n  option forwardfor")
+    monkeypatch.setattr(proxies, "recipe", lambda _: (command, settings))
+    with proxies.proxy_to(lyon, "haproxy_http"):
+        proxy = SimpleNamespace(cluster=cluster, port=lyon.port + 5)
+        deleted = s3cmd(proxy, "del", "--recursive", "--force", "s3://photos")
+    assert not deleted.returncode, deleted.stderr[-300:]
+    assert texts(gent.s3("GET", "/photos?list-type=2"), "KeyCount") == ["0"]

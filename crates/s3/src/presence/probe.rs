@@ -35,8 +35,8 @@ const INTERIM_FOR_FETCH: &[u8] = b"HTTP/1.1 102 Processing\r\n\r\n";
 /// How much of [`INTERIM`] any response in HTTP/1.1 begins with, and any in 1.0.
 const COMMON: usize = "HTTP/1.1 ".len();
 const COMMON_WITH_1_0: usize = "HTTP/1.".len();
-/// How much of it comes before the end of its line.
-const STATUS: usize = INTERIM.len() - "\r\n\r\n".len();
+/// What follows an interim response's status line.
+const ENDING: usize = "\r\n\r\n".len();
 
 /// Until it has sent its body, boto3 goes by its timeout for connecting, for which members are told to use 5 s.
 const SIGN_EVERY: Duration = Duration::from_secs(2);
@@ -46,16 +46,17 @@ const UNASKED_SIGN_EVERY: Duration = Duration::from_secs(45);
 /// What a client can be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Manner {
-    /// A byte at a time, without end. That is for a client that has asked for an interim response, and for a batch of
+    /// An interim response a byte at a time, without end. That is for a client that has asked for an interim response, and for a batch of
     /// deletions, which needs probes for as long as it takes. It is also for a copy by one of Amazon's SDKs, which would
     /// wait in silence for as long as its bytes take.
-    Bytes,
+    Bytes(&'static [u8]),
     /// Only the bytes with which every response begins. A request that needs more has been failing for long, and is refused.
     CommonBytes(usize),
     /// Whole interim responses. A browser takes half a status line for a success, if the connection then ends.
-    Whole(&'static [u8]),
+    Whole,
     /// The common bytes, and then spaces, which Python's HTTP client skips. botocore reads for ever if the connection ends
-    /// after `HTTP/1.1 100`, and s3cmd takes an interim response for the answer.
+    /// after `HTTP/1.1 100`, and s3cmd takes an interim response for the answer. Proxies skip them too, whereas they pass an
+    /// interim response on to clients that cannot read it.
     Spaces,
 }
 
@@ -67,13 +68,15 @@ impl Manner {
         if request.version() != Version::HTTP_11 {
             Self::CommonBytes(COMMON_WITH_1_0)
         } else if is_direct && has(ORIGIN.as_str()) {
-            Self::Whole(INTERIM)
-        } else if is_direct && has("sec-fetch-mode") {
-            Self::Whole(INTERIM_FOR_FETCH)
+            Self::Whole
         } else if is_direct && is_from_python(request) {
             Self::Spaces
-        } else if has(EXPECT.as_str()) || is_batch(request) || is_copy_by_sdk() {
-            Self::Bytes
+        } else if has(EXPECT.as_str()) {
+            Self::Bytes(INTERIM)
+        } else if !is_direct && is_batch(request) {
+            Self::Spaces
+        } else if is_batch(request) || is_copy_by_sdk() {
+            Self::Bytes(if has("sec-fetch-mode") { INTERIM_FOR_FETCH } else { INTERIM })
         } else {
             Self::CommonBytes(COMMON)
         }
@@ -100,7 +103,7 @@ impl Presence {
     pub(crate) fn keep_waiting(&self, at_once: bool) {
         let mut last_sign = self.last_sign.lock();
         let is_due = match self.sender.manner {
-            Manner::Bytes | Manner::Spaces => at_once || last_sign.elapsed() >= SIGN_EVERY,
+            Manner::Bytes(_) | Manner::Spaces => at_once || last_sign.elapsed() >= SIGN_EVERY,
             _ => last_sign.elapsed().min(self.last_piece.lock().elapsed()) >= UNASKED_SIGN_EVERY,
         };
         if is_due {
@@ -125,7 +128,9 @@ struct State {
     /// Is told once `unsent` has been flushed.
     under_way: Option<oneshot::Sender<()>>,
     unsent: &'static [u8],
-    /// How much of [`INTERIM`] is ahead of HTTP's own writing, `unsent` included.
+    /// The interim response that has been begun.
+    interim: &'static [u8],
+    /// How much of that is ahead of HTTP's own writing, `unsent` included.
     ahead: usize,
 }
 
@@ -159,14 +164,16 @@ impl Probes {
 
 impl State {
     fn advance_to(&mut self, end: usize) {
-        self.unsent = &INTERIM[self.ahead..end];
-        self.ahead = end % INTERIM.len();
+        self.unsent = &self.interim[self.ahead..end];
+        self.ahead = end % self.interim.len();
     }
 
     fn advance(&mut self, manner: Manner) {
+        if self.ahead == 0 {
+            self.interim = if let Manner::Bytes(interim) = manner { interim } else { INTERIM };
+        }
         match manner {
-            Manner::Whole(interim) if self.ahead == 0 => self.unsent = interim,
-            Manner::Whole(_) => self.advance_to(INTERIM.len()),
+            Manner::Whole => self.advance_to(self.interim.len()),
             Manner::Spaces if self.ahead == COMMON => self.unsent = b" ",
             _ => self.advance_to(self.ahead + 1),
         }
@@ -208,8 +215,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Probed<'_, S> {
         let mut state = self.probes.0.lock();
         ready!(state.poll_unsent(&mut self.stream, cx))?;
         // HTTP's own interim response goes on from the one that has been begun.
-        if state.ahead > COMMON && !slices.first().is_some_and(|first| first.starts_with(INTERIM)) {
-            state.advance_to(INTERIM.len());
+        let interim = state.interim;
+        if state.ahead > COMMON && !slices.first().is_some_and(|first| first.starts_with(interim)) {
+            state.advance_to(interim.len());
             ready!(state.poll_unsent(&mut self.stream, cx))?;
         }
         match mem::take(&mut state.ahead) {
@@ -217,7 +225,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Probed<'_, S> {
             // HTTP writes a response's head at once, and this much of it has gone already.
             ahead => {
                 let mut bytes = slices.iter().flat_map(|slice| slice.iter());
-                let fits = INTERIM[..ahead].iter().all(|sent| bytes.next() == Some(sent));
+                let fits = interim[..ahead].iter().all(|sent| bytes.next() == Some(sent));
                 Poll::Ready(if fits { Ok(ahead) } else { Err(io::Error::other("a probe does not fit its response")) })
             }
         }
@@ -236,9 +244,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Probed<'_, S> {
         ready!(state.poll_unsent(&mut self.stream, cx))?;
         if let Some(manner) = state.sign.take() {
             state.has_given_signs = true;
-            match state.ahead {
-                STATUS => state.unsent = b" ",
-                _ => state.advance(manner),
+            match state.ahead + ENDING == state.interim.len() {
+                true => state.unsent = b" ",
+                false => state.advance(manner),
             }
             ready!(state.poll_unsent(&mut self.stream, cx))?;
         }
@@ -296,8 +304,11 @@ mod tests {
     #[test]
     fn only_a_batch_gets_an_interim_response_unasked() {
         let manner = |uri| Manner::of(&Request::post(uri).body(()).unwrap());
-        assert_eq!(["/a?delete", "/a?delete=&x-id=b"].map(manner), [Manner::Bytes; 2]);
+        assert_eq!(["/a?delete", "/a?delete=&x-id=b"].map(manner), [Manner::Bytes(INTERIM); 2]);
         assert_eq!(["/a/delete", "/a/b?uploadId=c"].map(manner), [Manner::CommonBytes(COMMON); 2]);
+        let with = |uri, header| Manner::of(&Request::post(uri).header(header, "a").body(()).unwrap());
+        assert_eq!(with("/a/b", "sec-fetch-mode"), Manner::CommonBytes(COMMON));
+        assert_eq!(with("/a?delete", "x-forwarded-for"), Manner::Spaces);
     }
 
     #[test]
@@ -314,16 +325,17 @@ mod tests {
             &[("user-agent", "aws-sdk-kotlin/1.4"), identity],
             &[boto3, identity, ("x-forwarded-for", "192.0.2.1")],
         ];
-        assert_eq!(others.map(manner), [Manner::Bytes; 4]);
+        assert_eq!(others.map(manner), [Manner::Bytes(INTERIM); 4]);
     }
 
     #[tokio::test]
     async fn python_and_fetch_are_sent_no_100_continue_after_any_number_of_probes() {
         for count in 0..30_usize {
             let padded = format!("HTTP/1.1 {}", " ".repeat(count.saturating_sub(COMMON)));
-            let processing = "HTTP/1.1 102 Processing\r\n\r\n".repeat(count) + "HTTP/1.1 ";
-            for (header, start) in [("Accept-Encoding: identity\r\n", padded), ("Sec-Fetch-Mode: cors\r\n", processing)]
-            {
+            let interims = (count + INTERIM_FOR_FETCH.len() - COMMON - 1) / INTERIM_FOR_FETCH.len();
+            let processing = "HTTP/1.1 102 Processing\r\n\r\n".repeat(interims) + "HTTP/1.1 ";
+            let copy_on_fetch = "X-Amz-Copy-Source: a\r\nAmz-Sdk-Request: b\r\nSec-Fetch-Mode: cors\r\n";
+            for (header, start) in [("Accept-Encoding: identity\r\n", padded), (copy_on_fetch, processing)] {
                 let read = read_after(count, "1.1", header).await;
                 let (start, end) = (start + "200 OK\r\n", format!("\n<{count}>"));
                 let whole =
