@@ -89,7 +89,7 @@ async fn latest_of_set(
 
 impl Table {
     /// Gives all three replicas `seal`, and returns a watermark that has passed every entry of the set which any of them held by
-    /// then. `None` if one did not answer within `limit`.
+    /// then. `None` if one did not answer within `limit`, or the partition moves to other nodes.
     pub async fn fence(
         self: &Arc<Self>,
         shard: PartitionId,
@@ -98,8 +98,14 @@ impl Table {
         limit: Duration,
     ) -> Result<Option<Watermark>> {
         let since = self.no_votes::<()>(shard)?.partition_epoch().since;
-        let is_sealed = self.seal_all(shard, prefix, seal, limit).await?;
-        let votes = self.ask_all(shard, LatestStamp(prefix), limit).await?;
+        let seal_and_ask = async {
+            let is_sealed = self.seal_all(shard, prefix, seal, limit).await?;
+            Ok((is_sealed, self.ask_all(shard, LatestStamp(prefix), limit).await?))
+        };
+        let (is_sealed, votes) = match seal_and_ask.await {
+            Err(cobble_peers::Error::Refused(_)) if rule("fence_gives_way_to_a_moving_partition") => return Ok(None),
+            outcome => outcome?,
+        };
         let times: Vec<u64> = votes.answers().flatten().copied().collect();
         let is_whole = is_sealed && times.len() == 3 && votes.partition_epoch().since == since;
         Ok(times.into_iter().max().filter(|_| is_whole || !rule("fence_needs_all_three")).map(Watermark::at))

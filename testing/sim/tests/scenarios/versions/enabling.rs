@@ -165,6 +165,25 @@ fn a_new_replica_that_has_pulled_nothing_yet_takes_no_plain_write() {
 }
 
 #[test]
+fn a_bucket_is_given_versioning_although_its_partition_begins_to_move_just_then() {
+    needs_rule("fence_gives_way_to_a_moving_partition", || {
+        unversioned(calm(), async |s| {
+            s.put().await;
+            let (old, _repair) = (s.w.replicas(""), s.w.stop_repair());
+            let seals = s.w.net().hold(cobble_sim::Calls::named("Store").from(s.near).to(old[1]));
+            let begin_the_move = async {
+                s.w.wait(2).await;
+                s.w.remove(s.far, &old[2..]).await.unwrap();
+                s.w.wait(1).await;
+                seals.release();
+            };
+            join(s.set(Versioning::Enabled), begin_the_move).await;
+            assert_eq!([s.put().await, VersionId::Null][..], s.versions().await);
+        })
+    });
+}
+
+#[test]
 fn a_listing_goes_on_after_a_null_version_that_is_deleted_between_its_pages() {
     unversioned(calm(), async |s| {
         s.put().await;
