@@ -306,6 +306,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-640-644-voters-and-absences.md](bug-640-644-voters-and-absences.md): voters that were needed for good, false sleeps, and timers that missed a return
 - [bug-640-votes-follow-failures.md](bug-640-votes-follow-failures.md): a site away and a dead voter, and what no rule can survive
 - [bug-723-absent-site-kept-its-votes.md](bug-723-absent-site-kept-its-votes.md): a site with stand-ins still broke ties
+- [bug-890-894-idle-nodes-and-leftovers.md](bug-890-894-idle-nodes-and-leftovers.md): nodes without a share as voters and stand-ins, and what three earlier fixes missed
 - [bug-471-changes-that-multiplied.md](bug-471-changes-that-multiplied.md): one member's changes of buckets filled every uplink
 - [bug-720-722-rights-that-outlast-their-end.md](bug-720-722-rights-that-outlast-their-end.md): a voter that forgot a revocation, and what it would take to stop a late write
 - [remainders-voters.md](remainders-voters.md): how the older findings about voters and gossip ended

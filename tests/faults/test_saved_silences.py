@@ -68,3 +68,32 @@ def test_a_silence_that_ended_beside_full_disks_is_not_added_to_the_next(new_clu
         node.start()
     is_retired = eventually(lambda: has_left(late, others[0]), 30)
     assert not is_retired, "the node was retired after less than half of the delay"
+
+
+@slow
+@pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
+@with_control
+def test_a_silence_is_not_added_to_the_next_where_the_format_is_held_back(new_cluster, monkeypatch, control):
+    """As in the first test, but the nodes have `newest_format`, except in the control."""
+    tuning = 'replace_node_after = "60s"\n' + ("" if control else "newest_format = 8")
+    with monkeypatch.context() as older:
+        older.setenv("COBBLE", os.environ["COBBLE_PREVIOUS"])
+        cluster = new_cluster(zones=("lyon", "gent", "porto", "porto"), tuning=tuning)
+    *others, late = cluster.nodes
+    for node in others:
+        node.restart()
+    kill(late)
+    time.sleep(52)
+    with monkeypatch.context() as older:
+        older.setenv("COBBLE", os.environ["COBBLE_PREVIOUS"])
+        each(lambda node: node.stop(), others)
+        for node in cluster.nodes:
+            node.start()
+        need(eventually(lambda: cluster.is_whole() and row_of(late, others[0]).get("up"), 40), "the node to serve")
+        time.sleep(10)
+        need(not has_left(late, others[0]), "the node to have its places")
+    each(lambda node: node.stop(), cluster.nodes)
+    for node in others:
+        node.start()
+    is_retired = eventually(lambda: has_left(late, others[0]), 40)
+    assert not is_retired, "the node was retired after two thirds of the delay or less"

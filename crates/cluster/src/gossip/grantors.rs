@@ -16,7 +16,13 @@ use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{GLANCE, SPREAD_WAIT, most_sites::BaseVersion, names::PROPOSED_VOTERS, pull::pull_wholly, to_all::until};
+use super::{
+    GLANCE, SPREAD_WAIT,
+    most_sites::BaseVersion,
+    names::{PROPOSED_SITES, PROPOSED_VOTERS},
+    pull::pull_wholly,
+    to_all::until,
+};
 use crate::{Cluster, Result};
 
 cobble_model::record!(const PROPOSED: Grantors = "proposed voters");
@@ -57,9 +63,10 @@ impl Cluster {
         announced.iter().flat_map(|(_, record)| PROPOSED.decode(&record.value)).collect()
     }
 
-    /// Whether a proposal with other voters has been begun from this very version.
-    pub(crate) fn are_other_grantors_announced(&self, layout: &Layout) -> bool {
-        !self.gossip.with_prefix(&BaseVersion::of(layout).prefix(PROPOSED_VOTERS)).is_empty()
+    /// Whether a proposal with other voters or other sites has been begun from this very version.
+    pub(crate) fn is_a_proposal_announced(&self, layout: &Layout) -> bool {
+        let is_announced = |kind| !self.gossip.with_prefix(&BaseVersion::of(layout).prefix(kind)).is_empty();
+        is_announced(PROPOSED_VOTERS) || (is_announced(PROPOSED_SITES) && rule("announcement_of_sites_is_ended"))
     }
 
     /// Whether the nodes that pass the test are a quorum of each set. Like [`Self::are_enough`], it makes do with all that

@@ -4,7 +4,7 @@
 //! every loss of a site and one more node. But failures seldom come at once. After each, the votes go to nodes that answer,
 //! while there is still a quorum to decide that.
 //!
-//! The voters of a proposal that has failed are needed until the next version, so that is a reason for one too.
+//! The sites and the voters of a proposal that has failed are needed until the next version, so that is a reason for one too.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -35,6 +35,7 @@ impl Since {
 }
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
+    cluster.spawn(ask_for_the_votes_of_an_idle_site(cluster.clone()));
     let (mut announced, mut weakened, mut complaint) = (Since::default(), Since::default(), Complaint::default());
     loop {
         sleep(CHECK_EVERY).await;
@@ -42,7 +43,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         let can_decide = base.voters(&[]).is_quorum(|node| cluster.is_up(node)) && rule("voters_are_appointed_anew");
         let silent = if can_decide { silent_voters_that_matter(&cluster, &base) } else { Vec::new() };
         let is_weak = weakened.lasted(&base, !silent.is_empty()) >= PATIENCE;
-        let is_due = announced.lasted(&base, cluster.are_other_grantors_announced(&base)) >= PROPOSAL_LIFE
+        let is_due = announced.lasted(&base, cluster.is_a_proposal_announced(&base)) >= PROPOSAL_LIFE
             || has_a_needless_absent_voter(&cluster, &base);
         if !(can_decide && (is_weak || is_due)) {
             continue;
@@ -59,6 +60,27 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     }
 }
 
+/// A site without places has none to take back, so no other version marks its return. It asks by itself, since a node that
+/// reaches a quorum is not missed by one.
+async fn ask_for_the_votes_of_an_idle_site(cluster: Arc<Cluster>) {
+    let (mut back, mut complaint) = (Since::default(), Complaint::default());
+    loop {
+        sleep(CHECK_EVERY).await;
+        let Some(base) = cluster.layout() else { continue };
+        let voters = base.voters(&[]);
+        let is_back = base.node(cluster.id()).is_some_and(|own| !voters.by_site.contains_key(&own.site))
+            && !base.has_a_place(cluster.id())
+            && voters.is_quorum(|node| cluster.is_up(node))
+            && cluster.is_ready()
+            && !cluster.host.store.is_failing();
+        if back.lasted(&base, is_back) >= PATIENCE && rule("idle_site_asks_for_its_votes") {
+            let outcome = cluster.propose_version(base.clone(), base.next_version()).await;
+            complaint.note("this site cannot get its votes back", outcome);
+            back = Since::default();
+        }
+    }
+}
+
 /// The voters that do not answer, proposed ones included, if others would survive more of the failures that may come next.
 fn silent_voters_that_matter(cluster: &Cluster, layout: &Layout) -> Vec<NodeId> {
     let now = cluster.grantors(layout);
@@ -66,7 +88,7 @@ fn silent_voters_that_matter(cluster: &Cluster, layout: &Layout) -> Vec<NodeId> 
     if silent.is_empty() || cluster.format() < Format::RELEASE_0_5 || !rule("votes_go_to_nodes_that_answer") {
         return Vec::new();
     }
-    let anew = [Grantors::new(layout, cluster.fittest_voters(layout, &candidates(layout, cluster.format())))];
+    let anew = [Grantors::new(layout, cluster.fittest_voters(layout, &candidates(cluster, layout)))];
     let is_better = fatal_failures(cluster, layout, &anew) < fatal_failures(cluster, layout, &now);
     silent.into_iter().filter(|_| is_better).collect()
 }

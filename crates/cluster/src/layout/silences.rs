@@ -120,7 +120,10 @@ impl Silences {
     /// Whether this node last ran the same release, with room on its disk. Call it before the node publishes its record.
     pub(crate) fn were_kept(cluster: &Cluster) -> bool {
         let release = cluster.published_record(cluster.id()).and_then(|record| record.release);
-        let is_the_same = release.is_some_and(|it| it.newest_format == cluster.settings.tuning.newest_format());
+        // A setting can hold the newest format back, so that alone does not tell releases apart.
+        let is_the_same = release.is_some_and(|it| {
+            it.version == env!("CARGO_PKG_VERSION") && it.newest_format == cluster.settings.tuning.newest_format()
+        });
         (is_the_same && !cluster.host.was_full) || !rule("neglected_silences_are_dropped")
     }
 
@@ -209,11 +212,11 @@ pub(super) fn sites_out_of_order<'a>(layout: &'a Layout, silent: &BTreeSet<NodeI
     sites_away(layout, &absent.chain(silent.iter().copied()).collect())
 }
 
-/// Whether others stand in for the site: for some node, and for each that has a place.
+/// Whether others stand in for each node of the site that has a place.
 fn has_stand_ins(layout: &Layout, site: &Site) -> bool {
     let nodes = layout.nodes.iter().filter(|node| node.site == *site).map(|node| node.id);
-    let (absent, others): (BTreeSet<_>, BTreeSet<_>) = nodes.partition(|&node| layout.has_given_up(node));
-    !absent.is_empty() && layout.placements.iter().flat_map(|it| &it.replicas).all(|node| !others.contains(node))
+    let others = BTreeSet::from_iter(nodes.filter(|&node| !layout.has_given_up(node)));
+    layout.placements.iter().flat_map(|it| &it.replicas).all(|node| !others.contains(node))
 }
 
 /// Whether that is at most one site, or sites that were said to fail together.

@@ -50,8 +50,8 @@ impl Cluster {
         self.announce_proposal(base, next, Box::pin(quorum)).await
     }
 
-    /// Completes a planned layout: absent nodes get stand-ins in their new places, and voters are appointed. It is refused if
-    /// a partition would lose its quorum, unless all its silent replicas are `excused`.
+    /// Completes a planned layout: absent nodes get stand-ins in their new places, stand-ins without a share give way to others,
+    /// and voters are appointed. It is refused if a partition would lose its quorum, unless all its silent replicas are `excused`.
     pub(super) async fn version_step(
         self: &Arc<Self>,
         base: &Layout,
@@ -64,6 +64,14 @@ impl Cluster {
         if !unwell.is_empty() && rule("absent_node_gets_stand_ins_in_new_places") {
             let (offers, entry_bytes) = self.offers(&next, &unwell).await;
             next.add_stand_ins(&unwell, &offers, entry_bytes);
+        }
+        let unfit = next.stand_ins_without_a_share();
+        if !unfit.is_empty() && rule("stand_in_has_a_share") {
+            let (mut offers, entry_bytes) = self.offers(&next, &unfit).await;
+            // An absent node takes its places back by itself, once it has caught up.
+            let absent = next.absent_nodes();
+            offers.retain(|node, _| !absent.contains_key(node) && next.node(*node).is_some_and(|it| it.capacity > 0));
+            next.add_stand_ins(&unfit, &offers, entry_bytes);
         }
 
         let is_doubtful = |&node: &NodeId| !self.is_up(node) || base.node(node).is_none();

@@ -181,7 +181,7 @@ impl Cluster {
 
     /// Gives a planned layout its voters.
     pub(super) async fn appoint_voters(self: &Arc<Self>, layout: Layout) -> Result<Step> {
-        let nodes = candidates(&layout, self.format());
+        let nodes = candidates(self, &layout);
         self.appoint_voters_among(layout, &nodes).await
     }
 
@@ -211,12 +211,20 @@ impl Cluster {
 
 /// An absent node may answer and yet be unable to save a vote, so it is a candidate only if its site has no other.
 /// And such a site keeps its votes only if fewer than three sites would be left.
-pub(super) fn candidates(layout: &Layout, format: Format) -> Vec<LayoutNode> {
-    let is_out = |node: &LayoutNode| layout.has_given_up(node.id) && mutation::rule("absent_node_is_no_voter");
+/// A node without places never becomes absent, so its silence is enough to take its site's votes.
+pub(super) fn candidates(cluster: &Cluster, layout: &Layout) -> Vec<LayoutNode> {
+    let is_absent = |node: &LayoutNode| layout.has_given_up(node.id) && mutation::rule("absent_node_is_no_voter");
+    let is_idle_and_silent = |node: &LayoutNode| {
+        !cluster.is_up(node.id) && !layout.has_a_place(node.id) && mutation::rule("silent_idle_site_has_no_vote")
+    };
+    let is_out = |node: &LayoutNode| {
+        let mut site = layout.nodes.iter().filter(|it| it.site == node.site);
+        is_absent(node) || site.all(|it| is_idle_and_silent(it) || is_absent(it))
+    };
     let (mut absent, mut nodes): (Vec<_>, Vec<_>) = layout.nodes.iter().cloned().partition(is_out);
     absent.retain(|node| nodes.iter().all(|other| other.site != node.site));
     let are_enough = Voters::from_iter(&nodes).by_site.len() >= 3;
-    if !(are_enough && format >= Format::RELEASE_0_5 && mutation::rule("absent_site_has_no_vote")) {
+    if !(are_enough && cluster.format() >= Format::RELEASE_0_5 && mutation::rule("absent_site_has_no_vote")) {
         nodes.extend(absent);
     }
     nodes

@@ -97,6 +97,18 @@ impl Layout {
         self.placements.iter().any(|it| it.is_absent(node)) || self.retired.iter().any(|it| it.node.id == node)
     }
 
+    /// Whether the node is a replica of some partition, or a stand-in keeps a place for it. Only a new version changes that.
+    pub fn has_a_place(&self, node: NodeId) -> bool {
+        self.placements.iter().any(|it| it.replicas.contains(&node) || it.is_absent(node))
+    }
+
+    /// The stand-ins that have no share of their own. Such a node has lost its data disks, and takes no blocks.
+    pub fn stand_ins_without_a_share(&self) -> Vec<NodeId> {
+        let only_stands_in =
+            |&node: &NodeId| self.has_a_place(node) && self.placements.iter().all(|it| !it.regulars().contains(&node));
+        self.nodes.iter().filter(|node| node.capacity == 0).map(|node| node.id).filter(only_stands_in).collect()
+    }
+
     /// The next version, in which stand-ins have taken the places of the `silent` nodes. `None` if none could be found.
     pub fn relieve(&self, silent: &[NodeId], offers: &BTreeMap<NodeId, Offer>, entry_bytes: u64) -> Option<Self> {
         let mut next = self.next_version();
@@ -125,7 +137,9 @@ impl Layout {
                     // An owner has all the entries. It is the stand-in of a node that fell silent halfway back.
                     let is_new = !placement.owners().contains(&node.id);
                     let load = (by_node << u64::BITS) / u128::from(node.capacity.max(1));
-                    fits.then_some((is_new, returning.contains_key(&node.id), shares_fate, !stays_home, seconds, load))
+                    let has_no_share = node.capacity == 0 && rule("stand_in_has_a_share");
+                    let is_returning = returning.contains_key(&node.id);
+                    fits.then_some((has_no_share, is_new, is_returning, shares_fate, !stays_home, seconds, load))
                 };
                 let ranked = self.nodes.iter().filter_map(|node| Some((rank(node)?, node)));
                 let best = ranked.min_by_key(|(rank, _)| *rank).inspect(|(_, best)| taken.add(best));

@@ -34,6 +34,7 @@ mod gossip;
 mod grantors;
 mod housekeeping;
 mod hung_disks;
+mod idle_nodes;
 mod invitations;
 mod joins;
 mod large_buckets;

@@ -218,3 +218,25 @@ fn a_failed_proposal_is_ended_soon_after_one_of_its_voters_has_fallen_silent() {
         needs_rule("votes_go_to_nodes_that_answer", || lose_the_voter_of_a_failed_proposal_and_then_a_site(after));
     }
 }
+
+#[test]
+fn so_is_one_whose_proposer_died_when_it_had_announced_only_its_sites() {
+    needs_rule("announcement_of_sites_is_ended", || {
+        Setup::default().run(async |w| {
+            let (operator, near, newcomer) = (w.site(0)[0], w.site(1)[0], w.add_node(3).await);
+            let keys = keys(w, near).await;
+            w.wait(20).await;
+            let announcing = w.apply_layout(operator);
+            while w.cluster(near).counted_sites(&w.layout()).len() == 1 {
+                tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+            }
+            w.crash(operator);
+            drop(announcing);
+            w.crash(newcomer);
+            w.restart(operator).await;
+            w.wait(6 * 60).await;
+            w.isolate(&w.site(0));
+            assert_served_without(w, &[w.site(0), vec![newcomer]].concat(), &keys).await;
+        })
+    });
+}
