@@ -1,0 +1,88 @@
+"""A node's disk is snapshotted amid an upgrade, release 0.4 runs on it at some time, and it is rolled back."""
+
+import os
+import subprocess
+import time
+
+import pytest
+from harness import each, eventually, known_issue, need, slow
+from injector import hold_the_same
+from steps import kill, run
+
+
+@slow
+@pytest.mark.parametrize(
+    "case",
+    [
+        "went_back_meanwhile",
+        "first_started_by_0_4",
+        pytest.param("restarted_only_with_0_4", marks=known_issue(861, "deleted objects are back")),
+        "control",
+        "control_0_4",
+    ],
+)
+@pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
+def test_a_run_of_the_last_release_hides_no_snapshot(new_cluster, monkeypatch, case):
+    """gent misses the changes, and lyon is away afterwards. In the controls the same restarts use this release. This
+    needs real root."""
+    new, old = os.environ["COBBLE"], os.environ["COBBLE_PREVIOUS"]
+    monkeypatch.setenv("COBBLE", old)
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    image, snapshot, folder = (cluster.root / name for name in ("image", "snapshot", "folder"))
+
+    def start(node, release):
+        monkeypatch.setenv("COBBLE", release)
+        node.start()
+        need(eventually(node.status, 60), "a start")
+
+    def install(node, release):
+        node.stop()
+        start(node, release)
+        need(node.cli("wait", "--allow-absent", "--timeout", "60s"), "it to serve")
+
+    def take_snapshot():
+        need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
+        gent.stop()
+        time.sleep(2)
+        run("fsfreeze", "--freeze", porto.dir)
+        try:
+            run("cp", "--sparse=always", image, snapshot)
+        finally:
+            run("fsfreeze", "--unfreeze", porto.dir)
+
+    porto.stop()
+    porto.dir.rename(folder)
+    porto.dir.mkdir()
+    run("mkfs.ext4", "-q", "-d", folder, image, "1G")
+    run("mount", "-o", "loop", image, porto.dir)
+    try:
+        porto.dir.chmod(0o700)
+        porto.start()
+        need(eventually(cluster.is_whole, 60), "porto to count on its new disk")
+        doomed = lyon.store("doomed", 20, 1000)
+        if case.endswith("0_4"):
+            take_snapshot()
+            install(porto, old if case == "restarted_only_with_0_4" else new)
+        else:
+            for node in (*cluster.nodes, porto):
+                install(node, new)
+            take_snapshot()
+            install(porto, old if case == "went_back_meanwhile" else new)
+            install(porto, new)
+        need(set(each(lambda path: lyon.s3("DELETE", path).status, doomed)) == {204}, "its deletions to succeed")
+        objects = dict.fromkeys(doomed) | lyon.store("newer", 20, 1000)
+        lyon.stop()
+        porto.stop()
+        run("umount", porto.dir)
+        run("mount", "-o", "loop", snapshot, porto.dir)
+        if case.endswith("0_4"):
+            start(porto, old if case == "first_started_by_0_4" else new)
+            porto.stop()
+        start(porto, new)
+        start(gent, new)
+        are_wrong = eventually(lambda: {200, 404} & set(gent.wrong_reads(objects)), 20)
+        assert not are_wrong, f"deleted objects are back (200), saved ones absent (404): {gent.wrong_reads(objects)}"
+    finally:
+        kill(porto)
+        subprocess.run(["umount", porto.dir])
