@@ -17,4 +17,4 @@ The peers log that, and tell surveys. The verdict counts the node as away, and `
 
 **Cost.** The finding lasts for two minutes after the second machine has stopped.
 
-**Tests.** `test_twins.py`, whose last test is marked.
+**Tests.** `test_twins.py`, whose last test is marked. It shows the bug by chance: in one of four runs.

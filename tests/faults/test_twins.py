@@ -55,7 +55,7 @@ def test_an_old_machine_does_not_silently_take_out_the_node_that_moved(new_clust
 
 
 @slow
-@known_issue(771, "beside the old machine, reads get")
+@known_issue(771, "beside the old machine, reads get", by_chance=True)
 def test_the_node_that_moved_keeps_serving_beside_its_old_machine(new_cluster):
     lyon, old, porto = (cluster := new_cluster()).nodes
     move_gent(cluster)
