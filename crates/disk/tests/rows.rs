@@ -223,6 +223,25 @@ async fn an_index_that_cannot_be_compacted_goes_on_deleting_and_starting() {
 }
 
 #[tokio::test]
+async fn an_index_is_not_compacted_if_a_flush_would_not_fit_beside_that() {
+    let dir = tempfile::tempdir().unwrap();
+    let Some(_disk) = SmallDisk::mount(dir.path()) else { return eprintln!("skipped: it needs root") };
+    let rows = with_an_index_that_does_not_fit_twice(dir.path()).await;
+    let before = tables(&rows).into_iter().filter(|table| table.metadata().unwrap().len() > 1 << 20);
+    let before = Vec::from_iter(before);
+    fs::remove_file(dir.path().join("filler")).unwrap();
+    leave_free(dir.path(), 39 << 20);
+    let store = RocksStore::open(&rows).unwrap();
+    for number in 0..12 {
+        let deletion = Batch { erase: Vec::new(), rows: vec![(bytes(&format!("a{number:04}-0")), None)] };
+        store.commit(deletion).await.unwrap();
+        store.reclaim().await.unwrap();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+    }
+    assert!(!before.is_empty() && before.iter().all(|table| table.exists()), "the index was written again");
+}
+
+#[tokio::test]
 async fn reclaiming_on_a_tight_disk_takes_no_room_where_keys_are_longer_than_values() {
     let dir = tempfile::tempdir().unwrap();
     let Some(_disk) = SmallDisk::mount(dir.path()) else { return eprintln!("skipped: it needs root") };

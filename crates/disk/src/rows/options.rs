@@ -8,6 +8,8 @@ const MIB: usize = 1 << 20;
 
 const WRITE_BUFFER_BYTES: usize = 16 * MIB;
 const WRITE_BUFFERS: i32 = 2;
+/// The most that waits to be flushed.
+pub const BUFFERED_BYTES: u64 = WRITE_BUFFER_BYTES as u64 * WRITE_BUFFERS as u64;
 
 /// Leaves room for sockets and blocks under the usual limit of 1,024 descriptors.
 const MAX_OPEN_FILES: i32 = 400;

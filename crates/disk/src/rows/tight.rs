@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 use cobble_host::DiskError;
 use rust_rocksdb::{DBCompressionType, ErrorKind, compaction::CompactionOptions};
 
-use super::{engine::Engine, index::room_to_rewrite};
+use super::{engine::Engine, index::room_to_rewrite, options::BUFFERED_BYTES};
 
 /// The most that a compaction below the newest tables takes in: one table, and some ten times as much under it.
 const LARGEST_COMPACTION: u64 = 400 << 20;
@@ -29,7 +29,9 @@ pub fn tend(engine: &Engine) -> Result<(), DiskError> {
     newest.sort_by_key(|table| Reverse(table.largest_seqno));
     let largest = LARGEST_COMPACTION + newest.iter().map(|table| table.size as u64).sum::<u64>();
     engine.room.measure();
-    let is_tight = engine.room.available() < room_to_rewrite(engine.index_size().min(largest));
+    let rewritten = engine.index_size().min(largest);
+    // Flushes go on beside a compaction, and sorting a log may write as many rows again as the index has.
+    let is_tight = engine.room.available() < room_to_rewrite(rewritten) + rewritten.min(BUFFERED_BYTES);
 
     let mut was_tight = engine.is_tight.lock();
     if was_tight.replace(is_tight) != Some(is_tight) {
