@@ -157,7 +157,10 @@ def test_a_returning_node_keeps_the_writes_for_which_it_has_voted(new_cluster, s
             cleanup.callback(have_moved.set)
             time.sleep(7)
             seen, deadline, _ = layouts(), time.monotonic() + 60, [pool.submit(write) for _ in range(12)]
-            need(lyon.cli("layout", "apply", "--yes"), "a new layout")
+            if not lyon.cli("layout", "apply", "--yes"):  # A version of the cluster's own may have come first.
+                need(eventually(lambda: len(layouts()) == 1, 10), "one layout")
+                seen = layouts()
+                need(lyon.cli("layout", "apply", "--yes"), "a new layout")
             while len(seen := seen | layouts()) < 3:
                 need(time.sleep(0.02) or time.monotonic() < deadline, "partitions to move")
         with cut_off(lyon):
