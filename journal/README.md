@@ -170,6 +170,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-25-rolled-back-image.md](bug-25-rolled-back-image.md): a disk image that is rolled back, and why only its machine can tell
 - [bug-28-filter-of-promises.md](bug-28-filter-of-promises.md): a slow lookup could miss a partition's first promise
 - [bug-34-flush-waited-for-room.md](bug-34-flush-waited-for-room.md): on a full disk the index's flush waited for ever
+- [bug-880-compaction-that-just-fitted.md](bug-880-compaction-that-just-fitted.md): flushes beside a compaction filled a tight disk
 - [bug-38-full-node-kept-restarting.md](bug-38-full-node-kept-restarting.md): a read error that had passed kept a full node restarting
 - [bug-42-spoilt-sector-after-the-log.md](bug-42-spoilt-sector-after-the-log.md): a spoilt sector after the last record passed for a lost commit
 - [bug-20-lost-registers.md](bug-20-lost-registers.md): `accept-loss` dropped buckets whose records other nodes had
@@ -341,6 +342,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-740-uploads-in-doubt.md](bug-740-uploads-in-doubt.md): open: an upload from format 7 stays in doubt
 - [bug-332-507-safety-beside-stand-ins.md](bug-332-507-safety-beside-stand-ins.md): `status` could spare a site that had the last copy of blocks
 - [bug-348-403-404-versions-of-the-layout.md](bug-348-403-404-versions-of-the-layout.md): changes of the layout took quorums away, filled stand-ins, or differed from what was shown
+- [bug-881-no-new-node-beside-an-impaired-one.md](bug-881-no-new-node-beside-an-impaired-one.md): `layout apply` refused a new node while another refilled
 - [bug-417-506-509-returns.md](bug-417-506-509-returns.md): a node's return was worse than its absence
 - [bug-317-412-used-folders.md](bug-317-412-used-folders.md): a cluster that was founded in a used folder merged with the old one
 - [bug-304-434-439-absent-disks.md](bug-304-434-439-absent-disks.md): disks that were mounted late, or not at all

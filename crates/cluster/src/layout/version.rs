@@ -77,19 +77,12 @@ impl Cluster {
         let is_doubtful = |&node: &NodeId| !self.is_up(node) || base.node(node).is_none();
         let nodes = base.nodes.iter().chain(&next.nodes).map(|node| node.id);
         let mut silent: BTreeSet<NodeId> = nodes.filter(is_doubtful).chain(unwell.iter().copied()).collect();
-        if !missed_by_quorums(base, &next, |node, _| !silent.contains(&node)).is_empty() {
+        let mut missed = self.missed_votes(base, &next, &silent).await;
+        if !missed.is_empty() {
             // One that has only just joined may not count as up yet, and one that has only just gone still does.
             let answers = self.poll(silent.clone(), &AskUsage).await;
             silent.retain(|node| unwell.contains(node) || answers.iter().all(|(other, _)| other != node));
-        }
-        let mut missed = missed_by_quorums(base, &next, |node, _| !silent.contains(&node));
-        if missed.is_empty() && rule("version_counts_only_nodes_that_vote") {
-            let impaired = self.impaired_replicas(base, &next, &silent).await;
-            let votes = |node, partition| {
-                !silent.contains(&node) && impaired.get(&node).is_none_or(|votes| votes.contains(&partition))
-            };
-            missed = missed_by_quorums(base, &next, votes);
-            missed.retain(|node| impaired.contains_key(&node.id));
+            missed = self.missed_votes(base, &next, &silent).await;
         }
         missed.retain(|node| !is_excused(node.id) && rule("version_keeps_every_quorum"));
         match missed.into_iter().max_by_key(|node| (base.node(node.id).is_none(), !unwell.contains(&node.id))) {
@@ -103,6 +96,25 @@ impl Cluster {
                  leave it out with `cobble layout remove`"
             ))),
         }
+    }
+
+    /// The nodes for want of which `next` would take a quorum away: silent ones, or else impaired ones.
+    async fn missed_votes(
+        self: &Arc<Self>,
+        base: &Layout,
+        next: &Layout,
+        silent: &BTreeSet<NodeId>,
+    ) -> Vec<LayoutNode> {
+        let mut missed = missed_by_quorums(base, next, |node, _| !silent.contains(&node));
+        if missed.is_empty() && rule("version_counts_only_nodes_that_vote") {
+            let impaired = self.impaired_replicas(base, next, silent).await;
+            let votes = |node, partition| {
+                !silent.contains(&node) && impaired.get(&node).is_none_or(|votes| votes.contains(&partition))
+            };
+            missed = missed_by_quorums(base, next, votes);
+            missed.retain(|node| impaired.contains_key(&node.id));
+        }
+        missed
     }
 
     /// What the nodes of `base` that a change concerns say to [`AskVotes`], unless they are well.

@@ -72,6 +72,23 @@ fn nor_does_a_node_that_refills_count_as_a_vote() {
 }
 
 #[test]
+fn a_node_is_added_while_another_refills() {
+    Setup { sites: 4, partitions: 16, nodes_per_site: 1, ..Setup::default() }.run(async |w| {
+        let [through, refilling, ..] = w.nodes()[..] else { unreachable!() };
+        let refill = w.net().hold(Calls::named("Open").from(refilling));
+        w.wipe(refilling);
+        w.restart(refilling).await;
+        let new = w.add_node_through(through, 4).await;
+        w.wait(20).await;
+        assert!(!w.cluster(refilling).not_counting().is_empty(), "it should still refill");
+        w.apply_layout(through).await.unwrap();
+        assert!(w.layout().node(new).is_some());
+        refill.release();
+        w.settle().await;
+    })
+}
+
+#[test]
 fn with_four_sites_a_node_that_returns_after_another_has_died_makes_three_replicas_again() {
     needs_rule("stand_in_moves_over_for_a_returned_node", || {
         Setup { partitions: 16, nodes_per_site: 1, ..prompt(4) }.run(async |w| {
