@@ -406,6 +406,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-774-830-copies-on-a-full-disk.md](bug-774-830-copies-on-a-full-disk.md): a copied folder did not start on a full disk, and a later copy still may not
 - [bug-831-forgotten-share.md](bug-831-forgotten-share.md): a new `meta/` made a node forget its share
 - [bug-832-hung-site.md](bug-832-hung-site.md): a hung site was replaced while another was away
+- [bug-833-lines-blamed-for-a-dead-node.md](bug-833-lines-blamed-for-a-dead-node.md): `status` blamed the lines for a dead node
 - [bug-795-refused-nonces.md](bug-795-refused-nonces.md): refused nonces failed an order of a certificate
 - [bug-464-468-tunnels-and-names.md](bug-464-468-tunnels-and-names.md): IPv6 over tunnels, and slips in names
 - [bug-411-slow-mail-server.md](bug-411-slow-mail-server.md): a slow mail server got the same alert every minute

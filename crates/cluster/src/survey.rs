@@ -197,7 +197,8 @@ impl Cluster {
             let is_wide = tried.is_ok();
             let answer = answer.ok().and_then(Result::ok).map(|answer| answer.with_silent(&choked));
             // A full report is itself too long for such a line.
-            let is_narrow = !is_wide && (answer.is_some() || self.peers.health.has_answered_since(site, late));
+            let is_heard = self.is_up(relay) && self.peers.health.has_answered_since(site, late);
+            let is_narrow = !is_wide && (answer.is_some() || is_heard);
             Some((answer.filter(|_| is_wide), is_narrow, tried.ok()))
         };
         let (mut answers, mut narrow, mut ways) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
@@ -242,7 +243,9 @@ impl Cluster {
             with_unknown_relays: sites.filter(|site| !paths.contains_key(site) && !unrelayed.contains(site)).collect(),
             ..WeakPaths::default()
         };
-        let answers = |site: &Site| self.peers.membership.in_site(site).iter().any(|node| !silent.contains(node));
+        // The paths lead only to nodes of the layout, so no other shows that they are to blame.
+        let serves = |node: &NodeId| self.is_in_layout(*node) && self.is_up(*node) && !silent.contains(node);
+        let answers = |site: &Site| self.peers.membership.in_site(site).iter().any(serves);
         for (&from, Paths { unreached, flaws, .. }) in paths {
             let pairs = flaws.narrow.iter().filter(|pair| pair.iter().all(|node| !silent.contains(node)));
             let narrow = pairs.clone().filter_map(|&[_, to]| self.peers.site_of(to));
