@@ -23,4 +23,21 @@ The case ends with the upgrade.
 that the version has been deleted and its tombstone purged. A survivor that is damaged or has a stand-in was not staged.
 Pulls bring the oldest entries first, so the archive's copy mostly comes before the head. Three stagings lost nothing. The scenario also crashes the survivor just as it has stored the head.
 
-No fix was built. By reading, keeping the version all the same trades this loss for the return of a version that was deleted long ago. Storing each page oldest first would narrow it, but pages travel side by side.
+**Cures for that survivor were tried in a model,** `testing/proofs/src/displaced/joining.rs`. It adds to the model of 670 a join, during which the others may purge a tombstone that the replica has never seen.
+Each row has up to 18,000 states.
+
+| While it does not count, the replica | A loss takes the version | Once it counts, a loss brings back a purged one |
+|---|---|---|
+| keeps nothing, as today | yes | no |
+| keeps every displaced version | no | yes |
+| keeps those that are younger than the others' purge watermark | yes | yes, if the purge comes later |
+| keeps them until it counts | yes | no |
+| keeps them longer, unless the others have purged meanwhile | yes | no |
+| keeps them, and counts only once it has asked the others for the archive's entry of each | **no** | **no** |
+| takes a head only in one batch with the others' entry for the version that it replaces | **no** | **no** |
+
+No rule that looks only at what the replica holds has passed. A join may read the archive before a write and the head after it, and then the replica holds the same whether the version was archived or purged.
+Keeping it until the replica counts would close the scenario's case, but leaves that one, and a loss amid the join could bring back a purged version, as in known issue 120.
+
+**Neither cure that passes was built,** since both change how a join pulls, and there was no time to test that before the release. The one that asks later looks smaller.
+The model takes the answer to be a quorum's, and at one instant. It does not show that a join ends while writes keep displacing versions, and it has no promotion through 0.4.

@@ -10,6 +10,8 @@ use cobble_model::{
 };
 use stateright::{Checker, Model, Property};
 
+mod joining;
+
 type History = versions::History<()>;
 
 const STEPS: usize = 6;
