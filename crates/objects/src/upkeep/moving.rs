@@ -280,7 +280,11 @@ impl Objects {
         let erase_if_deleted = move |objects: Arc<Self>, key: Key| {
             let over = bucket.current_place(&key);
             async move {
-                let over = objects.cluster.read(&over).await?.entry;
+                let over = match objects.cluster.read(&over).await {
+                    // Only one replica had room for it. The other erasures must go on, to make room for this one.
+                    Err(DiskFull) if rule("lone_copy_holds_up_no_erasure") => None,
+                    found => found?.entry,
+                };
                 if over.is_some_and(|over| shard_move::may_erase_early(over.content.is_none())) {
                     objects.cluster.erase(&key).await?;
                 }

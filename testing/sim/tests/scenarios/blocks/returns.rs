@@ -1,7 +1,9 @@
 //! A node that returns from stand-ins loses no write, and takes no quorum away.
 
+use std::time::Duration;
+
 use cobble_model::{Content, NodeId};
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 
 use super::{
     noise,
@@ -98,6 +100,22 @@ fn one_that_cannot_even_compare_starts_from_nothing_as_soon_as_a_quorum_needs_it
             w.crash(c);
             w.put(b, "new").await.unwrap();
             assert_eq!(w.get(away, "k").await.unwrap(), None);
+        })
+    });
+}
+
+/// Known issue 900.
+#[test]
+fn a_write_is_prompt_although_a_replica_falls_silent_while_a_returning_node_compares() {
+    known_issue(Shows::OnSomeDraws, "it waited for the returning node", || {
+        with_one_absent(async |w, [away, b, c]| {
+            let pruning = w.net().hold(Calls::named("Descend").from(away));
+            return_after(w, away, async || w.delete(b, "k").await.unwrap()).await;
+            pruning.catches(1).await;
+            w.crash(c);
+            let began = w.elapsed();
+            w.put(b, "new").await.unwrap();
+            assert!(w.elapsed() - began < Duration::from_secs(4), "it waited for the returning node");
         })
     });
 }

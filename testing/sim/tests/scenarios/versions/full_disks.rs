@@ -304,36 +304,42 @@ fn a_move_ends_although_the_replica_that_missed_its_copies_has_no_capacity_for_t
 
 #[test]
 fn a_move_ends_although_disks_hold_its_bucket_only_once() {
-    (1..=2).for_each(move_onto_small_disks);
+    for small in 1..=2 {
+        // With this much, most draws let the last copies in all at once, before the disk counts as full.
+        move_with_room(small, 1_300_000);
+        needs_rule("stalled_move_erases_what_is_copied", || move_with_room(small, 800_000));
+    }
 }
 
 /// Known issue 675.
 #[test]
 fn so_it_does_if_all_three_hold_it_only_once() {
-    known_issue(Shows::Rarely, "still waiting until the bucket has moved", || move_onto_small_disks(3));
+    known_issue(Shows::Rarely, "still waiting until the bucket has moved", || move_with_room(3, 1_300_000));
 }
 
-fn move_onto_small_disks(small: usize) {
-    needs_rule("stalled_move_erases_what_is_copied", || {
-        unversioned(collecting(), async |s| {
-            s.store_many("small", 200, 8000).await;
-            s.w.converge().await;
-            s.begin_move().await;
-            s.w.replicas("")[3 - small..].iter().for_each(|&node| s.w.disk(node).leave_only(1_300_000, 400_000));
-            s.until_stage_is(Stage::Copying).await;
-            let copying = s.w.known_record(s.near, &s.bucket);
-            let has_moved = async || {
-                let (bucket, key) = (copying.clone(), format!("small{}", s.w.dice().within(0..=199)));
-                assert!(
-                    s.w.as_member(s.near, |it| async move { it.get(&bucket, &key).await }).await.unwrap().is_some()
-                );
-                s.w.known_record(s.near, &s.bucket).moving_to().is_none()
-            };
-            s.w.until("the bucket has moved", has_moved).await;
-            s.w.converge().await;
-            assert_eq!(s.objects_counted().await, 200);
-        })
-    });
+#[test]
+fn copies_that_only_one_replica_had_room_for_do_not_keep_a_move_from_making_room() {
+    needs_rule("lone_copy_holds_up_no_erasure", || move_with_room(2, 800_000));
+}
+
+/// Moves a bucket of 1.6 MB while the disks of `small` replicas have `available` bytes left.
+fn move_with_room(small: usize, available: u64) {
+    unversioned(collecting(), async |s| {
+        s.store_many("small", 200, 8000).await;
+        s.w.converge().await;
+        s.begin_move().await;
+        s.w.replicas("")[3 - small..].iter().for_each(|&node| s.w.disk(node).leave_only(available, 400_000));
+        s.until_stage_is(Stage::Copying).await;
+        let copying = s.w.known_record(s.near, &s.bucket);
+        let has_moved = async || {
+            let (bucket, key) = (copying.clone(), format!("small{}", s.w.dice().within(0..=199)));
+            assert!(s.w.as_member(s.near, |it| async move { it.get(&bucket, &key).await }).await.unwrap().is_some());
+            s.w.known_record(s.near, &s.bucket).moving_to().is_none()
+        };
+        s.w.until("the bucket has moved", has_moved).await;
+        s.w.converge().await;
+        assert_eq!(s.objects_counted().await, 200);
+    })
 }
 
 /// Known issue 675.
