@@ -89,3 +89,16 @@ At `149164c` we ran the simulator's 1,085 tests under the shifts 41001 to 41010.
 
 **The far change.** Its promise makes some plain writes late. Those go first, and their accepts set back the count of vain turns, after which plain writes would have waited for it.
 So we counted vain turns for each request, on the branch `vain-turns-of-each-request`. With limits of 4, 2 and 1, it still took over 6 s in 11, 6 and 3 of 40 draws. That count is not the whole cause, and we left it as it was.
+
+## Shifts before release 0.5
+
+No limit has changed. One failure was the system's: [bug 901](bug-900-901-waits-in-moves.md).
+
+| Scenario | Failed in | What those draws did | Staging now |
+|---|---|---|---|
+| `a_bucket_that_is_made_again_first_clears…` | About half | The part's third copy fell into the trap, so the gateway died before it had deleted anything | It waits for that copy. The trap also outlasts the crash, or erasures that were on their way made the rule needless |
+| `a_site_that_an_interrupted_apply_announced…` | 8 of 40 | A near voter decided the layout before the announcement had reached the far site | The crash comes as soon as either voter has heard |
+| The three that use `catching_up_is_cheap` | 5 of 100 | The trap held the first source's pages for 30 s, so the other rightly took over, and compared again | No source gives way in these three. The other scenarios of cost keep that rule |
+| `that_shortcut_finds_an_outage…` | 1 of 30 | Comparisons that the trap had held were out of date, so the two whole replicas looked for gaps as well | They are lost, not held |
+| `a_move_ends_although_disks_hold…` | 1 shift seen | In all 32 draws the disk let the last copies in at once, so the rule was never needed | That run stays. A second, with less room, needs the rule |
+| `that_holds_for_longer_than_fast_writes_are_remembered` | 1 of 100 | A write was hedged to the replica that was to be left out, and its confirmation arrived first. The read took a second trip | Another key takes the place of a hedged one, at most twice |

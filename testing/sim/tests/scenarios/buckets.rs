@@ -102,11 +102,13 @@ fn a_bucket_that_is_made_again_first_clears_the_uploads_that_the_deletion_has_le
                 part.commit(Default::default(), None, None).await
             });
             unfinished.await.unwrap();
+            // The part's third copy must not fall into the trap for the deletion.
+            w.wait(5).await;
             let never_cleared = w.net().lose(Calls::named("Store").from(a));
             let _deletion = w.delete_bucket(a, old);
             never_cleared.catches(1).await;
+            // The trap stays, for the erasures that are still on their way.
             w.crash(a);
-            never_cleared.release();
 
             assert_ne!(w.create_bucket(b, "photos").await.unwrap().id, old.id);
             let entries = w.entries(b, old.shards()[0]).await;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use cobble_cluster::{EntryBacklog, Error, Tuning};
+use cobble_model::mutation;
 use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::join_all;
 
@@ -46,6 +47,8 @@ fn cost_in_partitions(partitions: u16, missed: u64, stored: u64, meanwhile: impl
 }
 
 fn catching_up_is_cheap() {
+    // The trap makes the first source look slow. Whether the other takes over before the last page is left to chance.
+    let _one_source = mutation::without("slow_source_gives_way");
     let until_every_pair_has_compared = async |w: &World| {
         let _pages = w.net().hold(Calls::named("Fetch"));
         w.wait(30).await;
@@ -73,7 +76,8 @@ fn a_few_entries_in_each_of_many_partitions_are_as_cheap() {
 fn that_shortcut_finds_an_outage_although_newer_writes_have_arrived_since() {
     let cost = cost_in_partitions(512, 600, 4000, async |w| {
         let [a, _, c] = w.replicas("k");
-        let _not_yet = w.net().hold(Calls::named("Compare"));
+        // One that was only held would be out of date, and make the others look for gaps too.
+        let _not_yet = w.net().lose(Calls::named("Compare"));
         w.wait(3).await;
         write_in_bulk(w, a, 5000..5200, true).await;
         w.until("they have arrived", async || w.cluster(c).entry_backlog().held >= 4200).await;

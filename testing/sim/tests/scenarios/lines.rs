@@ -72,8 +72,12 @@ pub(crate) async fn press_first_site(w: &World, queue: Duration) {
 
 /// Names of keys that have a replica in the first site, or that have none.
 pub(crate) fn keys(w: &World, in_first_site: bool) -> impl Iterator<Item = String> {
+    all_keys(w, in_first_site).take(10)
+}
+
+fn all_keys(w: &World, in_first_site: bool) -> impl Iterator<Item = String> {
     let is_there = |key: &String| w.replicas(key).iter().any(|node| w.site(0).contains(node));
-    (0..).map(|number| format!("k{number}")).filter(move |key| is_there(key) == in_first_site).take(10)
+    (0..).map(|number| format!("k{number}")).filter(move |key| is_there(key) == in_first_site)
 }
 
 pub(crate) async fn write(w: &World, node: NodeId, key: &str) -> Bytes {
@@ -194,11 +198,21 @@ fn a_body_leaves_a_thin_site_once_and_a_holder_passes_it_on() {
 async fn write_past_first_site(w: &World) -> Vec<(String, Bytes)> {
     press_first_site(w, LONG_QUEUE * 2).await;
     let mut stored = Vec::new();
-    for key in keys(w, true) {
+    // About one write in a thousand is hedged, and so does not leave that site out. Another key takes its place.
+    let asked = || w.net().traffic(|_, to, name| *to == w.site_name(0) && name == "FastWrite").messages;
+    for key in all_keys(w, true).take(12) {
         let gateway = *w.replicas(&key).iter().find(|node| !w.site(0).contains(node)).unwrap();
-        stored.push((key.clone(), write(w, gateway, &key).await));
+        let (asked_before, body) = (asked(), write(w, gateway, &key).await);
+        // A hedged request may leave in the instant of the answer.
+        sleep(Duration::from_millis(1)).await;
+        if asked() == asked_before {
+            stored.push((key, body));
+        }
+        if stored.len() == 10 {
+            return stored;
+        }
     }
-    stored
+    panic!("only {} writes have left the first site out", stored.len())
 }
 
 #[test]

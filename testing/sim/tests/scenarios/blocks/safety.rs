@@ -264,7 +264,8 @@ fn a_site_that_an_interrupted_apply_announced_counts_until_the_next_apply() {
             let (operator, newcomer) = (w.nodes()[0], w.add_node(3).await);
             w.wait(20).await;
             let announcing = w.on(operator, |cluster| async move { cluster.apply_layout(None).await });
-            while w.cluster(w.site(1)[0]).counted_sites(&w.layout()).len() == 1 {
+            // The nearer voter could decide the layout before the other has heard of it.
+            while (1..=2).all(|site| w.cluster(w.site(site)[0]).counted_sites(&w.layout()).len() == 1) {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
             w.crash(operator);
