@@ -10,5 +10,4 @@ The test is `test_upgrades_without_inodes.py`.
 The refusal came from a read by quorum, which tells no other node. It now follows an empty change, which waits for every node as any end of rights does. That costs the refusal one change of the account.
 The test is `test_repeated_rotations.py`. It kills at chance moments, so it is slow.
 
-**Seen, and harmless.** After a node has gone back to 0.4 and forward again, it logs that a file of values was deleted and is put back: 0.4 had deleted it rightly, and left its second name.
-If all nodes are killed within 0.3 s of the switch, 0.4 rewrites the index before it refuses to start. No data was harmed in either.
+**Seen, and harmless.** If all nodes are killed within 0.3 s of the switch, 0.4 rewrites the index before it refuses to start. No data was harmed.

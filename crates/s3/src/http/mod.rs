@@ -138,8 +138,11 @@ impl Shared {
         if let Some(response) = self.intercept(&request, client) {
             return self.dated(response);
         }
-        let presence =
-            |sender| client.line.presence(signature::lag(request.headers(), self.context.objects.now()), sender);
+        let lag = || signature::lag(request.headers(), self.context.objects.now());
+        if sender.is_none() {
+            client.line.note_read(lag);
+        }
+        let presence = |sender| client.line.presence(lag(), sender);
         let (started, exchange) = (Instant::now(), Exchange::new(sender.map(presence)));
         let expects_continue = request.headers().contains_key(EXPECT);
         let request = request.map(|body| RequestBody::wrap(body, &exchange, &client.slot));

@@ -58,6 +58,9 @@ const CLOCKS_DIFFER: Duration = Duration::from_secs(2);
 /// By this much a signed date can be behind only because it has no fractions.
 const ROUNDING: Duration = Duration::from_secs(1);
 
+/// A step's stamp is fixed a trip before it passes, and a change of a bucket is taken for older than it is.
+const STAMPED_AHEAD_OF_A_PASS: Duration = Duration::from_secs(5);
+
 /// Enough for a probe to be sent four times over a far line. A swap holds its key's turn meanwhile.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 /// Where nobody waits for it. The acknowledgement may be queued behind the client's other uploads.
@@ -116,6 +119,14 @@ impl Line {
         *self.last_answer.lock() = (Age::of(Duration::ZERO), self.socket.get().and_then(SocketView::written));
     }
 
+    /// Behind a proxy, a read's date shows how the client's clock stands too.
+    pub(crate) fn note_read(&self, lag: impl FnOnce() -> Option<i64>) {
+        if self.is_from_a_proxy.load(Relaxed) {
+            let least_lag = &mut *self.least_lag.lock();
+            *least_lag = least_lag.iter().copied().chain(lag()).min();
+        }
+    }
+
     /// For a request that has just been read, with a signed date that is `lag` seconds behind the cluster's time.
     pub(crate) fn presence(self: &Arc<Self>, lag: Option<i64>, sender: Sender) -> Presence {
         let ((answered, answer_began_at), info) =
@@ -124,7 +135,7 @@ impl Line {
         let is_pipelined = info.zip(answer_began_at).is_some_and(|(info, began_at)| info.acknowledged <= began_at);
 
         let least_lag = &mut *self.least_lag.lock();
-        let behind = least_lag.unwrap_or(0);
+        let (behind, is_clock_known) = (least_lag.unwrap_or(0), least_lag.is_some());
         *least_lag = least_lag.iter().copied().chain(lag).min();
         let delay_if = |behind: i64| lag.map(|lag| Duration::from_secs((lag - behind).try_into().unwrap_or(0)));
         let delay = delay_if(behind).unwrap_or_default();
@@ -136,6 +147,8 @@ impl Line {
         let sent = idle.max(waited).max(delay.max(by_date).saturating_sub(ROUNDING));
         // One that adds a header may also hold a request back until it has all of the body, at every attempt.
         let held_up = longest_delay.filter(|_| !sender.is_proxy).unwrap_or_default();
+        // A clock that is ahead hides a delay, so the first date on a client's own connection shows nothing.
+        let unheard = longest_delay.filter(|_| is_clock_known || sender.is_proxy).unwrap_or(idle);
         Presence {
             line: self.clone(),
             sender,
@@ -143,7 +156,7 @@ impl Line {
             dated: Age::of(delay_if(behind).unwrap_or(idle).max(waited)),
             // Without a proxy a date alone refuses nothing, since a clock that is behind gives the same.
             moved: Mutex::new(Age::of(delay.min(idle).max(waited))),
-            heard: is_proxied.then(|| Mutex::new(Age::of(longest_delay.unwrap_or(idle).max(waited)))),
+            heard: is_proxied.then(|| Mutex::new(Age::of(unheard.max(waited)))),
             old_date: (by_date > SILENT_AFTER).then(|| Age::of(by_date)),
             is_dated: lag.is_some(),
             came_late: held_up.max(waited) > SILENT_AFTER,
@@ -152,7 +165,7 @@ impl Line {
             last_sign: Mutex::new(Instant::now()),
             last_probe: Default::default(),
             unanswered_probe: Mutex::new(None),
-            has_passed: AtomicBool::new(false),
+            passes: Mutex::default(),
         }
     }
 
@@ -234,8 +247,8 @@ pub(crate) struct Presence {
     /// When it began, and whether the client took it. The keys of a batch share one.
     last_probe: tokio::sync::Mutex<Option<(Age, bool)>>,
     unanswered_probe: Mutex<Option<Age>>,
-    /// Whether a step has passed, which the next may take for a newer write.
-    has_passed: AtomicBool,
+    /// When its steps passed, each of which the next may take for a newer write. Those that follow closely count as one.
+    passes: Mutex<Vec<Age>>,
 }
 
 impl Presence {
@@ -265,12 +278,22 @@ impl Presence {
     }
 
     pub(crate) fn note_passed(&self) {
-        self.has_passed.store(true, Relaxed);
+        let mut passes = self.passes.lock();
+        if passes.last().is_none_or(|last| last.get() > DOUBTED_AFTER) {
+            passes.push(Age::of(Duration::ZERO));
+        }
     }
 
     /// Whether something may have been changed already.
     pub(crate) fn has_passed(&self) -> bool {
-        self.has_passed.load(Relaxed)
+        !self.passes.lock().is_empty()
+    }
+
+    /// Whether a change of this age may be one of the request's own steps.
+    fn may_be_own(&self, age: Duration) -> bool {
+        let is_near =
+            |pass: Duration| pass <= age.saturating_add(CLOCKS_DIFFER) && age <= pass + STAMPED_AHEAD_OF_A_PASS;
+        self.passes.lock().iter().map(|pass| pass.get()).any(is_near)
     }
 
     /// Whether the client takes longer to acknowledge than on any sound line.
@@ -299,7 +322,7 @@ impl Presence {
     fn is_overdue(&self, commit: &Commit) -> bool {
         let is_overtaken = |age: Age, limit| age.is_overtaken(limit, commit.unchanged_for, CLOCKS_DIFFER);
         let moved = *self.moved.lock();
-        let meets_only_others = commit.is_plain || !self.has_passed();
+        let meets_only_others = commit.is_plain || !self.may_be_own(commit.unchanged_for);
         // The keys of a batch that have passed tell nothing of the next.
         if (meets_only_others || self.sender.is_batch)
             && self.old_date.is_some_and(|date| is_overtaken(date, SILENT_AFTER))

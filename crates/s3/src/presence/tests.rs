@@ -161,3 +161,34 @@ async fn behind_a_proxy_a_link_replaces_only_what_is_older_than_its_connections_
     advance(seconds(20)).await;
     assert!(is_overdue(&presence, 25) && !is_overdue(&presence, 27));
 }
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_proxy_an_own_step_excuses_no_write_that_came_long_after_it() {
+    let presence = line().presence(Some(0), PROXY);
+    let meets =
+        |age| presence.is_overdue(&Commit { unchanged_for: seconds(age), is_plain: false, node_was_away: false });
+    presence.note_passed();
+    for _ in 0..35 {
+        advance(seconds(1)).await;
+        presence.note_progress();
+    }
+    presence.note_passed();
+    assert!(meets(25));
+    assert!(![0, 35, 3600].into_iter().any(meets));
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_tcp_proxy_a_clock_that_is_ahead_hides_no_delay() {
+    for (earlier, lead) in [(true, 60), (true, 15), (false, 60), (false, 15)] {
+        let line = line();
+        line.is_from_a_proxy.store(true, Relaxed);
+        line.note_read(|| earlier.then_some(-lead));
+        advance(seconds(15)).await;
+        assert!(is_overdue(&line.presence(Some(15 - lead), DIRECT), 1));
+    }
+    let line = line();
+    line.is_from_a_proxy.store(true, Relaxed);
+    line.note_read(|| Some(-60));
+    advance(seconds(15)).await;
+    assert!(!is_overdue(&line.presence(Some(-60), DIRECT), 1));
+}

@@ -1,0 +1,28 @@
+"""A client whose clock is ahead gives up its requests on a broken line, behind the guide's proxy."""
+
+import time
+from functools import partial
+
+import pytest
+from harness import need, slow, with_control
+from proxies import proxy_to
+from test_broken_lines import STORIES, arrive_late, check_that_nothing_is_undone, given_up, write_later
+from test_last_look import status_of, wire
+
+
+@slow
+@with_control
+@pytest.mark.parametrize("earlier", ["GET", "PUT"])
+def test_a_request_from_a_clock_that_is_ahead_undoes_no_later_write(lyon, control, earlier):
+    """Each connection has served one request, with the same clock: a minute ahead, or right in the control."""
+    gent, sign = lyon.cluster.nodes[1], partial(wire, clock=0 if control else 60)
+    with proxy_to(lyon, "guide") as new_connection:
+        lines = [new_connection() for _ in STORIES]
+        for line in lines:
+            line.sendall(sign(lyon, earlier, "/photos/other"))
+            need(status_of(line) in (200, 404), "a request through the proxy")
+        requests = given_up(lyon, sign)
+        time.sleep(15)
+        write_later(gent)
+        arrive_late(lines, requests)
+        check_that_nothing_is_undone(gent)
