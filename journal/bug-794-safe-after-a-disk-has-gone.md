@@ -10,7 +10,7 @@
 
 **Our wrong guess.** We expected the marked test to pass then. It still failed, since it demanded that a node lack nothing whenever data is called safe. A trace showed "safe" beside 20 missing blocks, all counted, and all
 on both other nodes. Losing a site would have cost nothing, which is what the verdict promises, and it says the same of late third copies and of a refill. Withholding it would claim for hours that some requests would stop.
-So the test was wrong. It now checks at every look, and not only at the first, that a node which says "safe" has counted every missing block, and that both other nodes have them.
+So the test was wrong. It now checks at every look, and not only at the first, that a node which says "safe" has counted every missing block in that node's own row, and that both other nodes have them.
 
 **Tests.** `a_disk_that_goes_amid_a_round_of_resyncing_counts_at_once` always fails without the fix: the block that goes has one other copy. On real nodes,
 `test_a_node_refills_after_its_hung_disk_is_let_go_by_force` and `test_a_disk_that_is_let_go_amid_a_long_round_of_resyncing_counts_at_once` both failed before it.

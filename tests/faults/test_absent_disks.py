@@ -1,11 +1,13 @@
 """Disks of blocks that are only absent for a while must not cost a large object its blocks."""
 
 import os
+import re
 import time
 
 import pytest
 from harness import STRANGER, eventually, need, slow, with_control
-from steps import enable_versioning, move, put, stage, version_of
+from injector import findings
+from steps import enable_versioning, move, put, run, stage, version_of
 from test_mounts import mount  # noqa: F401
 
 
@@ -52,3 +54,33 @@ def test_a_large_object_is_whole_again_once_its_disks_are_mounted(new_cluster, m
     eventually(lambda: max(sizes()) < 50, 40)
     reply = lyon.s3("GET", path)
     assert reply == (200, body), f"{reply.status}, MiB of blocks: {sizes()}, status: {lyon.headline()}"
+
+
+@slow
+def test_last_copies_outlast_an_empty_disk_that_was_mounted_over_their_folder(new_cluster, mount):  # noqa: F811
+    """porto is away during the upload. The others then miss that disk, and their operator does as they advise."""
+    cluster = new_cluster(tuning='collection_delay = "2s"')
+    lyon, gent, porto = cluster.nodes
+    enable_versioning(lyon)
+    porto.stop()
+    put(lyon, "/photos/big", body := os.urandom(70 << 20))
+    path = f"/photos/big?versionId={version_of(lyon, 'big')}"
+    time.sleep(4)
+    for node in (lyon, gent):
+        node.stop()
+        mount(node.dir.with_suffix(".disk"), node.dir / "blocks")
+    boot(cluster.nodes)
+    time.sleep(3)
+    lyon.s3("PUT", "/photos/big", b"new")
+    for node in (lyon, gent):
+        node.stop()
+        run("umount", node.dir / "blocks")
+    boot((lyon, gent))
+
+    def notes():
+        return set(re.findall(r"or delete (\S+) to use the bare folder", str(findings(porto))))
+
+    assert eventually(lambda: len(notes()) == 2, 60), findings(porto)
+    time.sleep(10)  # Several collections.
+    run("rm", *notes())
+    assert eventually(lambda: lyon.s3("GET", path) == (200, body), 60), lyon.headline()

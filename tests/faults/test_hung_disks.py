@@ -54,10 +54,11 @@ def missing(node):
 
 def check_safety(cluster, refilling):
     """Whether any node calls the data safe. It must have counted all that is lacking, and both others have that."""
+    own = id_of(refilling)
     verdicts = [status for status in (node.status() for node in cluster.nodes) if status.get("safety") == "safe"]
     lacks = missing(refilling)
     for status in verdicts:
-        counted = sum(row["behind"]["blocks"] for row in status["nodes"] if row["behind"])
+        counted = sum(row["behind"]["blocks"] for row in status["nodes"] if row["id"] == own and row["behind"])
         assert counted >= lacks, f"the cluster is called safe with {counted} of {lacks} missing blocks counted"
         assert not any(missing(node) for node in cluster.nodes if node is not refilling), "a last copy is called safe"
     return bool(verdicts)
