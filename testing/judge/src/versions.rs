@@ -179,16 +179,25 @@ fn as_null(op: &VersionOp, all: &[VersionOp]) -> Option<Action> {
         VersionAction::Current(None) => Some(Action::Read(None)),
         VersionAction::Current(Some(_)) => shown.map(Action::Read),
         // Known issue 345: one that is replaced between two pages changes its place, and may be shown in neither.
-        VersionAction::ListedInPages(_) if shown.is_none() && all.iter().any(|it| may_make_null_during(it, op)) => None,
+        VersionAction::ListedInPages(_)
+            if shown.is_none() && all.iter().any(|it| may_make_null_during(it, op, all)) =>
+        {
+            None
+        }
         VersionAction::Listed(_) | VersionAction::ListedInPages(_) => Some(Action::Listed(shown.flatten())),
     }
 }
 
-fn may_make_null_during(write: &VersionOp, listing: &VersionOp) -> bool {
+fn may_make_null_during(write: &VersionOp, listing: &VersionOp, all: &[VersionOp]) -> bool {
+    let is_accounted_for = |value| {
+        let shows = |op: &VersionOp, it: &Version| it.value == Some(value) && (it.id != NULL || op.end < listing.start);
+        all.iter().any(|op| op.shown().iter().any(|it| shows(op, it)))
+    };
     write.start <= listing.end
         && match &write.action {
             VersionAction::Made(version) => version.id == NULL && write.end >= listing.start,
-            VersionAction::FailedToMake(_) => true,
+            VersionAction::FailedToMake(Some(value)) => !is_accounted_for(*value),
+            // A failed marker needs no excuse: if it took effect, the null version counts as absent.
             _ => false,
         }
 }

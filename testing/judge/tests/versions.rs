@@ -102,3 +102,15 @@ fn a_listing_may_lack_the_null_version_only_if_it_was_replaced_between_two_pages
     assert_eq!([5, 15, 25].map(|start| is_clean(start, Listed(vec![a()]))), [false; 3]);
     assert!(!is_clean(15, ListedInPages(vec![new.clone(), a(), old.clone()])));
 }
+
+#[test]
+fn a_failed_write_excuses_no_listing_once_it_was_seen_or_if_it_has_a_number() {
+    let (old, new, numbered) = (version("null", 3), version("null", 4), version("c", 4));
+    let after_a_failure =
+        |rest: Vec<VersionAction>| judged([vec![Made(old.clone()), FailedToMake(Some(4))], rest].concat());
+    let (lacking, is_read) = (ListedInPages(vec![b(), a()]), Current(Some(new)));
+    assert_eq!(after_a_failure(vec![lacking.clone(), is_read.clone()]), None);
+    assert!(after_a_failure(vec![is_read, lacking.clone()]).is_some());
+    assert!(after_a_failure(vec![lacking.clone(), Current(Some(numbered))]).is_some());
+    assert!(judged([Made(old.clone()), FailedToMake(None), lacking, Current(Some(old))]).is_some());
+}
