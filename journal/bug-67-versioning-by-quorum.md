@@ -31,3 +31,4 @@ A failed PUT of a key that had no object may still appear as its `null` version.
 A repeated request still goes on from where the last stopped. The members' page cannot see those signs, and repeats it every 40 s.
 
 **Tests.** `versions/by_quorum.rs`, `tests/faults/test_long_requests.py`, and `test_versioning_can_be_turned_on_while_one_site_is_away`. The model is `fences.rs`.
+What stays open is marked in `before_format_9_versioning_begins_with_a_replica_away`.

@@ -1,6 +1,6 @@
 # Bugs 671 to 674: "cannot tell" was taken for "no"
 
-A model found all four by reading. All are mended, but for a rest of 671, which was [mended later, as 700](bug-700-stopped-nodes-records.md).
+A model found all four by reading. All are mended, but for a rest of 671, which was [narrowed later, and is known issue 700](bug-700-stopped-nodes-records.md).
 
 **673: seals that could not be read counted as none.** A learner whose two sources both had such an error voted without the freeze or the fence of a shard. Such a source now says that it may have seals, and the learner waits for a listing of them.
 It asks both sources, or one that is damaged beside one without seals would stop it for good. The cost: no learner enters while neither source can list its seals. The test is `a_learner_waits_for_the_seals_that_its_sources_cannot_read`.

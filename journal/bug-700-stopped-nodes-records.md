@@ -19,6 +19,7 @@ Otherwise they must be started, or removed, which names them as lost. Each node 
 **The cost.** After a loss in which most sites were off or have forgotten, a node that is away for long must be shut out, or waited for.
 
 **What the operator still gives up.** The records of the nodes that he removes, and of one that no survivor has ever heard of. Those are put back if it returns, unless the name is taken by then.
-The marked scenario staged that by chance: its third replica stopped in the instant in which the other node joined. It now waits ten seconds there.
+He never named the latter, so that stays **known issue 700**. The marked scenario stages it: its third replica stops in the instant in which the other node joins.
+Its twin waits ten seconds there, and passes. At first we kept only the twin and called the bug mended, which a second reader caught.
 
-**Tests.** The last four scenarios of `lost_registers.rs`, and `test_a_bucket_that_only_a_stopped_node_knows_of_is_not_replaced`.
+**Tests.** The last five scenarios of `lost_registers.rs`, and `test_a_bucket_that_only_a_stopped_node_knows_of_is_not_replaced`.

@@ -20,9 +20,10 @@ Only a disk that hangs, fails or has no byte left refuses them, and it can save 
 New grantors had the same fault: they took over the old ones' records in memory. They now answer once all is saved. Until the switch to format 9 a relay speaks for its site, as before.
 
 **Cost.** For changes of keys and buckets, a voter with such a disk counts as a dead one. Where its site then lacks a majority, and too many other sites are away, they get 503. The change still spreads to all nodes in reach.
-A voter that is only slow is asked again for about 6 s.
+A voter that is only slow is asked again for about 6 s. That is too little for a disk that stays 300 times slower than usual, which is **known issue 724**.
+Its case had been replaced by a stall of 3 s, which passes. It is back, marked, as `so_they_are_beside_a_disk_that_stays_slow`. No fix was tried.
 
-**Tests.** The model `forgetful_grantors.rs`, and in `grantors.rs` the scenario `nor_does_one_whose_disk_has_hung_or_had_no_room` and the two after it.
+**Tests.** The model `forgetful_grantors.rs`, and in `grantors.rs` the scenario `nor_does_one_whose_disk_has_hung_or_had_no_room` and the three after it.
 
 ## 721: a write that is held up after its last look
 

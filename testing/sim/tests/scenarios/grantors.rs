@@ -2,7 +2,7 @@
 
 use cobble_cluster::Staged;
 use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 use futures::future::{join, join_all};
 
 use crate::{
@@ -213,8 +213,23 @@ fn keys_are_revoked_with_a_site_away_beside_a_disk_that_hangs_or_is_slow() {
             w.wait(3).await;
             w.disk(slow).mend();
         };
-        join(revoke(w, near, &keys[0]), stall).await.0.unwrap();
+        assert_eq!(join(revoke_and_try(w, &keys[..1], near, near), stall).await.0, 1);
     })
+}
+
+/// Known issue 724.
+#[test]
+fn so_they_are_beside_a_disk_that_stays_slow() {
+    known_issue(Shows::OnSomeDraws, "no key could be revoked", || {
+        with_nodes_per_site(1).run(async |w| {
+            let (near, keys) = (w.site(0)[0], keys(w, w.site(0)[0]).await);
+            w.isolate(&w.site(1));
+            w.wait(90).await;
+            w.disk(w.site(2)[0]).slow_down(300);
+            w.wait(20).await;
+            assert!(revoke_and_try(w, &keys, near, near).await > 0, "no key could be revoked");
+        })
+    });
 }
 
 /// The heir has missed a revocation, and its disk hangs just as it is to take over.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_cluster::{DELETED, Staged, Tuning};
 use cobble_model::NodeId;
 use cobble_objects::AccountState;
-use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, fake::Image, known_issue, needs_rule};
 
 use crate::staging::{accept_loss, outsider, stop_anti_entropy};
 
@@ -45,11 +45,14 @@ async fn lose_and_accept(w: &World, replicas: [NodeId; 3]) {
     accept(w, replicas).await;
 }
 
-/// The operator takes a node that is `stopped` for lost, if any survivor has heard of it.
+/// The operator takes a node that is `stopped` for lost, if any survivor has heard of it, and then wants it back.
 async fn lose_and_accept_without(w: &World, replicas: [NodeId; 3], stopped: NodeId) {
     lose(w, replicas).await;
-    let _ = w.stage(replicas[2], stopped, Staged::Remove).await;
+    let is_heard_of = w.stage(replicas[2], stopped, Staged::Remove).await.is_ok();
     accept(w, replicas).await;
+    if is_heard_of {
+        w.stage(replicas[2], stopped, Staged::Restore).await.unwrap();
+    }
 }
 
 async fn lose(w: &World, [a, b, c]: [NodeId; 3]) {
@@ -60,9 +63,13 @@ async fn lose(w: &World, [a, b, c]: [NodeId; 3]) {
     w.wait(30).await;
 }
 
-async fn accept(w: &World, [a, b, c]: [NodeId; 3]) {
-    assert_eq!(accept_loss(w, c, true).await.unwrap().len(), 1);
-    w.until("they count again", async || [a, b, c].iter().all(|&it| w.cluster(it).not_counting().is_empty())).await;
+async fn accept(w: &World, replicas: [NodeId; 3]) {
+    assert_eq!(accept_loss(w, replicas[2], true).await.unwrap().len(), 1);
+    count_again(w, replicas).await;
+}
+
+async fn count_again(w: &World, replicas: [NodeId; 3]) {
+    w.until("they count again", async || replicas.iter().all(|&it| w.cluster(it).not_counting().is_empty())).await;
 }
 
 #[test]
@@ -252,9 +259,28 @@ fn a_loss_waits_for_a_stopped_node_that_may_alone_know_of_a_record() {
     });
 }
 
+/// Known issue 700: the third replica stops in the instant in which that node joins.
+#[test]
+fn nor_is_a_record_called_absent_whose_stopped_node_no_survivor_has_heard_of() {
+    known_issue(Shows::OnSomeDraws, "it is called absent", || {
+        one_partition(3).run(async |w| {
+            let (replicas @ [a, _, c], late) = (w.replicas("k"), w.add_node(3).await);
+            w.crash(c);
+            set(w, a, "made", b"new").await;
+            w.crash(late);
+            lose(w, replicas).await;
+            match accept_loss(w, c, true).await {
+                Ok(_) => count_again(w, replicas).await,
+                Err(refusal) => assert!(format!("{refusal:?}").contains("the last record"), "{refusal:?}"),
+            }
+            assert_ne!(live(w, a, "made").await, Some(None), "it is called absent");
+        })
+    });
+}
+
 /// The third replica has missed the bucket, and so have two other sites. The votes are not lost.
 #[test]
-fn so_it_does_where_most_sites_run_but_two_of_those_have_forgotten() {
+fn a_loss_also_waits_where_most_sites_run_but_two_of_those_have_forgotten() {
     needs_rule("loss_waits_for_who_may_know_more", || {
         one_partition(7).run(async |w| {
             let replicas @ [a, _, c] = w.replicas("k");

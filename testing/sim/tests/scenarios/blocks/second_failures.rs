@@ -250,11 +250,11 @@ fn changes_that_only_an_absent_node_and_a_site_that_is_away_were_told_of_hold_al
     });
 }
 
-/// Of the nodes that are left, only a voter was told, and its disk has saved nothing. That too is acknowledged only until the switch.
+/// Of the nodes that are left, only a voter was told, and its disk has saved nothing. After the switch that may be refused.
 #[test]
 fn so_does_a_revocation_that_a_voter_has_acknowledged_and_lost_in_a_power_cut() {
-    let _as_in_format_8 = mutation::without("each_grantor_speaks_for_itself");
-    needs_rule("registers_make_up_for_absent_nodes", || {
+    let since_format_9 = "each_grantor_speaks_for_itself";
+    needs_rule_without(since_format_9, "registers_make_up_for_absent_nodes", || {
         Setup { partitions: 1, ..prompt(3) }.run(async |w| {
             let (absent, away) = (w.replicas("k").into_iter().find(|it| w.site(0).contains(it)).unwrap(), w.site(1));
             let (left, key) = (w.nodes_except(&[&away[..], &[absent]].concat()), new_key(w, away[0]).await);
@@ -265,7 +265,9 @@ fn so_does_a_revocation_that_a_voter_has_acknowledged_and_lost_in_a_power_cut() 
 
             let traps = keep_in_the_dark(w, &w.site(2));
             w.disk(voter_of(w, 0)).hang();
-            revoke(w, away[0], &key).await.unwrap();
+            if let Err(refusal) = revoke(w, away[0], &key).await {
+                return assert!(mutation::rule(since_format_9), "{refusal:?}");
+            }
             w.nodes().into_iter().for_each(|node| w.crash(node));
             left.iter().for_each(|&node| w.disk(node).mend());
             drop(traps);

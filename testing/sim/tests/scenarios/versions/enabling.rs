@@ -5,7 +5,7 @@ use std::time::Duration;
 use cobble_cluster::Tuning;
 use cobble_model::{Entry, Format, Key, Kind, NodeId, PartitionId, Stamp, shard_move::Stage};
 use cobble_objects::{Condition, Error, ListRequest, VersionId, Versioning};
-use cobble_sim::{Failure, Setup, needs_rule};
+use cobble_sim::{Failure, Setup, Shows, known_issue, needs_rule};
 use futures::future::{join, join_all};
 
 use super::{Scene, calm, unversioned};
@@ -257,6 +257,20 @@ fn before_format_9_versioning_begins_only_with_all_three_replicas_and_then_needs
             s.w.crash(third);
             s.set(Versioning::Suspended).await;
             assert_eq!([s.put().await, id][..], s.versions().await);
+        })
+    });
+}
+
+/// Known issue 67.
+#[test]
+fn before_format_9_versioning_begins_with_a_replica_away() {
+    known_issue(Shows::Always, "VersioningNeedsAllReplicas", || {
+        let tuning = Tuning { newest_format: Format::RELEASE_0_4, ..Tuning::default() };
+        unversioned(Setup { tuning, ..calm() }, async |s| {
+            s.put().await;
+            s.w.crash(s.w.replicas("")[2]);
+            s.w.wait(30).await;
+            s.set(Versioning::Enabled).await;
         })
     });
 }
