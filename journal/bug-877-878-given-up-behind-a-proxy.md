@@ -8,6 +8,7 @@ A model found both on real nodes, behind HAProxy on a line that had broken. In e
 
 **Cause.** Once any step had passed, every newer write was taken for the request's own, and the request was judged by its progress and no longer by its client's silence. Blocks that keep leaving are progress.
 Through another gateway that was always so. The fix of 803 opened it for the same gateway, where the PUT used to queue behind the completion.
+The fix of 67 opened it for a first versioning, which undid a later one after 140 s.
 
 **Fix** (`s3/src/presence/mod.rs`). A request notes when its steps passed, and takes a write for its own only if that is dated from 5 s before one of them to 2 s after. That also covers versioned writes and copies.
 
@@ -25,6 +26,10 @@ Through another gateway that was always so. The fix of 803 opened it for the sam
 **Cause.** Only changes taught a connection how its client's clock stands. So the first one's date, which was still in the future, counted as proof that it was fresh.
 
 **Fix.** Behind a proxy that passes TCP, reads teach it too, and the first date on a connection proves nothing.
+
+## 879: a first versioning that was refused for its own step
+
+Through the proxy, just after a site had stopped, it got 503 after 10 s. Its wait for the third replica counted as standing still. It now counts as progress.
 
 ## Cost and tests
 

@@ -1,4 +1,4 @@
-"""Long requests that are given up on a broken line behind the guide's proxy. The controls have no proxy."""
+"""Long requests behind the guide's proxy, most of them given up on a broken line. The controls have no proxy."""
 
 import hashlib
 import os
@@ -7,9 +7,9 @@ import time
 import pytest
 from harness import eventually, need, slow, with_control
 from proxies import proxy_to
-from steps import MB, answered, done, enable_versioning, texts
+from steps import MB, answered, done, enable_versioning, run, set_versioning, texts
 from test_broken_lines import break_lines
-from test_last_look import connect, wire
+from test_last_look import connect, status_of, wire
 from test_spare_sites_beside_a_backlog import thin_downlink
 
 
@@ -52,3 +52,41 @@ def test_a_slow_completion_that_was_given_up_undoes_no_later_write(new_cluster, 
         need(first_bytes() == b"later", "the later write to show")
         undone = eventually(lambda: first_bytes() != b"later", 65)
     assert not undone, f"the later write was undone, {time.monotonic() - acknowledged:.0f} s after its 200"
+
+
+@slow
+@with_control
+def test_a_first_versioning_that_was_given_up_undoes_no_later_one(new_cluster, control):
+    lyon, gent, porto = new_cluster().nodes
+    lyon.store("photo", 2000, 15_000)
+    time.sleep(3)
+    gent.stop()
+    time.sleep(15)
+    thin_downlink(porto)
+    run("tc", *f"filter add dev lo parent 1: protocol ip u32 match ip dport {gent.port + 2} 0xffff flowid 1:2".split())
+    body = b"<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>"
+
+    def state():
+        return texts(answered(lambda: gent.s3("GET", "/photos?versioning")), "Status")
+
+    with proxy_to(lyon, "guide") as proxy:
+        give_up(connect(lyon) if control else proxy(), wire(lyon, "PUT", "/photos?versioning", body))
+        gent.start()
+        time.sleep(8)
+        done(answered(lambda: set_versioning(gent, "Enabled"), 100))
+        acknowledged = time.monotonic()
+        undone = eventually(lambda: state() != ["Enabled"], 110)
+    assert not undone, f"versioning is {state()}, {time.monotonic() - acknowledged:.0f} s after Enabled got its 200"
+
+
+@slow
+@with_control
+def test_a_bucket_gets_versioning_through_a_proxy_just_after_a_site_has_stopped(lyon, control):
+    """The control has no proxy."""
+    lyon.store("photo", 10, 100)
+    body = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+    with proxy_to(lyon, "guide") as proxy:
+        lyon.cluster.nodes[1].stop()
+        line = connect(lyon) if control else proxy()
+        line.sendall(wire(lyon, "PUT", "/photos?versioning", body))
+        assert (status := status_of(line)) == 200, f"it got {status}"

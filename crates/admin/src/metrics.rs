@@ -136,7 +136,7 @@ impl Collector for NodeMetrics {
         gauges.one("entries", "Entries that this node holds, tombstones included", vitals.entries as f64)?;
         gauges.one(
             "entries_missing",
-            "Entries that this node has yet to pull, at least",
+            "About how many entries this node has yet to pull",
             vitals.entries_missing as f64,
         )?;
         let repair = cluster.entry_backlog();

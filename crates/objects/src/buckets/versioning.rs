@@ -194,5 +194,6 @@ impl Objects {
 
 async fn pause(deadline: Instant) -> Result<()> {
     sleep(FENCE_PAUSE).await;
+    note_progress();
     if Instant::now() < deadline { Ok(()) } else { Err(Error::VersioningNeedsAllReplicas) }
 }

@@ -10,7 +10,7 @@ fn is_overdue(presence: &Presence, unchanged_for: u64) -> bool {
     presence.is_overdue(&Commit { unchanged_for: seconds(unchanged_for), is_plain: true, node_was_away: false })
 }
 
-const DIRECT: Sender = Sender { manner: Manner::Bytes, is_batch: false, is_proxy: false };
+const DIRECT: Sender = Sender { manner: Manner::Spaces, is_batch: false, is_proxy: false };
 const PROXY: Sender = Sender { is_proxy: true, ..DIRECT };
 
 fn line() -> Arc<Line> {
