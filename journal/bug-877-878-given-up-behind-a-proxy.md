@@ -30,6 +30,7 @@ The fix of 67 opened it for a first versioning, which undid a later one after 14
 ## 879: a first versioning that was refused for its own step
 
 Through the proxy, just after a site had stopped, it got 503 after 10 s. Its wait for the third replica counted as standing still. It now counts as progress.
+That was not enough: it stores its floor without a look, and since the fix of 877 took that for another's change. A look now follows.
 
 ## Cost and tests
 

@@ -112,9 +112,14 @@ impl Objects {
         reached("bucket_fenced_by_quorum");
         let floor = match begun.known_floor() {
             Some(floor) => floor,
-            None => regardless(self.find_floor(&begun)).await?,
+            None => {
+                let floor = regardless(self.find_floor(&begun)).await?;
+                note_progress();
+                // So the next look takes that change of the record for this request's own.
+                requester::last_look(Duration::MAX).await?;
+                floor
+            }
         };
-        note_progress();
         let fenced = Bucket { fence: Some(Fence { set: begun.shards.prefix, floor }), ..begun };
         if rule("fence_buries_failed_writes") {
             while_wanted(self.bury_plain_writes(&fenced)).await?;
