@@ -13,9 +13,6 @@ It gives up pruning only after two looks in a row have missed another replica. E
 
 **Test.** `a_write_is_prompt_although_a_replica_falls_silent_while_a_returning_node_compares`, which is marked. The random runs do not excuse it.
 
-Another seed had one PUT of 4.5 s for a different reason. A hung disk cost its block 1.4 s, and its fast write 1.8 s, by which time a rival had written the key. The abort and the slow write took four more trips.
-That has no test.
-
 ## 901: a move made no room (mended)
 
 **How it showed.** `a_move_ends_although_disks_hold_its_bucket_only_once` failed under 6 shifts of 100. In the one that we looked into, two small disks had taken 151 copies of 200, and the large one all. Nothing was ever erased.
