@@ -30,3 +30,16 @@ Release 0.4 (774372d) and 9239b881 ran in the same way, three times each.
 | Bytes between sites for a request | 2,993, 2,989, 2,954 | 3,020, 3,066, 3,056 |
 
 No request failed, and no answer was wrong. The CPU has risen by a tenth, and the ranges do not overlap. That, the 6 MiB and the 2% more bytes were not traced to a fix. The large PUTs' 6 ms did not show again. Faults and real disks were not measured.
+
+## With the fixes of 307, 722 and 840, at d96d3464
+
+| About 1,540 requests a second | 0.4 | d96d3464 |
+|---|---|---|
+| Small GET, median and p99, ms | 69; 241, 242, 243 | 69; 242, 242, 242 |
+| Small PUT, the same | 72; 243, 247, 248 | 72; 245, 245, 244 |
+| Large PUT, median, ms | 96, 95, 100 | 105, 101, 101 |
+| The nodes' CPU for a request, µs | 1,354, 1,264, 1,373 | 1,357, 1,346, 1,348 |
+| A node's memory, MiB | 107, 106, 106 | 115, 115, 115 |
+| Bytes between sites for a request | 3,048, 3,083, 2,970 | 2,977, 3,048, 2,957 |
+
+The method was the same, and no request failed. The tenth more CPU did not show again, though nothing was done about it. The runs of 0.4 spread by 8%, so a few percent may remain. The fixes of 877 to 879 came later, and were not timed.
