@@ -32,14 +32,14 @@ use super::{
     engine_error, file_error,
     files::Files,
     home::Home,
-    index::{CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, room_to_rewrite, tables, unlogged},
+    index::{CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, unlogged},
     index_files::IndexFiles,
     is_large,
     log::{Log, Spare},
     lookups::LookupCache,
     marks::{self, CLAIM_ROWS, Claim, Marks},
-    options,
-    parity::{self, Outcome, Parity, Protected},
+    opened_index::OpenedIndex,
+    parity::{Parity, Protected},
     record::{self, Checkpoint, Commit, Record, Replay},
     salvage::{self, ALL_KEYS},
     tasks::Task,
@@ -446,60 +446,4 @@ fn with_checkpoint(mut changes: WriteBatch, checkpoint: Checkpoint) -> WriteBatc
     let encoded = postcard::to_stdvec(&checkpoint).expect("numbers can be encoded");
     CHECKPOINT_ROWS.into_iter().for_each(|key| changes.put(key, &encoded));
     changes
-}
-
-/// The index as a start finds it.
-struct OpenedIndex {
-    db: DB,
-    checkpoint: Option<Checkpoint>,
-    losses: Ranges,
-}
-
-impl OpenedIndex {
-    /// If it is damaged, repairs it from its parity first, or else salvages it. Also returns whether that has failed.
-    fn open(folder: &Path, cache: &Cache) -> Result<(Self, bool), DiskError> {
-        salvage::tidy(folder).and_then(|()| fs::create_dir_all(folder)).map_err(file_error)?;
-        parity::tidy(folder).map_err(file_error)?;
-        let manifest = parity::repair_manifest(folder).unwrap_or(Outcome::BeyondRepair);
-        let read_unless_damaged = || match Self::read(folder, cache) {
-            Err(error @ DiskError::Corrupt(_)) => {
-                tracing::error!("{}: {error}", folder.display());
-                Ok(None)
-            }
-            other => other.map(Some),
-        };
-        if !salvage::request(folder).exists()
-            && let Some(index) = read_unless_damaged()?
-        {
-            return Ok((index, false));
-        }
-        let repair = parity::repair_tables(folder).max(manifest);
-        let (size, room) = (salvage::size_of_tables(folder).map_err(file_error)?, Reserve::open(folder).available());
-        // A salvage also moves the rows off weak sectors. Without room for one, an error that has passed is forgotten.
-        let has_passed = || repair == Outcome::Sound && room < room_to_rewrite(size) && salvage::finds_no_flaw(folder);
-        if (repair == Outcome::Repaired || has_passed())
-            && let Some(index) = read_unless_damaged()?
-        {
-            let _ = fs::remove_file(salvage::request(folder));
-            return Ok((index, false));
-        }
-        // The copy leaves out dead rows, and so may fit into less than the original takes.
-        let failure = if room < size / 2 { Some(DiskError::Full) } else { salvage::salvage(folder).err() };
-        failure.iter().for_each(|error| tracing::error!("cannot salvage {} for now: {error}", folder.display()));
-        Ok((Self::read(folder, cache)?, failure.is_some()))
-    }
-
-    fn read(folder: &Path, cache: &Cache) -> Result<Self, DiskError> {
-        salvage::check_manifest(folder)?;
-        let is_new = tables(folder).map_err(file_error)?.is_empty();
-        let db = DB::open(&options::rows(cache, is_new), folder).map_err(engine_error)?;
-        let get = |key| db.get(key).map_err(engine_error);
-        let checkpoint = match get(CHECKPOINT_ROWS[0])? {
-            None => get(CHECKPOINT_ROWS[1])?,
-            first => first,
-        };
-        let checkpoint = checkpoint.map(|encoded| decode(&encoded)).transpose()?;
-        let losses = get(LOSSES_ROW)?.map(|encoded| decode(&encoded)).transpose()?.unwrap_or_default();
-        Ok(Self { db, checkpoint, losses })
-    }
 }

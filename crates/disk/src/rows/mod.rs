@@ -17,6 +17,7 @@ mod log;
 mod lookups;
 mod marks;
 mod moved_values;
+mod opened_index;
 pub(crate) mod options;
 mod parity;
 mod patrol;

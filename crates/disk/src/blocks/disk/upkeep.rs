@@ -1,0 +1,226 @@
+//! Opening a data disk, looking after it, and its way back from failures.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    path::Path,
+    sync::atomic::Ordering::Relaxed,
+    time::{Duration, Instant},
+};
+
+use cobble_host::DiskError;
+use parking_lot::RwLockUpgradableReadGuard;
+
+use super::Disk;
+use crate::{
+    Probe,
+    blocks::{
+        index::{self, Index, Trouble},
+        shelf::Shelf,
+    },
+    mounts::NOT_MOUNTED,
+    scheduler::Scheduler,
+    watchdog::{next_step, untimed},
+};
+
+/// The pause between attempts to get a disk back doubles from the first to the last.
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LAST_RETRY: Duration = Duration::from_secs(30);
+/// The same for packs that could not be read. Reading a bad sector can stall a disk for seconds.
+const LAST_REREAD: Duration = Duration::from_secs(24 * 3600);
+/// The ballast is for the index's write buffers and a compaction, which follow the blocks up to this much.
+const MAX_BALLAST: u64 = 16 << 20;
+const INDEX: &str = "index";
+
+/// What [`Disk::tend`] keeps between its calls.
+pub struct Upkeep {
+    retry: Retry,
+    reread: Retry,
+    probe: Probe,
+}
+
+/// When to try something again that keeps failing.
+#[derive(Default)]
+struct Retry(Option<(Instant, Duration)>);
+
+impl Retry {
+    fn is_due(&mut self, is_needed: bool, longest: Duration) -> bool {
+        let (since, pause) = *self.0.get_or_insert_with(|| (Instant::now(), FIRST_RETRY));
+        let is_due = is_needed && since.elapsed() >= pause;
+        self.0 = is_needed.then(|| if is_due { (Instant::now(), longest.min(pause * 2)) } else { (since, pause) });
+        is_due
+    }
+}
+
+impl Disk {
+    pub fn upkeep(&self) -> Upkeep {
+        Upkeep { retry: Retry::default(), reread: Retry::default(), probe: Probe::new(&self.path.join(INDEX)) }
+    }
+
+    /// Called every second, from a thread that may block.
+    pub fn tend(&self, Upkeep { retry, reread, probe }: &mut Upkeep) {
+        if matches!(self.why_closed(), Some(DiskError::NotItsOwn(_))) {
+            if retry.is_due(true, LAST_RETRY) {
+                self.reopen(|_| true);
+            }
+            return;
+        }
+        self.check_for_death(probe);
+        if self.refusal().is_none()
+            && let Err(error) = probe.try_writing()
+        {
+            *self.set_aside.lock() = Some(self.failed(&error));
+        }
+        *self.faults.trial_time.lock() = probe.trial_time();
+        self.save_drain_mark();
+        self.reserve.tend(MAX_BALLAST.min(self.used.load(Relaxed) / 16));
+        if retry.is_due(self.refusal().is_some(), LAST_RETRY) {
+            let (turns, takes_writes) = (self.watchdog.turns(), self.trial_write().is_ok());
+            if takes_writes && !self.watchdog.has_hung() {
+                self.proven_at.store(turns, Relaxed);
+                *self.set_aside.lock() = None;
+            }
+            self.reopen(|shelf| shelf.is_none_or(|shelf| takes_writes && shelf.index().is_read_only()));
+        }
+        let has_unread = self.shelf().as_ref().is_some_and(Shelf::has_unread_packs);
+        if reread.is_due(has_unread, LAST_REREAD) && self.attempt(Shelf::read_unread_packs).is_err() {
+            self.reopen_if_troubled();
+        }
+        if self.refusal().is_none() && self.shelf().as_ref().is_some_and(Shelf::needs_new_anchor) {
+            let _ = self.attempt(Shelf::renew_anchor);
+        }
+    }
+
+    fn check_for_death(&self, probe: &mut Probe) {
+        let is_open = || self.shelf().is_some();
+        let mut error = is_open().then(|| probe.look().err()).flatten();
+        // The index has gone, and perhaps its disk. Or the disk is sound, and these files are not.
+        if error.as_ref().is_some_and(|it| it.kind() == io::ErrorKind::NotFound || self.takes_writes_and_reads()) {
+            self.reopen_if_troubled();
+            error = None;
+        }
+        let was_dead = self.unreadable.lock().is_some();
+        if error.is_some() != was_dead {
+            let why = error.map(|error| self.failed(&error));
+            *self.unreadable.lock() = why;
+            self.faults.note_surprise();
+        }
+    }
+
+    fn takes_writes_and_reads(&self) -> bool {
+        let path = self.path.join("trial");
+        let read = self.write_trial(&path).and_then(|()| crate::probe::read(&path));
+        read.and(fs::remove_file(path)).is_ok()
+    }
+
+    fn write_trial(&self, path: &Path) -> io::Result<()> {
+        File::create(path)
+            .and_then(|mut file| file.write_all(&[1; 4096]).and(file.sync_all()))
+            .inspect(|()| next_step())
+    }
+
+    fn trial_write(&self) -> io::Result<()> {
+        let path = self.path.join("trial");
+        self.write_trial(&path).and(fs::remove_file(path))
+    }
+
+    pub(super) fn reopen_if_troubled(&self) {
+        // One that is read-only waits until the disk takes writes.
+        let is_troubled = |shelf: Option<&Shelf>| {
+            shelf.map(Shelf::index).is_some_and(|index| !index.is_read_only() && index.trouble().is_some())
+        };
+        let was_troubled = is_troubled(self.shelf().as_ref());
+        if was_troubled {
+            self.reopen(is_troubled);
+        }
+    }
+
+    pub(super) fn reopen(&self, is_needed: impl Fn(Option<&Shelf>) -> bool) {
+        let shelf = untimed(|| self.shelf.upgradable_read());
+        if !is_needed(shelf.as_ref()) {
+            return;
+        }
+        let was_open = shelf.is_some();
+        *self.reopening_since.lock() = was_open.then(Instant::now);
+        // An attempt to get back a disk that has failed does not yet make it a working one.
+        self.is_opening.store(!self.has_failed(), Relaxed);
+        self.closed.lock().get_or_insert(DiskError::Io("its index is being opened, or made again".into()));
+        let mut shelf = untimed(|| RwLockUpgradableReadGuard::upgrade(shelf));
+        // The old index has to be closed before it can be opened or deleted.
+        let trouble = shelf.take().and_then(|shelf| shelf.index().trouble());
+        let closed = self.open_shelf(trouble).map(|opened| *shelf = Some(opened)).err();
+        self.reserve.measure();
+        let has_changed = was_open || closed.is_none();
+        *self.closed.lock() = closed;
+        *self.reopening_since.lock() = None;
+        self.is_opening.store(false, Relaxed);
+        if has_changed {
+            self.faults.note_surprise();
+        }
+    }
+
+    fn open_shelf(&self, trouble: Option<Trouble>) -> Result<Shelf, DiskError> {
+        self.claim()?;
+        self.reserve.find_ballast();
+        self.drain_mark.load(&self.path);
+        let scheduler = Scheduler::of(&self.path);
+        *self.scheduler.lock() = scheduler;
+        let index = self.open_index(trouble);
+        let shelf = index.and_then(|index| Shelf::open(&self.path, index, self.used.clone(), self.faults.clone()));
+        self.openings.fetch_add(shelf.is_ok().into(), Relaxed);
+        shelf.map_err(|error| self.failed(&error))
+    }
+
+    /// Comes before each opening, since another disk may have been mounted meanwhile.
+    fn claim(&self) -> Result<(), DiskError> {
+        let Some(owner) = &self.owner else { return Ok(()) };
+        *self.claim.lock() = None;
+        let claimed = owner.claim(&self.path).inspect_err(|_| self.used.store(0, Relaxed));
+        self.is_absent.store(claimed.as_ref().is_err_and(|error| error.kind() == NOT_MOUNTED), Relaxed);
+        let explain = |error: io::Error| match error.kind() {
+            NOT_MOUNTED => DiskError::Io(error.to_string()),
+            _ => self.failed(&error),
+        };
+        match claimed.map_err(explain)? {
+            Ok(claim) => *self.claim.lock() = Some(claim),
+            Err(why) => {
+                if !self.has_refused.swap(true, Relaxed) {
+                    tracing::error!("{why}; this node leaves it untouched");
+                }
+                self.used.store(0, Relaxed);
+                return Err(DiskError::NotItsOwn(why));
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens the index. Rebuilding one takes hours, so one that is not known to be damaged gets a second chance. It is
+    /// also kept while the disk takes no writes, since it still serves reads.
+    fn open_index(&self, mut trouble: Option<Trouble>) -> io::Result<Index> {
+        let path = self.path.join(INDEX);
+        fs::create_dir_all(&self.path)?;
+        loop {
+            let is_lost = match trouble {
+                Some(Trouble::Damaged) => true,
+                Some(Trouble::Unreadable) => self.index_failures.fetch_add(1, Relaxed) > 0,
+                Some(Trouble::Other) | None => false,
+            };
+            if is_lost && self.trial_write().is_ok() {
+                self.faults.note("its index is damaged, and is made again by reading the whole disk");
+                self.index_failures.store(0, Relaxed);
+                fs::remove_dir_all(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
+                return Index::open(&path);
+            }
+            let error = match Index::open(&path) {
+                Ok(index) => return Ok(index),
+                Err(error) => error,
+            };
+            trouble = Some(index::trouble_of(&error));
+            let why = self.failed(&error);
+            if is_lost || trouble == Some(Trouble::Other) {
+                *self.set_aside.lock() = Some(why);
+                return Index::open_read_only(&path).map_err(|_| error);
+            }
+        }
+    }
+}
