@@ -1,9 +1,8 @@
 """Two restored folders, beside a third that is no backup but looks like one."""
 
-import shutil
-
 from harness import Node, each, eventually, need, slow, with_control
 from losses import move_folder
+from snapshots import store_and_restore
 
 
 @slow
@@ -12,15 +11,7 @@ def test_two_restored_folders_lose_no_write_in_silence_beside_a_moved_one(new_cl
     """porto misses the uploads. Its folder is only moved, but for the control."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
-    each(Node.stop, cluster.nodes)
-    backups = {node: shutil.copytree(node.dir / "meta", cluster.root / node.zone) for node in (lyon, gent)}
-    each(Node.start, backups)
-    need(eventually(lambda: lyon.s3("PUT", "/photos/probe").status == 200, 60), "two sites to serve")
-    objects = lyon.store("newer", 20, 1000)
-    each(Node.stop, backups)
-    for node, backup in backups.items():
-        node.wipe("meta")
-        backup.rename(node.dir / "meta")
+    objects = store_and_restore(lyon, gent)
     if not control:
         move_folder(porto)
     each(Node.start, cluster.nodes)

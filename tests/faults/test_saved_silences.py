@@ -14,6 +14,22 @@ def has_left(node, seen_from):
     return seen_from.status().get("layout_version", 1) > 1 and not row_of(node, seen_from).get("in_layout")
 
 
+def return_and_restart_without(late, monkeypatch, release):
+    """All nodes run `release` until `late` has served for a while. Then the others start with this release."""
+    cluster, others = late.cluster, late.cluster.nodes[:-1]
+    with monkeypatch.context() as older:
+        older.setenv("COBBLE", release)
+        each(lambda node: node.stop(), others)
+        for node in cluster.nodes:
+            node.start()
+        need(eventually(lambda: cluster.is_whole() and row_of(late, others[0]).get("up"), 40), "the node to serve")
+        time.sleep(10)
+        need(not has_left(late, others[0]), "the node to have its places")
+    each(lambda node: node.stop(), cluster.nodes)
+    for node in others:
+        node.start()
+
+
 @slow
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 @with_control
@@ -28,18 +44,7 @@ def test_a_silence_that_ended_under_the_last_release_is_not_added_to_the_next(ne
         node.restart()
     kill(late)
     time.sleep(56)
-    with monkeypatch.context() as older:
-        if not control:
-            older.setenv("COBBLE", os.environ["COBBLE_PREVIOUS"])
-        each(lambda node: node.stop(), others)
-        for node in cluster.nodes:
-            node.start()
-        need(eventually(lambda: cluster.is_whole() and row_of(late, others[0]).get("up"), 40), "the node to serve")
-        time.sleep(10)
-        need(not has_left(late, others[0]), "the node to have its places")
-    each(lambda node: node.stop(), cluster.nodes)
-    for node in others:
-        node.start()
+    return_and_restart_without(late, monkeypatch, os.environ["COBBLE" if control else "COBBLE_PREVIOUS"])
     is_retired = eventually(lambda: has_left(late, others[0]), 30)
     assert not is_retired, "the node was retired after less than half of the delay"
 
@@ -84,16 +89,6 @@ def test_a_silence_is_not_added_to_the_next_where_the_format_is_held_back(new_cl
         node.restart()
     kill(late)
     time.sleep(52)
-    with monkeypatch.context() as older:
-        older.setenv("COBBLE", os.environ["COBBLE_PREVIOUS"])
-        each(lambda node: node.stop(), others)
-        for node in cluster.nodes:
-            node.start()
-        need(eventually(lambda: cluster.is_whole() and row_of(late, others[0]).get("up"), 40), "the node to serve")
-        time.sleep(10)
-        need(not has_left(late, others[0]), "the node to have its places")
-    each(lambda node: node.stop(), cluster.nodes)
-    for node in others:
-        node.start()
+    return_and_restart_without(late, monkeypatch, os.environ["COBBLE_PREVIOUS"])
     is_retired = eventually(lambda: has_left(late, others[0]), 40)
     assert not is_retired, "the node was retired after two thirds of the delay or less"

@@ -5,6 +5,7 @@ import subprocess
 import time
 
 from harness import Node, each, eventually, need, slow, with_control
+from snapshots import move_to_image, roll_back, take_snapshot
 from steps import kill, run
 
 
@@ -17,12 +18,7 @@ def test_a_stop_exposes_a_snapshot_that_was_taken_after_a_new_owner(new_cluster,
     both = [lyon, gent]
     try:
         for node in both:
-            node.stop()
-            folder = node.dir.rename(node.dir.with_suffix(".folder"))
-            node.dir.mkdir()
-            run("mkfs.ext4", "-q", "-d", folder, node.dir.with_suffix(".image"), "1G")
-            run("mount", "-o", "loop", node.dir.with_suffix(".image"), node.dir)
-            node.dir.chmod(0o700)
+            move_to_image(node)
             node.start()
             need(eventually(cluster.is_whole, 60), "it to count on its new disk")
         for node in [] if control else both:
@@ -32,16 +28,11 @@ def test_a_stop_exposes_a_snapshot_that_was_taken_after_a_new_owner(new_cluster,
         porto.stop()
         time.sleep(2)
         for node in both:
-            run("fsfreeze", "--freeze", node.dir)
-            try:
-                run("cp", "--sparse=always", node.dir.with_suffix(".image"), node.dir.with_suffix(".snapshot"))
-            finally:
-                run("fsfreeze", "--unfreeze", node.dir)
+            take_snapshot(node)
         newer = lyon.store("newer", 20, 1000)
         each(Node.stop, both)
         for node in both:
-            run("umount", node.dir)
-            run("mount", "-o", "loop", node.dir.with_suffix(".snapshot"), node.dir)
+            roll_back(node)
         each(Node.start, cluster.nodes)
         are_lost = eventually(lambda: 404 in porto.wrong_reads(newer), 20)
         assert not are_lost, f"acknowledged objects read as absent: {porto.wrong_reads(newer)}. {porto.headline()}"

@@ -7,7 +7,7 @@ import time
 import pytest
 from harness import each, eventually, need, slow, with_control
 from injector import hold_the_same
-from steps import run
+from snapshots import move_to_image, roll_back, take_snapshot
 
 
 @slow
@@ -24,29 +24,18 @@ def test_a_stop_exposes_an_earlier_snapshot_before_the_switch_too(new_cluster, m
         node.restart()
     if control:
         need(eventually(lambda: lyon.cli("upgrade", "finish", "--yes"), 60), "the switch")
-    image, snapshot, folder = (cluster.root / name for name in ("image", "snapshot", "folder"))
-    porto.stop()
-    porto.dir.rename(folder)
-    porto.dir.mkdir()
-    run("mkfs.ext4", "-q", "-d", folder, image, "1G")
-    run("mount", "-o", "loop", image, porto.dir)
+    move_to_image(porto)
     try:
-        porto.dir.chmod(0o700)
         porto.start()
         need(eventually(cluster.is_whole, 60), "porto to count on its new disk")
         doomed = lyon.store("doomed", 30, 1000)
         need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
         gent.stop()
-        run("fsfreeze", "--freeze", porto.dir)
-        try:
-            run("cp", "--sparse=always", image, snapshot)
-        finally:
-            run("fsfreeze", "--unfreeze", porto.dir)
+        take_snapshot(porto)
         need(set(each(lambda path: lyon.s3("DELETE", path).status, doomed)) == {204}, "its deletions to succeed")
         lyon.stop()
         porto.stop()
-        run("umount", porto.dir)
-        run("mount", "-o", "loop", snapshot, porto.dir)
+        roll_back(porto)
         porto.start()
         gent.start()
         need(eventually(lambda: gent.status() and porto.status(), 60), "both to start")

@@ -7,7 +7,8 @@ import time
 import pytest
 from harness import each, eventually, known_issue, need, slow
 from injector import hold_the_same
-from steps import kill, run
+from snapshots import move_to_image, roll_back, take_snapshot
+from steps import kill
 
 
 @slow
@@ -29,7 +30,6 @@ def test_a_run_of_the_last_release_hides_no_snapshot(new_cluster, monkeypatch, c
     monkeypatch.setenv("COBBLE", old)
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
-    image, snapshot, folder = (cluster.root / name for name in ("image", "snapshot", "folder"))
 
     def start(node, release):
         monkeypatch.setenv("COBBLE", release)
@@ -41,41 +41,31 @@ def test_a_run_of_the_last_release_hides_no_snapshot(new_cluster, monkeypatch, c
         start(node, release)
         need(node.cli("wait", "--allow-absent", "--timeout", "60s"), "it to serve")
 
-    def take_snapshot():
+    def take_snapshot_without_gent():
         need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
         gent.stop()
         time.sleep(2)
-        run("fsfreeze", "--freeze", porto.dir)
-        try:
-            run("cp", "--sparse=always", image, snapshot)
-        finally:
-            run("fsfreeze", "--unfreeze", porto.dir)
+        take_snapshot(porto)
 
-    porto.stop()
-    porto.dir.rename(folder)
-    porto.dir.mkdir()
-    run("mkfs.ext4", "-q", "-d", folder, image, "1G")
-    run("mount", "-o", "loop", image, porto.dir)
+    move_to_image(porto)
     try:
-        porto.dir.chmod(0o700)
         porto.start()
         need(eventually(cluster.is_whole, 60), "porto to count on its new disk")
         doomed = lyon.store("doomed", 20, 1000)
         if case.endswith("0_4"):
-            take_snapshot()
+            take_snapshot_without_gent()
             install(porto, old if case == "restarted_only_with_0_4" else new)
         else:
             for node in (*cluster.nodes, porto):
                 install(node, new)
-            take_snapshot()
+            take_snapshot_without_gent()
             install(porto, old if case == "went_back_meanwhile" else new)
             install(porto, new)
         need(set(each(lambda path: lyon.s3("DELETE", path).status, doomed)) == {204}, "its deletions to succeed")
         objects = dict.fromkeys(doomed) | lyon.store("newer", 20, 1000)
         lyon.stop()
         porto.stop()
-        run("umount", porto.dir)
-        run("mount", "-o", "loop", snapshot, porto.dir)
+        roll_back(porto)
         if case.endswith("0_4"):
             start(porto, old if case == "first_started_by_0_4" else new)
             porto.stop()

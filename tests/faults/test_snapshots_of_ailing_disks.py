@@ -6,6 +6,7 @@ import time
 import pytest
 from data_disks import BadDisk
 from harness import eventually, need, slow
+from snapshots import move_to_image, roll_back, take_snapshot
 from steps import done, kill, run
 
 
@@ -15,15 +16,10 @@ def test_a_stop_on_an_ailing_disk_exposes_an_earlier_snapshot(new_cluster, case)
     """porto misses the changes, and lyon is away afterwards. This needs real root."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
-    image, snapshot, cache = map(gent.dir.with_suffix, (".image", ".snapshot", ".cache"))
+    cache = gent.dir.with_suffix(".cache")
     try:
-        gent.stop()
+        move_to_image(gent, "600M", "-m0", options="loop,errors=remount-ro")
         run("mount", "-t", "tmpfs", "-o", "size=1M", "system", cache)
-        folder = gent.dir.rename(gent.dir.with_suffix(".folder"))
-        gent.dir.mkdir()
-        run("mkfs.ext4", "-q", "-m0", "-d", folder, image, "600M")
-        run("mount", "-o", "loop,errors=remount-ro", image, gent.dir)
-        gent.dir.chmod(0o700)
         disk = BadDisk(gent, gent.dir / "meta") if case == "read_only" else None
         gent.start()
         need(eventually(cluster.is_whole, 60), "it to count on its new disk")
@@ -31,11 +27,7 @@ def test_a_stop_on_an_ailing_disk_exposes_an_earlier_snapshot(new_cluster, case)
         time.sleep(2)
         porto.stop()
         time.sleep(2)
-        run("fsfreeze", "--freeze", gent.dir)
-        try:
-            run("cp", "--sparse=always", image, snapshot)
-        finally:
-            run("fsfreeze", "--unfreeze", gent.dir)
+        take_snapshot(gent)
         for path in objects:
             done(lyon.s3("DELETE", path))
         objects = dict.fromkeys(objects) | lyon.store("newer", 20, 1000)
@@ -54,8 +46,7 @@ def test_a_stop_on_an_ailing_disk_exposes_an_earlier_snapshot(new_cluster, case)
         gent.stop()
         need(gent.process.returncode == 0, "a clean stop")
         lyon.stop()
-        run("umount", gent.dir)
-        run("mount", "-o", "loop", snapshot, gent.dir)
+        roll_back(gent)
         if disk:
             disk.set("well")
         gent.start()

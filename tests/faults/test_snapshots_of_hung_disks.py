@@ -7,7 +7,8 @@ from contextlib import suppress
 import pytest
 from data_disks import BadDisk
 from harness import eventually, need, slow
-from steps import done, kill, run
+from snapshots import move_to_image, roll_back, take_snapshot
+from steps import done, kill
 
 
 @slow
@@ -16,14 +17,8 @@ def test_a_stop_on_a_hung_disk_exposes_an_earlier_snapshot(new_cluster, case):
     """porto misses the changes, and lyon is away afterwards. `well` is the control. This needs real root."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
-    image, snapshot = map(gent.dir.with_suffix, (".image", ".snapshot"))
     try:
-        gent.stop()
-        folder = gent.dir.rename(gent.dir.with_suffix(".folder"))
-        gent.dir.mkdir()
-        run("mkfs.ext4", "-q", "-m0", "-d", folder, image, "600M")
-        run("mount", "-o", "loop", image, gent.dir)
-        gent.dir.chmod(0o700)
+        move_to_image(gent, "600M", "-m0")
         # The shim takes every path that begins like its folder, and the log and the cache are on the system's disk.
         gent.log = cluster.root / "system.log"
         gent.env["XDG_CACHE_HOME"] = cluster.root / "system-cache"
@@ -34,11 +29,7 @@ def test_a_stop_on_a_hung_disk_exposes_an_earlier_snapshot(new_cluster, case):
         time.sleep(2)
         porto.stop()
         time.sleep(2)
-        run("fsfreeze", "--freeze", gent.dir)
-        try:
-            run("cp", "--sparse=always", image, snapshot)
-        finally:
-            run("fsfreeze", "--unfreeze", gent.dir)
+        take_snapshot(gent)
         for path in objects:
             done(lyon.s3("DELETE", path))
         objects = dict.fromkeys(objects) | lyon.store("newer", 20, 1000)
@@ -50,8 +41,7 @@ def test_a_stop_on_a_hung_disk_exposes_an_earlier_snapshot(new_cluster, case):
         ending = gent.process.poll()
         kill(gent)
         lyon.stop()
-        run("umount", gent.dir)
-        run("mount", "-o", "loop", snapshot, gent.dir)
+        roll_back(gent)
         disk.set("well")
         gent.start()
         porto.start()

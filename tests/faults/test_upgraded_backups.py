@@ -1,10 +1,10 @@
 """Backups that the last release has begun to run on are still backups after the upgrade."""
 
 import os
-import shutil
 
 import pytest
 from harness import Node, each, eventually, need
+from snapshots import store_and_restore
 from steps import add_setting
 
 
@@ -16,15 +16,7 @@ def test_an_upgrade_does_not_vouch_for_backups_that_were_waiting(new_cluster, mo
     monkeypatch.setenv("COBBLE", os.environ["COBBLE_PREVIOUS"])
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
-    each(Node.stop, cluster.nodes)
-    backups = {node: shutil.copytree(node.dir / "meta", cluster.root / node.zone) for node in (lyon, gent)}
-    each(Node.start, backups)
-    need(eventually(lambda: lyon.s3("PUT", "/photos/probe").status == 200, 60), "two sites to serve")
-    newer = lyon.store("newer", 20, 1000)
-    each(Node.stop, backups)
-    for node, backup in backups.items():
-        node.wipe("meta")
-        backup.rename(node.dir / "meta")
+    backups, newer = (lyon, gent), store_and_restore(lyon, gent)
     if case != "control":
         each(Node.start, backups)
         are_waiting = lambda: all("was copied" in node.log.read_text() and node.status() for node in backups)
