@@ -1,6 +1,7 @@
 """The members' page under one name that can lead to any site, and a browser that has passkeys."""
 
 import json
+import re
 import socket
 import socketserver
 import threading
@@ -32,6 +33,13 @@ def call(node: Node, fields: dict[str, str], key: Key | None = None) -> tuple[in
         return answer.status, answer.read().decode()
     finally:
         connection.close()
+
+
+def key_in(text: str) -> Key:
+    """The key in a link, or in the answer to such a call."""
+    found = re.search(r"(CK\w+)(?:\.|</AccessKeyId><SecretAccessKey>)(\w+)", text)
+    assert found, text
+    return {"access_key_id": found[1], "secret_access_key": found[2]}
 
 
 class Name(socketserver.ThreadingTCPServer):

@@ -19,9 +19,11 @@ from pathlib import Path
 from typing import Any
 
 from harness import Cluster, Node, run, wait_for
+from page_name import call, key_in
 
 ARCHIVES = Path(__file__).parent / "stored"
 MIB = 1 << 20
+YEAR = 365 * 86400
 SIZES = {"empty": 0, "small": 900, "one block": 70_000, "blocks": 3 * MIB + 5}
 POLICY = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::plain/public/*"}
 RULE = {"ID": "old", "Status": "Enabled", "Filter": {"Prefix": "old/"}, "Expiration": {"Days": 90_000}}
@@ -87,6 +89,15 @@ def lock(s3: Any) -> list[Json]:
     return [*versions, put("protected", "backup")]
 
 
+def share(cluster: Cluster) -> Json:
+    """Returns a link, and the key with which it must end."""
+    lyon = cluster.nodes[0]
+    maker = lyon.json("key", "create", "laptop", "--account", cluster.key["access_key_id"])
+    until = time.time() + YEAR
+    link = call(lyon, {"Action": "CreateLink", "Bucket": "plain", "Path": "", "Seconds": str(YEAR)}, maker)[1]
+    return {"maker": maker, "link": key_in(link) | {"until": until}}
+
+
 def contents(s3: Any, has_versions: bool) -> Json:
     """All that a member can read of their buckets."""
 
@@ -141,6 +152,8 @@ def store(cluster: Cluster) -> Json:
     cluster.s3(key=keys["limited"]).put_object(Bucket="limited", Key="only", Body=b"one")
     lyon.cli("key", "quota", keys["limited"]["access_key_id"], "--objects", 1)
     lyon.cli("key", "revoke", keys["revoked"]["access_key_id"])
+    if lyon.status()["format"] >= 9:
+        keys |= share(cluster)
 
     newcomer = cluster.add("lyon")
     before = contents(s3, has_versions)

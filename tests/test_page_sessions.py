@@ -9,9 +9,8 @@ from urllib.parse import parse_qs, urlsplit
 import pytest
 from harness import client_environment, run, wait_for
 from page_faults import Outage
-from page_name import call
+from page_name import call, key_in
 from selenium.webdriver import Keys
-from test_page_sharing import key_in
 from test_page_sign_in import provider, provider_process  # noqa: F401
 from wire import works
 

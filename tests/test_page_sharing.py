@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import iam_client, wait_for
-from page_name import call
+from page_name import call, key_in
 from wire import keys, read, refused, send, works
 
 SETTINGS = '[s3]\nwebsite_domains = ["web.test"]'
@@ -24,11 +24,6 @@ def share(person, **choices):
     person.keep_picture("page-link")
     person.press("Close")
     return link
-
-
-def key_in(text):
-    found = re.search(r"(CK\w+)(?:\.|</AccessKeyId><SecretAccessKey>)(\w+)", text)
-    return {"access_key_id": found[1], "secret_access_key": found[2]}
 
 
 def test_a_shared_file_is_downloaded_and_opens_nothing_else_until_its_link_is_ended(cluster, person, tmp_path):

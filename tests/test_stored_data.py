@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import time
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -53,6 +54,12 @@ def check(cluster, stored, are_unpacked=False):
         assert namesake in first.cli("account", "quota", "ada", "--objects", 9, check=False).stderr
         first.cli("account", "rename", namesake, "the other ada")
         assert first.json("account", "show", "the other ada")["buckets"] == []
+    if link := keys.get("link"):
+        assert read(cluster.s3(key=keys["maker"]), "plain", "empty") == b""
+        if time.time() + 3600 < link["until"]:  # No link lasts longer than a year.
+            assert read(cluster.s3(key=link), "plain", "empty") == b""
+        first.cli("key", "revoke", keys["maker"]["access_key_id"])
+        assert refusal(lambda: cluster.s3(key=link).get_object(Bucket="plain", Key="empty"))[0] == 403
     rotated = first.json("key", "rotate", keys["limited"]["access_key_id"])
     assert read(cluster.s3(key=rotated), "limited", "only") == b"one"
 
