@@ -89,10 +89,9 @@ def lock(s3: Any) -> list[Json]:
     return [*versions, put("protected", "backup")]
 
 
-def share(cluster: Cluster) -> Json:
+def share(lyon: Node, account: str) -> Json:
     """Returns a link, and the key with which it must end."""
-    lyon = cluster.nodes[0]
-    maker = lyon.json("key", "create", "laptop", "--account", cluster.key["access_key_id"])
+    maker = lyon.json("key", "create", "laptop", "--account", account)
     until = time.time() + YEAR
     link = call(lyon, {"Action": "CreateLink", "Bucket": "plain", "Path": "", "Seconds": str(YEAR)}, maker)[1]
     return {"maker": maker, "link": key_in(link) | {"until": until}}
@@ -153,7 +152,7 @@ def store(cluster: Cluster) -> Json:
     lyon.cli("key", "quota", keys["limited"]["access_key_id"], "--objects", 1)
     lyon.cli("key", "revoke", keys["revoked"]["access_key_id"])
     if lyon.status()["format"] >= 9:
-        keys |= share(cluster)
+        keys |= share(lyon, "tests")
 
     newcomer = cluster.add("lyon")
     before = contents(s3, has_versions)
