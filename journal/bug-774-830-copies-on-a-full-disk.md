@@ -24,3 +24,5 @@ copy that failed, in four runs, so the marked test now makes nine in place of th
 | Take half of the rest back after the start | It only moves the failure to a later copy. And the first copy, which is the common one, has half the room for joining its partitions |
 | Take all back once the node has joined | A program that still writes has taken it by then. If none does, the next copy starts as it is |
 | Keep the note in memory | After a crash, a copy would pass for the original |
+
+A model later found that `doubt_every_start` leads there with plain restarts, since each then counts as a copy's first start. The fifth failed. The marked test has that case too.

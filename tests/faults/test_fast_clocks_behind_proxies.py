@@ -18,8 +18,8 @@ def test_a_request_from_a_clock_that_is_ahead_undoes_no_later_write(lyon, contro
     gent, sign = lyon.cluster.nodes[1], partial(wire, clock=0 if control else 60)
     with proxy_to(lyon, "guide") as new_connection:
         lines = [new_connection() for _ in STORIES]
-        for line in lines:
-            line.sendall(sign(lyon, earlier, "/photos/other"))
+        for number, line in enumerate(lines):
+            line.sendall(sign(lyon, earlier, f"/photos/other{number}"))
             need(status_of(line) in (200, 404), "a request through the proxy")
         requests = given_up(lyon, sign)
         time.sleep(15)

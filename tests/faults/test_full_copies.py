@@ -3,8 +3,9 @@
 import subprocess
 import time
 
+import pytest
 from harness import eventually, known_issue, slow, with_control
-from steps import run
+from steps import add_setting, run
 
 
 def fill(node):
@@ -47,16 +48,18 @@ def test_so_it_does_after_an_earlier_start_has_freed_its_spare_log(new_cluster):
 
 @slow
 @known_issue(774, "start number [2-9] failed")
-@with_control
-def test_a_folder_that_is_copied_again_starts_on_a_disk_that_stays_full(new_cluster, control):
+@pytest.mark.parametrize("case", ["copied", "doubting", "control"])
+def test_a_folder_that_is_copied_again_starts_on_a_disk_that_stays_full(new_cluster, case):
     lyon = new_cluster(disk="200m").nodes[0]
     lyon.store("small", 1000, 15_000)
+    if case == "doubting":
+        add_setting(lyon, "doubt_every_start = true")
     for start in range(1, 10):
         fill(lyon)
         time.sleep(3)
         lyon.stop()
         fill(lyon)
-        if not control:
+        if case == "copied":
             run("chmod", "-R", "go-rwx", lyon.dir)
         lyon.start()
         eventually(lambda: lyon.process.poll() is not None or lyon.status(), 20)

@@ -131,7 +131,7 @@ impl Shared {
     }
 
     async fn respond(&self, mut request: hyper::Request<Incoming>, client: &Client, secure: bool) -> Response {
-        let sender = (!request.method().is_safe()).then(|| presence::Sender::of(&request));
+        let sender = (!request.method().is_safe()).then(|| presence::Sender::of(&request, secure));
         if secure {
             request.headers_mut().entry(FORWARDED_SCHEME).or_insert(HeaderValue::from_static("https"));
         }

@@ -58,6 +58,9 @@ const CLOCKS_DIFFER: Duration = Duration::from_secs(2);
 /// By this much a signed date can be behind only because it has no fractions.
 const ROUNDING: Duration = Duration::from_secs(1);
 
+/// Linux accepts the last packet of a handshake this late, and a request may come with it.
+const LONGEST_HANDSHAKE: Duration = Duration::from_secs(64);
+
 /// A step's stamp is fixed a trip before it passes, and a change of a bucket is taken for older than it is.
 const STAMPED_AHEAD_OF_A_PASS: Duration = Duration::from_secs(5);
 
@@ -144,6 +147,10 @@ impl Line {
         let is_proxied = sender.is_proxy || self.is_from_a_proxy.load(Relaxed);
         // A proxy that speaks HTTP picks its connection once the request is there, so that tells nothing of its age.
         let by_date = delay_if(0).filter(|_| is_proxied).unwrap_or_default();
+        // One that passes TCP hides its own handshake. Without one of TLS after it, only a date bounds the first request's age.
+        let has_no_bound = is_proxied && !(sender.is_proxy || sender.is_secure || is_clock_known);
+        let is_from_the_future = lag.is_some_and(|lag| -lag > SILENT_AFTER.as_secs().cast_signed());
+        let by_date = if has_no_bound && is_from_the_future { LONGEST_HANDSHAKE } else { by_date };
         let sent = idle.max(waited).max(delay.max(by_date).saturating_sub(ROUNDING));
         // One that adds a header may also hold a request back until it has all of the body, at every attempt.
         let held_up = longest_delay.filter(|_| !sender.is_proxy).unwrap_or_default();
@@ -198,11 +205,17 @@ pub(crate) struct Sender {
     manner: Manner,
     is_batch: bool,
     is_proxy: bool,
+    is_secure: bool,
 }
 
 impl Sender {
-    pub(crate) fn of<B>(request: &Request<B>) -> Self {
-        Self { manner: Manner::of(request), is_batch: is_batch(request), is_proxy: proxy::has_passed_on(request) }
+    pub(crate) fn of<B>(request: &Request<B>, is_secure: bool) -> Self {
+        Self {
+            manner: Manner::of(request),
+            is_batch: is_batch(request),
+            is_proxy: proxy::has_passed_on(request),
+            is_secure,
+        }
     }
 }
 

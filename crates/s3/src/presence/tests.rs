@@ -10,7 +10,7 @@ fn is_overdue(presence: &Presence, unchanged_for: u64) -> bool {
     presence.is_overdue(&Commit { unchanged_for: seconds(unchanged_for), is_plain: true, node_was_away: false })
 }
 
-const DIRECT: Sender = Sender { manner: Manner::Spaces, is_batch: false, is_proxy: false };
+const DIRECT: Sender = Sender { manner: Manner::Spaces, is_batch: false, is_proxy: false, is_secure: false };
 const PROXY: Sender = Sender { is_proxy: true, ..DIRECT };
 
 fn line() -> Arc<Line> {
@@ -191,4 +191,23 @@ async fn behind_a_tcp_proxy_a_clock_that_is_ahead_hides_no_delay() {
     line.note_read(|| Some(-60));
     advance(seconds(15)).await;
     assert!(!is_overdue(&line.presence(Some(-60), DIRECT), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn behind_a_tcp_proxy_a_first_date_from_the_future_bounds_no_age_without_tls() {
+    let proxied = || {
+        let line = line();
+        line.is_from_a_proxy.store(true, Relaxed);
+        line
+    };
+    let retried = proxied();
+    let first = retried.presence(Some(-45), DIRECT);
+    assert!(first.is_doubted() && !first.needs_only_a_probe());
+    assert!(is_overdue(&first, 60) && !is_overdue(&first, 70));
+    retried.note_answer();
+    assert!(!is_overdue(&retried.presence(Some(-45), DIRECT), 0));
+
+    assert!(!is_overdue(&proxied().presence(Some(-3), DIRECT), 0));
+    assert!(!is_overdue(&proxied().presence(Some(-45), Sender { is_secure: true, ..DIRECT }), 0));
+    assert!(!is_overdue(&line().presence(Some(-45), DIRECT), 0));
 }
