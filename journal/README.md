@@ -407,7 +407,9 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-794-safe-after-a-disk-has-gone.md](bug-794-safe-after-a-disk-has-gone.md): `status` went by audits from before a disk had gone
 - [bug-776-791-figures-of-a-catch-up.md](bug-776-791-figures-of-a-catch-up.md): a catch-up looked younger and shorter than it was
 - [bug-775-792-timers-and-restarts.md](bug-775-792-timers-and-restarts.md): restarts kept a node from being replaced
-- [bug-950-951-late-handshakes-and-old-go-betweens.md](bug-950-951-late-handshakes-and-old-go-betweens.md): a proxy hid a late handshake, and release 0.4 looks nothing up for others
+- [bug-950-952-delays-that-a-proxy-hides.md](bug-950-952-delays-that-a-proxy-hides.md): a late handshake, a fast clock and a proxy's buffers each let a given-up request undo a write
+- [bug-951-955-refusals-that-remain.md](bug-951-955-refusals-that-remain.md): open: four refusals amid an upgrade, behind a proxy, and of rclone's copies
+- [bug-956-share-of-a-bad-folder.md](bug-956-share-of-a-bad-folder.md): a share did not return with a disk that also held the node's folder
 - [bug-774-830-copies-on-a-full-disk.md](bug-774-830-copies-on-a-full-disk.md): a copied folder did not start on a full disk, and a later copy still may not
 - [bug-831-forgotten-share.md](bug-831-forgotten-share.md): a new `meta/` made a node forget its share
 - [bug-832-hung-site.md](bug-832-hung-site.md): a hung site was replaced while another was away

@@ -4,9 +4,10 @@ import time
 from functools import partial
 
 import pytest
-from harness import need, slow, with_control
+from harness import known_issue, need, slow, with_control
 from proxies import proxy_to
 from test_broken_lines import STORIES, arrive_late, check_that_nothing_is_undone, given_up, write_later
+from test_http_proxies import check_requests_that_come_late
 from test_last_look import status_of, wire
 
 
@@ -26,3 +27,10 @@ def test_a_request_from_a_clock_that_is_ahead_undoes_no_later_write(lyon, contro
         write_later(gent)
         arrive_late(lines, requests)
         check_that_nothing_is_undone(gent)
+
+
+@slow
+@pytest.mark.parametrize("ahead", [60, pytest.param(15, marks=known_issue(950, "writes were undone"))])
+def test_nor_does_one_through_a_proxy_that_speaks_http(lyon, ahead):
+    """The requests lie on the line for 15 s."""
+    check_requests_that_come_late(lyon, "haproxy_http", 15, partial(wire, clock=ahead))

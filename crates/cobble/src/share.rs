@@ -39,6 +39,12 @@ struct Share {
 }
 
 impl Share {
+    /// Either file may have missed a change. A weight that is too low is soon raised, and the layout then follows.
+    fn latest(saved: [Option<Self>; 2], capacity: u64) -> Self {
+        let rank = |it: &Self| (it.capacity != capacity, it.weight, !it.is_pending);
+        saved.into_iter().flatten().min_by_key(rank).unwrap_or_default()
+    }
+
     /// The weight for disks of this size, if it is another.
     fn due(&mut self, capacity: u64, size: u64) -> Option<u64> {
         if self.capacity != capacity {
@@ -55,7 +61,7 @@ pub async fn follow_disks(cluster: Arc<Cluster>, disks: Arc<Disks>, folder: Fold
     let files = [folder.path().join(FILE), folder.meta().join(FILE)];
     let paths = files.clone();
     let mut saved: [Option<Share>; 2] = spawn_blocking(move || paths.map(|path| read_checked(&path))).await.ok()?;
-    let mut share = saved[0].or(saved[1]).unwrap_or_default();
+    let mut share = Share::latest(saved, disks.capacity());
     let (mut was_right, mut next_try) = (Instant::now(), Instant::now());
     loop {
         let blocks = disks.blocks.clone();
@@ -104,4 +110,14 @@ fn the_weight_follows_a_loss_that_matters_and_nothing_else() {
     assert_eq!(after(3000, &[8000, 4000]), 3000, "the rest has room for it all");
     assert_eq!([after(7200, &[100]), after(7200, &[0]), after(7200, &[100, 98])], [7200; 3]);
     assert_eq!(after(7200, &[100, 50]), 3600);
+}
+
+#[test]
+fn a_loss_counts_whichever_file_has_missed_it() {
+    let whole = Share { capacity: 7200, largest_size: 8000, weight: 7200, is_pending: false };
+    let (lost, of_another_setting) = (Share { weight: 0, ..whole }, Share { capacity: 100, weight: 0, ..whole });
+    for saved in [[Some(whole), Some(lost)], [Some(lost), Some(whole)], [None, Some(lost)]] {
+        assert_eq!(Share::latest(saved, 7200), lost);
+    }
+    assert_eq!(Share::latest([Some(of_another_setting), Some(whole)], 7200), whole);
 }

@@ -130,7 +130,7 @@ impl Findings {
                     status.site
                 ),
                 "Check this site's router and line. The other sites may be serving as usual, \
-                 and this one catches up by itself.",
+                 and this one catches up by itself. After a theft, accept their trust list here too.",
             ),
             Safety::Unavailable => self.add(
                 Severity::Critical,

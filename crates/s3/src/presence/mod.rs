@@ -53,6 +53,8 @@ const SILENT_AFTER: Duration = Duration::from_secs(3);
 const OVERDUE_AFTER: Duration = Duration::from_secs(30);
 /// More than the buffers between a client and this node hold.
 const MOST_BUFFERED: usize = 32 << 20;
+/// They are empty after this long on any line that works. A key that was never written looks older.
+const LONGEST_BUFFERED: Duration = Duration::from_secs(15 * 60);
 /// A signed date has whole seconds, and stamps come from several clocks.
 const CLOCKS_DIFFER: Duration = Duration::from_secs(2);
 /// By this much a signed date can be behind only because it has no fractions.
@@ -164,6 +166,7 @@ impl Line {
             // Without a proxy a date alone refuses nothing, since a clock that is behind gives the same.
             moved: Mutex::new(Age::of(delay.min(idle).max(waited))),
             heard: is_proxied.then(|| Mutex::new(Age::of(unheard.max(waited)))),
+            was_there: is_proxied.then(|| Mutex::new(Age::of(Duration::ZERO))),
             old_date: (by_date > SILENT_AFTER).then(|| Age::of(by_date)),
             is_dated: lag.is_some(),
             came_late: held_up.max(waited) > SILENT_AFTER,
@@ -248,6 +251,8 @@ pub(crate) struct Presence {
     moved: Mutex<Age>,
     /// Only behind a proxy: since the client itself was last heard.
     heard: Option<Mutex<Age>>,
+    /// The same, if every piece that fits into the proxy's buffers has lain there.
+    was_there: Option<Mutex<Age>>,
     /// Only behind a proxy: since its signed date, if that was long ago when it came. A clock that is behind gives the same.
     old_date: Option<Age>,
     is_dated: bool,
@@ -271,7 +276,7 @@ impl Presence {
         *read += bytes;
         // The client was still sending at the mark, so a wait before that no longer counts against a long upload.
         if *read > MOST_BUFFERED {
-            for mut age in self.heard.iter().chain([&self.moved]).map(Mutex::lock) {
+            for mut age in self.heard.iter().chain(&self.was_there).chain([&self.moved]).map(Mutex::lock) {
                 *age = cmp::min_by_key(*age, *since, |age| age.get());
             }
             (*since, *read) = (Age::of(Duration::ZERO), 0);
@@ -320,7 +325,9 @@ impl Presence {
 
     /// Whether it is doubted, and too young to be refused for what it would replace.
     pub(crate) fn needs_only_a_probe(&self) -> bool {
-        self.is_doubted() && self.dated.get() <= OLD_AFTER && self.silence().or(self.old_date).is_none()
+        self.is_doubted()
+            && self.dated.get() <= OLD_AFTER
+            && self.silence().or(self.old_date).or(self.buffered()).is_none()
     }
 
     pub(crate) fn check_connected(&self) -> Result<(), Withdrawn> {
@@ -332,6 +339,11 @@ impl Presence {
         Some(*self.heard.as_ref()?.lock()).filter(|heard| heard.get() > SILENT_AFTER)
     }
 
+    /// If a proxy's client may have left long ago, although pieces keep coming.
+    fn buffered(&self) -> Option<Age> {
+        Some(*self.was_there.as_ref()?.lock()).filter(|since| since.get() > SILENT_AFTER)
+    }
+
     fn is_overdue(&self, commit: &Commit) -> bool {
         let is_overtaken = |age: Age, limit| age.is_overtaken(limit, commit.unchanged_for, CLOCKS_DIFFER);
         let moved = *self.moved.lock();
@@ -340,6 +352,11 @@ impl Presence {
         if (meets_only_others || self.sender.is_batch)
             && self.old_date.is_some_and(|date| is_overtaken(date, SILENT_AFTER))
         {
+            return true;
+        }
+        // The client's own write just before must not count, and it gives up no request within a second.
+        let may_have_left = self.buffered().map(|since| since.get().min(LONGEST_BUFFERED) - ROUNDING);
+        if meets_only_others && may_have_left.is_some_and(|since| commit.unchanged_for < since) {
             return true;
         }
         match self.silence() {

@@ -131,18 +131,27 @@ async fn an_upload_that_a_proxy_has_buffered_is_served_on_a_connection_that_was_
 }
 
 #[tokio::test(start_paused = true)]
-async fn behind_a_proxy_a_slow_upload_replaces_only_what_was_written_before_its_client_fell_silent() {
-    let presence = line().presence(Some(0), PROXY);
+async fn behind_a_proxy_a_slow_upload_replaces_only_what_was_written_while_its_client_was_surely_there() {
+    let [direct, small, large] = [DIRECT, PROXY, PROXY].map(|sender| line().presence(Some(0), sender));
     for _ in 0..30 {
         advance(seconds(2)).await;
-        presence.note_piece(1000);
+        direct.note_piece(1000);
+        small.note_piece(1000);
+        large.note_piece(MOST_BUFFERED + 1);
     }
-    assert!(!is_overdue(&presence, 0));
+    assert!(!is_overdue(&direct, 0) && !is_overdue(&large, 0));
+    assert!(is_overdue(&small, 0) && is_overdue(&small, 55) && !is_overdue(&small, 60));
     for _ in 0..10 {
         advance(seconds(2)).await;
-        presence.note_progress();
+        large.note_progress();
     }
-    assert!(is_overdue(&presence, 15) && !is_overdue(&presence, 25));
+    assert!(is_overdue(&large, 15) && !is_overdue(&large, 25));
+    let slowest = line().presence(Some(0), PROXY);
+    for _ in 0..3600 {
+        advance(seconds(1)).await;
+        slowest.note_piece(1);
+    }
+    assert!(is_overdue(&slowest, 800) && !is_overdue(&slowest, 1800));
 }
 
 #[tokio::test(start_paused = true)]
