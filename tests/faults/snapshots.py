@@ -35,7 +35,7 @@ def store_and_restore(first: Node, second: Node) -> dict[str, bytes]:
     backups = {node: shutil.copytree(node.dir / "meta", node.cluster.root / node.zone) for node in (first, second)}
     each(Node.start, backups)
     need(eventually(lambda: first.s3("PUT", "/photos/probe").status == 200, 60), "two sites to serve")
-    newer = first.store("newer", 20, 1000)
+    newer: dict[str, bytes] = first.store("newer", 20, 1000)
     each(Node.stop, backups)
     for node, backup in backups.items():
         node.wipe("meta")

@@ -10,7 +10,9 @@ from test_partial_cuts import apart, new_key, put_behind_routers, rank_as_voter
 
 
 @slow
-@pytest.mark.parametrize("upgraded", [pytest.param("stray", marks=known_issue(951, "served for no object")), "stray+porto", "nobody"])
+@pytest.mark.parametrize(
+    "upgraded", [pytest.param("stray", marks=known_issue(951, "served for no object")), "stray+porto", "nobody"]
+)
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 def test_an_upgraded_node_that_reaches_only_a_site_of_0_4_serves_good_keys(new_cluster, monkeypatch, upgraded):
     """The last two cases are controls."""

@@ -12,7 +12,7 @@ from test_thin_lines import MIB, Home
 @known_issue(954, "rclone's status is None")
 @with_control
 def test_rclone_renames_a_large_file_over_a_thin_line(new_cluster, control):
-    """The defaults, 4.66 GiB and 5 minutes, are scaled to 150 MiB and 30 s. In the control the file is below the cutoff."""
+    """The defaults, 4.66 GiB and 5 minutes, are scaled to 150 MiB and 30 s. The control has a higher cutoff."""
     home = Home(new_cluster, 10_000)
     done(home.node.s3("PUT", "/photos/film", os.urandom(160 * MIB)))
     need(eventually(lambda: home.sent_in(3) < 0.1, 120), "an object to have all its copies")
