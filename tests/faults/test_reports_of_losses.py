@@ -34,7 +34,6 @@ def test_a_refused_loss_shuts_nobody_out_beside_a_newcomer_of_the_last_release(n
 
 @slow
 @with_the_last_release
-@known_issue(868, "a false alarm")
 @with_control
 def test_going_back_and_upgrading_again_raises_no_alarm(new_cluster, monkeypatch, control):
     new, old = os.environ["COBBLE"], os.environ["COBBLE_PREVIOUS"]

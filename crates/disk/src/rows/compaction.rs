@@ -3,7 +3,7 @@
 //! Invariant: a file is deleted only once the index on disk names no place in it. A value that cannot be read keeps its
 //! row and its file, until the row is written again or deleted.
 
-use std::{collections::BTreeMap, io, sync::atomic::Ordering::Relaxed};
+use std::{collections::BTreeMap, io, path::PathBuf, sync::atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use cobble_host::{DiskError, disk::LARGE_TABLE};
@@ -34,6 +34,8 @@ pub struct Survey {
     pub large_rows: u64,
     /// Whether files were left for another survey.
     pub is_partial: bool,
+    /// The logs that the start has put back, and that have live values.
+    pub rescued_logs: Vec<PathBuf>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -80,6 +82,8 @@ pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
         live.in_index += key.len() as u64 + INDEX_ROW;
         (live.rows, live.bytes) = (live.rows + 1, live.bytes + u64::from(place.len));
     })?;
+    let restored = std::mem::take(&mut *engine.files.restored.lock()).into_iter();
+    let rescued_logs = restored.filter_map(|(number, log)| live.contains_key(&number).then_some(log)).collect();
 
     let (target, large_rows) = (engine.files.target_size(), live.values().map(|live| live.rows).sum());
     let live = |file: &ValueFile| live.get(&file.number).copied().unwrap_or_default();
@@ -123,7 +127,7 @@ pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
             job_of.get(&place.file).into_iter().for_each(|&index| jobs[index].keys.push(Bytes::copy_from_slice(key)));
         })?;
     }
-    Ok(Survey { jobs, large_rows, is_partial })
+    Ok(Survey { jobs, large_rows, is_partial, rescued_logs })
 }
 
 /// Empties a job's files into a new one. It gives up, and leaves all as it was, as soon as `go_on` says no.

@@ -185,6 +185,8 @@ pub struct Files {
     overlooked: AtomicBool,
     /// The last log that was too damaged to be opened.
     pub lost_log: Option<u32>,
+    /// The logs that the start has put back, until a survey has shown whether any value lay in them.
+    pub restored: Mutex<BTreeMap<u32, PathBuf>>,
     /// The log of a commit that may have a receipt and has not succeeded, or zero. Without that commit a start would
     /// take the store for an old one, so the log stays until another has succeeded.
     pub unsettled_log: AtomicU32,
@@ -196,7 +198,7 @@ impl Files {
     pub fn open(home: Home, folder: &Path, highest_used: u32) -> io::Result<Self> {
         home.check()?;
         make_folder(folder)?;
-        second_names::restore_all(folder, [Kind::Log, Kind::Sorted].map(Kind::extension))?;
+        let restored = second_names::restore_all(folder, [Kind::Log, Kind::Sorted].map(Kind::extension), highest_used)?;
         let (mut found, mut highest, mut lost_log) = (Vec::new(), highest_used, None);
         for path in fs::read_dir(folder)? {
             let path = path?.path();
@@ -225,6 +227,7 @@ impl Files {
             suspects: Mutex::default(),
             overlooked: false.into(),
             lost_log,
+            restored: restored.into(),
             unsettled_log: 0.into(),
             kept_up_to: 0.into(),
         };

@@ -198,6 +198,7 @@ impl Worker {
         let found = survey(&self.engine, tolerance);
         self.next_survey = Instant::now() + (began.elapsed() * REST).max(TICK * 2);
         let found = found?;
+        found.rescued_logs.iter().for_each(|log| super::second_names::report(log));
         // One that finds no room must not hold up a smaller one.
         let mut outcome = Ok(());
         for job in found.jobs {

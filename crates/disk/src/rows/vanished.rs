@@ -22,6 +22,7 @@ pub fn write_again(files: &Files, old: &Arc<ValueFile>) -> io::Result<Arc<ValueF
     files.home.check()?;
     let path = files.path_of(old);
     if second_names::leads_to(&old.file, &path) && second_names::restore(&path).is_ok() {
+        second_names::report(&path);
         return sync_folder(&files.folder).map(|()| old.clone());
     }
     let file = copy_to_its_name(&old.file, &path)?;

@@ -65,6 +65,28 @@ async fn a_log_that_is_deleted_or_rotated_just_before_a_crash_loses_nothing() {
 }
 
 #[tokio::test]
+async fn an_earlier_log_that_is_put_back_is_reported_only_if_it_has_live_values() {
+    for was_emptied in [false, true] {
+        let rig = Rig::new();
+        let (log, _) = rig.put([0]);
+        rig.seal();
+        rig.put([1]);
+        rig.engine.flush_index().unwrap();
+        let bytes = fs::read(&log).unwrap();
+        if was_emptied {
+            rig.tidy(3);
+            // Release 0.4 knows no second names.
+            fs::write(log.with_extension("kept"), bytes).unwrap();
+        }
+        let rig = rig.crash_and(|| drop(fs::remove_file(&log)));
+        assert_eq!(survey(&rig.engine, 3).unwrap().rescued_logs, Vec::from_iter((!was_emptied).then(|| log.clone())));
+        rig.tidy(3);
+        assert!(!log.exists() && !log.with_extension("kept").exists());
+        assert_whole_after_a_crash(rig, 0..2).await;
+    }
+}
+
+#[tokio::test]
 async fn an_emptied_log_gets_its_recent_values_back_with_or_without_another_commit() {
     for commits in [1, 2] {
         let rig = Rig::new();
