@@ -4,7 +4,7 @@ import os
 import time
 
 import pytest
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from steps import EVENLY_APART, FOUR_SITES, done, kill, texts
 
 RULES = (
@@ -14,7 +14,6 @@ RULES = (
 
 
 @slow
-@known_issue(843, "are left")
 @with_control
 def test_new_rules_are_applied_once_their_buckets_have_a_quorum_again(new_cluster, control):
     """Two of five sites are away for 100 s, or one in the control. Most sites are up, so rules can be put."""
@@ -36,7 +35,6 @@ def test_new_rules_are_applied_once_their_buckets_have_a_quorum_again(new_cluste
 
 
 @slow
-@known_issue(843, "have not expired")
 @with_control
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 def test_new_rules_are_applied_although_their_node_restarts_before_the_switch(new_cluster, monkeypatch, control):

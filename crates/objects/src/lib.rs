@@ -167,11 +167,16 @@ impl Objects {
     /// How far back the entries under this bucket's name surely tell of each write, by this node's copy of its record. A move
     /// leaves the keys' past behind, and so does making the bucket again.
     pub fn known_past_of(&self, name: &str) -> Duration {
-        let changed = Date::from_micros(self.cluster.gossip().version(&<Bucket as record::Registered>::register(name)));
         match self.known_bucket(name).filter(|bucket| bucket.has_never_moved()) {
             Some(bucket) if bucket.is_first_of_its_name => Duration::MAX,
-            _ => self.now().since(changed),
+            _ => self.since_change_of(name),
         }
+    }
+
+    /// The age of this node's copy of a bucket's record.
+    fn since_change_of(&self, name: &str) -> Duration {
+        let version = self.cluster.gossip().version(&<Bucket as record::Registered>::register(name));
+        self.now().since(Date::from_micros(version))
     }
 
     /// Refuses a feature whose records some node may be unable to read.

@@ -1,21 +1,43 @@
 //! Seeing the first [pass](super::housekeeping) of new lifecycle rules through, whatever becomes of the node that took them.
 //!
-//! Invariant: a pass stays **owed**, in a register, until one has succeeded that began later, or several have failed. Nothing
-//! here bears on what is deleted, and the daily pass makes up for whatever is missed.
+//! Invariant: a pass stays **owed** until one has succeeded that began later, or several have failed for other reasons than
+//! absent sites. It is owed in a register, or in this node's memory if no register takes it. Nothing here bears on what is
+//! deleted, and the daily pass makes up for whatever is missed.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use cobble_cluster::Error::NoQuorum;
 use cobble_model::{BucketId, Format, NodeId, PartitionId, mutation::rule};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::{Bucket, Objects, Result, record::Registered};
+use crate::{Bucket, Error, Objects, Result, record::Registered};
 
 /// It looks only at this node's memory.
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// Each attempt scans the bucket from its start.
 const ATTEMPTS: u8 = 8;
+/// A node that starts before there are such registers may have owed the pass of any bucket that was changed within this time.
+const RECENT: Duration = Duration::from_secs(3600);
+
+/// The passes that only this node knows to be owed. There is at most one for each bucket.
+#[derive(Default)]
+pub(super) struct Unregistered(Mutex<BTreeMap<BucketId, OwedPass>>);
+
+impl Unregistered {
+    /// Returns whether it was one of these.
+    fn note_end(&self, owed: &OwedPass, attempts_left: u8) -> bool {
+        let mut all = self.0.lock();
+        let Some(held) = all.get_mut(&owed.id).filter(|held| held.change == owed.change) else { return false };
+        held.attempts_left = attempts_left;
+        if held.is_tombstone() {
+            all.remove(&owed.id);
+        }
+        true
+    }
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct OwedPass {
@@ -48,37 +70,63 @@ impl Registered for OwedPass {
 
 /// Takes up the passes that this node owes, and those of dead nodes for which it is the housekeeper.
 pub(crate) async fn run(objects: Arc<Objects>) {
+    sleep(LOOK_EVERY).await;
+    if !objects.cluster.has_format(Format::RELEASE_0_5) && rule("start_owes_recent_passes") {
+        let is_due = |it: &Bucket| it.exists() && it.settings.has_rules() && objects.since_change_of(&it.name) < RECENT;
+        for bucket in objects.all_cached().filter(is_due) {
+            objects.passes.unregistered.0.lock().insert(bucket.id, objects.new_owed_pass(&bucket));
+        }
+    }
     loop {
-        sleep(LOOK_EVERY).await;
-        for owed in objects.all_cached::<OwedPass>().filter(|owed| objects.should_resume(owed)) {
+        let unregistered = objects.passes.unregistered.0.lock().clone().into_values();
+        for owed in objects.all_cached().chain(unregistered).filter(|owed| objects.should_resume(owed)) {
             match objects.lookup::<Bucket>(&owed.name).await {
                 Ok(Some(bucket)) if bucket.id == owed.id && bucket.exists() => objects.tidy_soon(bucket.into()),
-                Ok(_) => objects.note_end_of_pass(&owed, true).await,
+                Ok(_) => objects.note_end_of_pass(&owed, &Ok(())).await,
                 Err(error) => tracing::debug!(bucket = owed.name, %error, "an owed pass will be looked at again"),
             }
         }
+        sleep(LOOK_EVERY).await;
     }
 }
 
 impl Objects {
+    fn new_owed_pass(&self, bucket: &Bucket) -> OwedPass {
+        let (change, worker) = (self.cluster.random(), self.cluster.id());
+        OwedPass { name: bucket.name.clone(), id: bucket.id, change, worker, attempts_left: ATTEMPTS }
+    }
+
     /// The rules are in force already, so a failure here is none of their request.
     pub(super) async fn note_pass_as_owed(&self, bucket: &Bucket) {
-        let (change, worker) = (self.cluster.random(), self.cluster.id());
-        let owed = OwedPass { name: bucket.name.clone(), id: bucket.id, change, worker, attempts_left: ATTEMPTS };
-        if self.cluster.has_format(Format::RELEASE_0_5)
-            && let Err(error) = self.change(&bucket.name, |_| Some(owed.clone())).await
-        {
+        let owed = self.new_owed_pass(bucket);
+        if self.cluster.has_format(Format::RELEASE_0_5) {
+            let Err(error) = self.change(&bucket.name, |_| Some(owed.clone())).await else { return };
             tracing::debug!(bucket = bucket.name, %error, "only this node knows that a pass is owed");
+        }
+        if rule("unregistered_pass_is_owed") {
+            self.passes.unregistered.0.lock().insert(bucket.id, owed);
         }
     }
 
     pub(super) fn owed_pass(&self, bucket: &Bucket) -> Option<OwedPass> {
-        self.cached::<OwedPass>(&bucket.name).filter(|owed| owed.id == bucket.id && !owed.is_tombstone())
+        let unregistered = self.passes.unregistered.0.lock().get(&bucket.id).cloned();
+        unregistered.or_else(|| self.cached(&bucket.name)).filter(|owed| owed.id == bucket.id && !owed.is_tombstone())
     }
 
     /// If this fails, the pass is made again.
-    pub(super) async fn note_end_of_pass(&self, owed: &OwedPass, has_succeeded: bool) {
-        let attempts_left = if has_succeeded { 0 } else { owed.attempts_left.saturating_sub(1) };
+    pub(super) async fn note_end_of_pass(&self, owed: &OwedPass, outcome: &Result<()>) {
+        let attempts_left = match outcome {
+            Ok(()) => 0,
+            Err(Error::Cluster(NoQuorum { unreachable }))
+                if !unreachable.is_empty() && rule("outage_costs_no_pass") =>
+            {
+                return;
+            }
+            Err(_) => owed.attempts_left.saturating_sub(1),
+        };
+        if self.passes.unregistered.note_end(owed, attempts_left) || !self.cluster.has_format(Format::RELEASE_0_5) {
+            return;
+        }
         let end = |held: Option<OwedPass>| {
             let held = held.filter(|held| held.change == owed.change && held.attempts_left > attempts_left)?;
             Some(OwedPass { attempts_left, ..held })

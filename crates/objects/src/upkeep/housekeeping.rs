@@ -19,6 +19,7 @@ use tokio::{
     time::timeout,
 };
 
+use super::first_pass::Unregistered;
 use crate::{
     Bucket, Condition, Error, MultipartId, Object, Objects, Result, Summary,
     entries::scan::Row,
@@ -47,12 +48,13 @@ pub(crate) struct Passes {
     running: Mutex<Vec<BucketId>>,
     /// Those of them that go on beside the others.
     long: Mutex<Vec<BucketId>>,
+    pub(super) unregistered: Unregistered,
 }
 
 impl Default for Passes {
     fn default() -> Self {
-        let (waiting, running, long) = Default::default();
-        Self { prompt: Arc::new(Semaphore::new(PROMPT_PASSES)), waiting, running, long }
+        let (waiting, running, long, unregistered) = Default::default();
+        Self { prompt: Arc::new(Semaphore::new(PROMPT_PASSES)), waiting, running, long, unregistered }
     }
 }
 
@@ -157,7 +159,7 @@ impl Objects {
                 }
             };
             if let Some(owed) = owed {
-                objects.note_end_of_pass(&owed, outcome.is_ok()).await;
+                objects.note_end_of_pass(&owed, &outcome).await;
             }
             objects.passes.running.lock().extract_if(.., |id| *id == bucket.id).next();
             if let Err(error) = outcome {

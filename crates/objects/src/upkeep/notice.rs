@@ -43,7 +43,7 @@ const FEW_NOTICES: Limit = Limit::new(4, 1);
 const MANY_NOTICES: usize = 256;
 
 impl BucketSettings {
-    fn has_rules(&self) -> bool {
+    pub(super) fn has_rules(&self) -> bool {
         !self.lifecycle.is_empty() || !self.version_rules.is_empty()
     }
 }

@@ -26,6 +26,7 @@ mod expulsions;
 mod failed_writes;
 mod fast_writes;
 mod fast_writes_in_moves;
+mod first_passes;
 mod folders;
 mod forced_deletions;
 mod forgeries;
