@@ -71,7 +71,7 @@ impl Table {
     /// Those of these partitions that have a quorum without this node and its stand-in: both other replicas say that they
     /// count.
     pub async fn with_quorum_of_others(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
-        let found = self.others_that_count(partitions).await;
+        let found = self.others_that_count(partitions, PATIENCE).await;
         found.into_iter().filter(|(_, others)| are_two_sound(others)).map(|(partition, _)| partition).collect()
     }
 
@@ -79,12 +79,13 @@ impl Table {
     async fn others_that_count(
         self: &Arc<Self>,
         partitions: &BTreeSet<PartitionId>,
+        limit: Duration,
     ) -> BTreeMap<PartitionId, Vec<(NodeId, ReplicaStatus)>> {
         let ask = |place: usize| {
             let other = move |placement: &Placement| {
                 Vec::from_iter((placement.regulars()[place] != self.peers.id()).then_some(placement.replicas[place]))
             };
-            self.sources_among(partitions, other, PATIENCE)
+            self.sources_among(partitions, other, limit)
         };
         let mut found = BTreeMap::<_, Vec<_>>::new();
         for (PartitionEpoch { partition, .. }, sources) in join_all([0, 1, 2].map(ask)).await.into_iter().flatten() {
@@ -115,11 +116,10 @@ impl Table {
     /// The others wait for the next attempt, so that they need not start from nothing.
     pub(super) async fn prune(self: &Arc<Self>, partitions: Vec<Sourced<'_>>) -> BTreeMap<PartitionId, bool> {
         let all = BTreeSet::from_iter(partitions.iter().map(|(it, _)| it.partition));
-        let mut suspected = BTreeSet::new();
         let until_awaited = async {
             loop {
                 sleep(PAUSE).await;
-                let awaited = self.awaiting_this_node(&all, &mut suspected).await;
+                let awaited = self.awaiting_this_node(&all).await;
                 if !awaited.is_empty() {
                     return awaited;
                 }
@@ -129,7 +129,7 @@ impl Table {
         let (pruned, awaited) = tokio::select! {
             biased;
             pruned = self.mirror(partitions, mode) => {
-                (pruned.clone(), self.awaiting_this_node(&(&all - &pruned), &mut suspected).await)
+                (pruned.clone(), self.awaiting_this_node(&(&all - &pruned)).await)
             }
             awaited = until_awaited => (BTreeSet::new(), awaited),
         };
@@ -137,25 +137,30 @@ impl Table {
     }
 
     /// Those of the partitions in which this node's vote would complete a quorum, by two looks in a row: a cut of its own
-    /// line may fall between the two answers of one. `suspected` has what the last look found.
-    async fn awaiting_this_node(
-        self: &Arc<Self>,
-        partitions: &BTreeSet<PartitionId>,
-        suspected: &mut BTreeSet<PartitionId>,
-    ) -> BTreeSet<PartitionId> {
-        loop {
-            let mut found = self.others_that_count(partitions).await;
+    /// line may fall between the two answers of one. Requests may be waiting, so the two share one [`PATIENCE`]
+    /// if a replica answers the first promptly.
+    async fn awaiting_this_node(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
+        let lacking_one = |mut found: BTreeMap<PartitionId, Vec<_>>| {
             found.retain(|_, others| {
                 !are_two_sound(others)
                     && (!others.is_empty() || !rule("node_that_hears_nobody_is_not_awaited"))
                     && rule("awaited_node_votes_at_once")
             });
-            let before = std::mem::replace(suspected, found.into_keys().collect());
-            if suspected.is_empty() || !suspected.is_disjoint(&before) {
-                return &before & suspected;
-            }
-            sleep(PAUSE).await;
+            BTreeSet::from_iter(found.into_keys())
+        };
+        let pause = sleep(PAUSE);
+        let (mut found, mut patience) = (self.others_that_count(partitions, PAUSE).await, PATIENCE - PAUSE);
+        if partitions.iter().any(|it| found.get(it).is_none_or(Vec::is_empty))
+            || !rule("returning_node_looks_briefly_first")
+        {
+            (found, patience) = (self.others_that_count(partitions, PATIENCE).await, PATIENCE);
         }
+        let suspected = lacking_one(found);
+        if suspected.is_empty() {
+            return suspected;
+        }
+        pause.await;
+        lacking_one(self.others_that_count(&suspected, patience).await)
     }
 
     /// Pulls from the first source of each partition. It drops nothing unless two sound ones have the whole history.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_model::{Content, NodeId};
-use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 
 use super::{
     noise,
@@ -104,10 +104,9 @@ fn one_that_cannot_even_compare_starts_from_nothing_as_soon_as_a_quorum_needs_it
     });
 }
 
-/// Known issue 900.
 #[test]
 fn a_write_is_prompt_although_a_replica_falls_silent_while_a_returning_node_compares() {
-    known_issue(Shows::OnSomeDraws, "it waited for the returning node", || {
+    needs_rule("returning_node_looks_briefly_first", || {
         with_one_absent(async |w, [away, b, c]| {
             let pruning = w.net().hold(Calls::named("Descend").from(away));
             return_after(w, away, async || w.delete(b, "k").await.unwrap()).await;
