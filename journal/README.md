@@ -394,7 +394,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-852-859-admitted-shortfalls.md](bug-852-859-admitted-shortfalls.md): eight shortfalls that the guides admitted: the audit log, quotas in a move, `fetch` and more
 - [bug-803-slow-completions.md](bug-803-slow-completions.md): a slow completion failed other writes of its key
 - [bug-840-841-false-bounds.md](bug-840-841-false-bounds.md): a quota refused by a bound that was none, and members were shown stale counts
-- [bug-843-dropped-first-passes.md](bug-843-dropped-first-passes.md): open: the first pass of new lifecycle rules can still be dropped
+- [bug-868-false-alarm-after-going-back.md](bug-868-false-alarm-after-going-back.md): a log that release 0.4 had rightly deleted was reported as lost
+- [bug-843-dropped-first-passes.md](bug-843-dropped-first-passes.md): the first pass of new lifecycle rules was dropped in an outage, or amid an upgrade
 - [bug-793-forwarded-lookups.md](bug-793-forwarded-lookups.md): a node that reached one other site refused good keys
 - [bug-711-parts-of-dead-gateways.md](bug-711-parts-of-dead-gateways.md): parts counted for a day after their gateway had died
 - [bug-657-first-of-its-name.md](bug-657-first-of-its-name.md): behind a proxy, a slow clock could not fill a new bucket

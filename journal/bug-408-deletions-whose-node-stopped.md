@@ -16,7 +16,10 @@ While it is down, a housekeeper does. Without the bit the suspension is lifted, 
 
 **The cost.** Each node decodes an account's record whenever it changes. A deletion is refused if its node seems to be down amid the count. One that fails after its count has passed is still carried out.
 
-**What remains.** Before the switch to format 9, the suspension has no number, and stays. `doctor` could name it by the audit log.
-A note beside the record cannot end it safely: an operator's `suspend` through a node of 0.4 leaves the same record, so lifting it could serve what was meant to stay closed.
+**What remains.** Before the switch to format 9, the suspension has no number, and stays.
+A note beside the record cannot end it safely: an operator's `suspend` through a node of 0.4 leaves the same record, so lifting it could serve what was meant to stay closed. That was only reasoned.
+
+So `doctor` now names it (`cobble/src/commands/suspensions.rs`): a bucket or account that is suspended, and whose last act among the audit log's latest thousand is a deletion with no outcome.
+That costs `doctor` one read of the log, and it also names a deletion that is still counting. The dashboard and the alerts do not show it, since they would read the log at every look.
 
 **Tests.** `a_deletion_whose_node_stops_is_undone_before_its_confirmation_and_finished_after_it`, and `tests/faults/test_forced_deletions.py`.

@@ -2,16 +2,24 @@
 
 A model found both in the simulator. Neither loses data or gives a wrong answer.
 
-## 900: a returning node votes after 5 s (open)
+## 900: a returning node voted after 5 s (mended)
 
 **How it showed.** In a random run with `--moves`, a site lost power 0.3 s after `layout apply`. Reads, listings and writes of some partitions waited until it was back, 4 s later.
 
 **The cause.** A learner that still holds entries of a partition prunes them before it votes (`returning.rs`). Its source fell silent meanwhile, so the new replicas had no quorum without it.
-It gives up pruning only after two looks in a row have missed another replica. Each look pauses for 0.5 s and then waits for 2 s. The random runs allow a request 4 s.
+It gave up pruning only after two looks in a row had missed another replica. Each look paused for 0.5 s and then waited for 2 s. The random runs allow a request 4 s.
 
-**No fix was tried.** Shorter looks would make a node behind a slow line drop its entries and fetch them all again. It would be better if a refused request told the learner that a quorum waits for it.
+**The fix.** If one replica answers the first look within 0.5 s, that look ends then, and the second waits 1.5 s for the other. So the node votes after 2.5 s and a trip at most. If nobody answers so soon, as behind
+a slow line of its own, both looks still wait for 2 s. Either decision is safe at any time: a wrong one only makes the node fetch its entries again.
 
-**Test.** `a_write_is_prompt_although_a_replica_falls_silent_while_a_returning_node_compares`, which is marked. The random runs do not excuse it.
+| Tried first | Why not |
+|---|---|
+| Two looks of 2 s that overlap | By reasoning: when a cut of its own line ends, one session can resume just before both deadlines and the other just after, which is [bug 571](bug-571-cuts-amid-a-return.md) again |
+| A look of 0.5 s, and then one of 2 s | Built. The test failed under 2 shifts of 78. In the one that we traced, trips took 300 ms and the write 4.06 s |
+
+**Cost.** A node that is still pruning now also drops its entries if one replica answers at once, and the other takes between 1.5 and 2 s, or is silent for 2 s where it took 4.5 s before.
+
+**Test.** `a_write_is_prompt_although_a_replica_falls_silent_while_a_returning_node_compares`.
 
 ## 901: a move made no room (mended)
 

@@ -115,6 +115,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A quota holds while a move waits to copy | `quota_adds_the_sets_until_copying` | `a_quota_holds_amid_a_stalled_move` |
 | A deletion's question names all that goes | `operator_is_shown_all_that_is_there` | `an_operator_is_shown_both_sets_of_a_stalled_move`, `an_operator_is_shown_all_objects_although_each_replica_lacks_others` |
 | A first pass outlasts its node | `first_pass_is_resumed` | `new_rules_are_applied_although_their_node_restarts_or_dies` |
+| And an outage, and a restart before the switch | `outage_costs_no_pass`, `unregistered_pass_is_owed`, `start_owes_recent_passes` | those of `first_passes.rs` |
 | A member is shown what is there | `shown_usage_is_walked` | `a_member_is_shown_her_deletions_amid_a_stalled_move` |
 | A repetition frees what a dead gateway has left | `repeated_abort_removes_the_parts`, `repeated_removal_frees_the_room` | the last two in `counts.rs` |
 | Nodes hear of each other's uploads | `counts_are_published` | `through_many_nodes_in_turn_a_quota_is_passed_by_a_tenth_at_most` |
@@ -419,7 +420,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A returning node keeps its entries | `returning_node_keeps_its_entries` | `a_node_that_returns_copies_little_more_than_it_missed` |
 | But only those that an owner has | `returning_node_mirrors_an_owner` | `what_was_deleted_and_purged_meanwhile_and_a_failed_write_do_not_come_back_with_it` |
 | It drops nothing once it votes | `mirror_ends_when_the_node_votes`, `only_an_absent_node_catches_up` | `a_node_that_gets_its_places_back_while_it_catches_up_keeps_the_writes_for_which_it_votes` |
-| No quorum waits for it | `returning_node_fetches_after_it_votes`, `awaited_node_votes_at_once`, `refused_body_waits_for_a_vote` | those of `blocks/returns.rs` |
+| No quorum waits for it | `returning_node_fetches_after_it_votes`, `awaited_node_votes_at_once`, `returning_node_looks_briefly_first`, `refused_body_waits_for_a_vote` | those of `blocks/returns.rs` |
 | It brings no failed deletion back | `returning_node_drops_its_old_tombstones` | `a_node_that_is_put_back_into_the_layout_brings_no_failed_deletion_with_it` |
 | A change beside stand-ins keeps every quorum | `absent_node_gets_stand_ins_in_new_places`, `version_keeps_every_quorum`, `stand_in_moves_over_for_a_returned_node` | those of `blocks/changes_beside_stand_ins.rs` |
 | A replica beside a stand-in vouches for no block before it has caught up | `replica_beside_a_stand_in_doubts_its_blocks` | `beside_a_stand_in_and_a_replica_that_is_behind_the_third_site_is_needed` |

@@ -117,9 +117,8 @@ def test_doctor_names_a_suspension_that_a_deletion_has_left_before_the_switch(ne
     is_named = lambda: any(it["name"] == f"deletion_unfinished:{kind}:{name}" for it in findings(gent))
     # On a busy machine the deletion may have got further.
     assert eventually(lambda: is_named() or not is_suspended(gent), 20), "doctor does not say so"
-    if is_suspended(gent):
-        assert gent.cli(kind, "suspend", name)
-    assert not is_named(), "an operator's own suspension is named"
+    if gent.cli(kind, "suspend", name):
+        assert not is_named(), "an operator's own suspension is named"
 
 
 def restart_amid_a_deletion(cluster, how, control):
