@@ -588,7 +588,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A grantor confirms only what it has saved | `grantor_confirms_what_it_saved`, `new_grantors_save_all_records` | `nor_does_one_whose_disk_has_hung_or_had_no_room`, `a_new_grantor_takes_over_only_what_it_has_saved` |
 | A grantor that cannot catch up makes do with a lease | `lease_makes_up_for_catching_up` | `so_they_do_after_one_of_them_was_paused_or_has_restarted_and_it_obeys_no_revoked_key` |
 | Absent voters, and those of a failed proposal, are not needed for good | `voters_are_appointed_anew` | `the_grantors_of_a_proposal_that_has_failed_are_not_needed_for_good`, `so_it_does_soon_after_an_upgrade_that_found_them_dead` |
-| Votes follow failures | `votes_go_to_nodes_that_answer`, `voters_pair_up_while_a_site_is_away`, `absent_site_has_no_vote`, `cut_does_not_stop_a_grantor`, `hopeless_proposal_is_not_announced` | the scenarios of `reappointing.rs` |
+| Votes follow failures | `votes_go_to_nodes_that_answer`, `voters_pair_up_while_a_site_is_away`, `absent_site_has_no_vote`, `cut_does_not_stop_a_grantor`, `hopeless_proposal_is_not_announced`, `failing_store_costs_the_vote` | the scenarios of `reappointing.rs` |
 | A node without a share holds nothing up | `silent_idle_site_has_no_vote`, `idle_site_asks_for_its_votes`, `stand_in_has_a_share` | the scenarios of `idle_nodes.rs` |
 | A failed proposal's sites stop counting | `announcement_of_sites_is_ended` | `so_is_one_whose_proposer_died_when_it_had_announced_only_its_sites` |
 | A partition's move fails no first versioning | `fence_gives_way_to_a_moving_partition` | `a_bucket_is_given_versioning_although_its_partition_begins_to_move_just_then` |

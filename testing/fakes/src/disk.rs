@@ -475,7 +475,9 @@ impl Store for Mount {
 
     fn is_failing(&self) -> bool {
         let (disk, state) = (&self.view.disk, self.view.disk.state.lock());
-        state.refused.is_some() || (!state.unsynced.is_empty() && (*disk.hung.borrow() || *disk.stalled.borrow()))
+        // A real store probes its disk, so it finds a hang even while it has nothing to save.
+        let is_noticed = !state.unsynced.is_empty() || state.hung_since.is_some_and(|it| it.elapsed() > HUNG_AFTER);
+        state.refused.is_some() || (is_noticed && (*disk.hung.borrow() || *disk.stalled.borrow()))
     }
 
     fn commit(&self, batch: Batch) -> DiskFuture<()> {

@@ -2,6 +2,8 @@
 //!
 //! Once the new grantors are in force, their leases alone count. So every quorum of them must then have a grantor with each
 //! acknowledged change. Every message may take any time, and nothing spreads by itself.
+//!
+//! The grantors that lose their votes keep running. Any disk may hang for a while, and any node may restart.
 
 use stateright::{Checker, Model, Property};
 
@@ -13,6 +15,7 @@ const NEW: u8 = 0b11100;
 enum Rule {
     ReplyBringsTheAnnouncement,
     AnnouncementComesBeforeThePull,
+    AnnouncementIsSavedBeforeThePull,
     ProposerPullsFromAQuorum,
     QuorumOfNewGrantorsTakesOver,
 }
@@ -22,6 +25,7 @@ enum Rule {
 struct State {
     have_change: u8,
     have_announcement: u8,
+    saved_announcement: u8,
     have_replied: u8,
     change_needs_new_grantors: bool,
     is_acknowledged: bool,
@@ -36,6 +40,9 @@ enum Action {
     Reply(u8),
     Acknowledge,
     Announce(u8),
+    SaveAnnouncement(u8),
+    /// A change counts as told only once it is saved, so only the announcement can be lost.
+    Restart(u8),
     Pull(u8),
     TakeOver(u8),
 }
@@ -70,7 +77,7 @@ impl Model for Handover {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        let kinds = [Action::Tell, Action::Reply, Action::Announce, Action::Pull, Action::TakeOver];
+        let kinds = [Action::Tell, Action::Reply, Action::Announce, Action::SaveAnnouncement, Action::Restart, Action::Pull, Action::TakeOver];
         actions.extend(kinds.into_iter().flat_map(|kind| (0..NODES).map(move |node| kind(1 << node))));
         actions.push(Action::Acknowledge);
     }
@@ -78,6 +85,11 @@ impl Model for Handover {
     fn next_state(&self, before: &State, action: Action) -> Option<State> {
         let mut state = *before;
         let has_announcement = |node: u8| before.have_announcement & node != 0;
+        let may_pull = |node: u8| {
+            before.saved_announcement & node != 0
+                || (has_announcement(node) && self.lacks(Rule::AnnouncementIsSavedBeforeThePull))
+                || self.lacks(Rule::AnnouncementComesBeforeThePull)
+        };
         match action {
             Action::Tell(node) => state.have_change |= node,
             Action::Reply(node) if state.have_change & node != 0 => {
@@ -90,7 +102,9 @@ impl Model for Handover {
                     && (is_quorum(state.have_replied, NEW) || !state.change_needs_new_grantors);
             }
             Action::Announce(node) => state.have_announcement |= node,
-            Action::Pull(node) if has_announcement(node) || self.lacks(Rule::AnnouncementComesBeforeThePull) => {
+            Action::SaveAnnouncement(node) => state.saved_announcement |= before.have_announcement & node,
+            Action::Restart(node) => state.have_announcement &= before.saved_announcement | !node,
+            Action::Pull(node) if node & OLD != 0 && may_pull(node) => {
                 state.pulled |= node;
                 state.proposer_has_change |= state.have_change & node != 0;
             }
@@ -126,6 +140,7 @@ fn each_rule_is_needed() {
     for rule in [
         ReplyBringsTheAnnouncement,
         AnnouncementComesBeforeThePull,
+        AnnouncementIsSavedBeforeThePull,
         ProposerPullsFromAQuorum,
         QuorumOfNewGrantorsTakesOver,
     ] {

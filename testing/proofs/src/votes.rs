@@ -54,7 +54,7 @@ fn a_site_and_a_node_can_fail_in_either_order_if_voters_are_appointed_in_between
         for site in sites(&sizes) {
             for node in (0..sizes.iter().sum()).map(|node: u8| 1 << node).filter(|it| !sites(&sizes).contains(it)) {
                 for first in [site, node] {
-                    assert!(appointed(&sizes, !first).voters(&[]).is_quorum(among(!(site | node))), "{sizes:?}");
+                    assert!(appointed(&sizes, !first).voters().is_quorum(among(!(site | node))), "{sizes:?}");
                 }
             }
         }
@@ -70,7 +70,7 @@ fn no_fixed_voters_would_survive_more_losses_of_a_site_and_a_node_at_once() {
     let losses = Vec::from_iter(sites(&sizes).into_iter().flat_map(with_a_node));
     assert!(losses.iter().all(|lost| losses.contains(&(all & !lost))));
     for away in sites(&sizes).into_iter().chain([0]) {
-        let voters = appointed(&sizes, !away).voters(&[]);
+        let voters = appointed(&sizes, !away).voters();
         assert_eq!(2 * losses.iter().filter(|&lost| voters.is_quorum(among(!lost))).count(), losses.len());
     }
 }

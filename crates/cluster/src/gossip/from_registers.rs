@@ -34,7 +34,7 @@ impl Cluster {
             && self.are_enough(&self.counted_sites(layout), |_, it| {
                 it.iter().any(has_answered) && it.iter().all(is_covered)
             })
-            && layout.voters(&[]).meet_every_quorum(|node| pulled.contains(&node))
+            && layout.voters().meet_every_quorum(|node| pulled.contains(&node))
             && rule("catching_up_does_without_absent_nodes")
             && learn_layout.await.is_ok()
             && self.table.epoch() == layout.epoch

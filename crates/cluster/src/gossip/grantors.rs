@@ -99,8 +99,10 @@ impl Cluster {
             return Ok(());
         }
         // A change that comes to a grantor after this pull learns of the announcement there, and so goes to the new ones too.
+        // One that cannot save the announcement may forget it in a restart.
         let collect = |node| async move {
-            self.push_until_received(node, announcement).await;
+            let is_saved = self.push_until_received(node, announcement).await;
+            (is_saved || !rule("old_grantors_save_the_announcement")).then_some(())?;
             self.take_all_of(node).await
         };
         self.with_enough_of(old, collect).await?;

@@ -107,7 +107,7 @@ impl Cluster {
 
     /// An absent node may have answered for its site, and others [catch up without it](super::from_registers).
     async fn tell_voters(&self, base: &Layout, records: &GossipRecords) -> Result<()> {
-        let (voters, mut told) = (base.voters(&[]), Vec::new());
+        let (voters, mut told) = (base.voters(), Vec::new());
         let tell = |node| async move {
             (timeout(SPREAD_WAIT, self.push_until_received(node, records)).await == Ok(true)).then_some(node)
         };

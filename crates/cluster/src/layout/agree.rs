@@ -79,7 +79,7 @@ impl Cluster {
     pub(crate) fn election<'a>(self: &'a Arc<Self>, base: Arc<Layout>) -> Election<'a> {
         let voters = match base.version {
             0 => Voters::choose(&self.joined_nodes(), |node| node == self.founder()),
-            _ => base.voters(&[]),
+            _ => base.voters(),
         };
         Election { cluster: self, base, voters, is_reborn: false, survivors: None }
     }

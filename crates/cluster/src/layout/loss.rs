@@ -155,7 +155,7 @@ impl LossSurvey {
 
     /// Whether the nodes that do not answer could be the larger side of a cut, or half of one.
     pub fn lacks_majority(&self) -> bool {
-        !self.gone.is_empty() && !self.layout.voters(&[]).is_quorum(|node| self.answers.contains_key(&node))
+        !self.gone.is_empty() && !self.layout.voters().is_quorum(|node| self.answers.contains_key(&node))
     }
 
     /// The names of a partition that this node no longer knows about, unless it has forgotten them all.
@@ -189,7 +189,7 @@ impl LossSurvey {
     /// The voters whose votes are lost: none, if the rest could make a quorum.
     pub fn struck(&self) -> Vec<NodeId> {
         let lost: Vec<NodeId> = self.reborn().iter().map(|voter| voter.node).chain(self.gone.clone()).collect();
-        if self.layout.voters(&[]).is_quorum(|node| !lost.contains(&node)) { Vec::new() } else { lost }
+        if self.layout.voters().is_quorum(|node| !lost.contains(&node)) { Vec::new() } else { lost }
     }
 }
 
@@ -286,7 +286,7 @@ impl Cluster {
             self.require_answers(&survey.silent, "where the last record of a bucket, a key or the layout may be")?;
         }
         if !survey.gone.is_empty() {
-            let (voters, answered) = (survey.layout.voters(&[]), |node| survey.answers.contains_key(&node));
+            let (voters, answered) = (survey.layout.voters(), |node| survey.answers.contains_key(&node));
             if !are_votes_lost && !voters.is_quorum(answered) {
                 return Err(Error::NoQuorum { unreachable: voters.absent_sites(answered) });
             }

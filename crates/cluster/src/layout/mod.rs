@@ -10,6 +10,7 @@
 
 mod agree;
 mod change;
+mod failing;
 mod geography;
 mod hangs;
 mod heirs;
@@ -26,14 +27,14 @@ mod upgrade;
 mod version;
 mod voter;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_model::{Layout, NodeId, mutation::rule};
 use cobble_peers::rpc::{Call, Failure, Router};
 use futures::future::join_all;
 use tokio::{
     sync::Mutex,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{Cluster, Result};
@@ -49,6 +50,8 @@ pub(crate) struct Layouts {
     voting: Mutex<()>,
     /// By the timers that outlast a restart.
     overdue: parking_lot::Mutex<silences::Overdue>,
+    /// When each node last said that its store fails.
+    failing: parking_lot::Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
@@ -56,6 +59,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
     change::routes(router);
     voter::routes(router);
 
+    failing::routes(router);
     hangs::routes(router);
     heirs::routes(router);
     leave::routes(router);
@@ -75,6 +79,7 @@ pub(crate) fn start(cluster: &Arc<Cluster>, were_silences_kept: bool) {
     cluster.spawn(reclaim::run(cluster.clone()));
     cluster.spawn(replace::run(cluster.clone(), were_silences_kept));
     cluster.spawn(reappoint::run(cluster.clone()));
+    cluster.spawn(failing::run(cluster.clone()));
     cluster.spawn(hangs::run(cluster.clone(), were_silences_kept));
     cluster.spawn(relief::run(cluster.clone()));
     cluster.spawn(rebalancer::run(cluster.clone()));

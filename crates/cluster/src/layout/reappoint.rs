@@ -40,7 +40,9 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     loop {
         sleep(CHECK_EVERY).await;
         let Some(base) = cluster.layout().filter(|layout| layout.voter(cluster.id()).is_some()) else { continue };
-        let can_decide = base.voters(&[]).is_quorum(|node| cluster.is_up(node)) && rule("voters_are_appointed_anew");
+        let can_decide = base.voters().is_quorum(|node| cluster.can_vote(node))
+            && !cluster.says_its_store_fails(cluster.id())
+            && rule("voters_are_appointed_anew");
         let silent = if can_decide { silent_voters_that_matter(&cluster, &base) } else { Vec::new() };
         let is_weak = weakened.lasted(&base, !silent.is_empty()) >= PATIENCE;
         let is_due = announced.lasted(&base, cluster.is_a_proposal_announced(&base)) >= PROPOSAL_LIFE
@@ -51,7 +53,9 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         wait_for_turn(&cluster, &base).await;
         let is_current = || cluster.table.epoch() == base.epoch;
         // Without witnesses, two sites that cannot reach each other would keep taking each other's votes.
-        if is_current() && (is_due || confirmed(&cluster, &base, silent).await.is_some()) && is_current() {
+        let is_admitted = silent.iter().any(|&node| cluster.says_its_store_fails(node));
+        if is_current() && (is_due || is_admitted || confirmed(&cluster, &base, silent).await.is_some()) && is_current()
+        {
             let outcome = cluster.propose_version(base.clone(), base.next_version()).await;
             let pause = if outcome.is_ok() { Duration::ZERO } else { PATIENCE };
             complaint.note("the voters cannot be appointed anew", outcome);
@@ -67,7 +71,7 @@ async fn ask_for_the_votes_of_an_idle_site(cluster: Arc<Cluster>) {
     loop {
         sleep(CHECK_EVERY).await;
         let Some(base) = cluster.layout() else { continue };
-        let voters = base.voters(&[]);
+        let voters = base.voters();
         let is_back = base.node(cluster.id()).is_some_and(|own| !voters.by_site.contains_key(&own.site))
             && !base.has_a_place(cluster.id())
             && voters.is_quorum(|node| cluster.is_up(node))
@@ -81,10 +85,10 @@ async fn ask_for_the_votes_of_an_idle_site(cluster: Arc<Cluster>) {
     }
 }
 
-/// The voters that do not answer, proposed ones included, if others would survive more of the failures that may come next.
+/// The voters that do not answer or cannot save, proposed ones included, if others would survive more of the failures that may come next.
 fn silent_voters_that_matter(cluster: &Cluster, layout: &Layout) -> Vec<NodeId> {
     let now = cluster.grantors(layout);
-    let silent = BTreeSet::from_iter(now.iter().flat_map(|set| set.voters.nodes()).filter(|&it| !cluster.is_up(it)));
+    let silent = BTreeSet::from_iter(now.iter().flat_map(|set| set.voters.nodes()).filter(|&it| !cluster.can_vote(it)));
     if silent.is_empty() || cluster.format() < Format::RELEASE_0_5 || !rule("votes_go_to_nodes_that_answer") {
         return Vec::new();
     }
@@ -95,7 +99,7 @@ fn silent_voters_that_matter(cluster: &Cluster, layout: &Layout) -> Vec<NodeId> 
 
 /// How many sites, and then how many nodes, would each leave one of these sets unable to decide.
 fn fatal_failures(cluster: &Cluster, layout: &Layout, sets: &[Grantors]) -> (usize, usize) {
-    let up = BTreeSet::from_iter(sets.iter().flat_map(|set| set.voters.nodes()).filter(|&it| cluster.is_up(it)));
+    let up = BTreeSet::from_iter(sets.iter().flat_map(|set| set.voters.nodes()).filter(|&it| cluster.can_vote(it)));
     let is_fatal = |is_lost: &dyn Fn(NodeId) -> bool| {
         !sets.iter().all(|set| set.voters.is_quorum(|node| up.contains(&node) && !is_lost(node)))
     };
@@ -109,7 +113,7 @@ fn fatal_failures(cluster: &Cluster, layout: &Layout, sets: &[Grantors]) -> (usi
 /// Release 0.4 leaves absent nodes as voters although their site has others.
 fn has_a_needless_absent_voter(cluster: &Cluster, layout: &Layout) -> bool {
     let has_a_mate = |voter: &LayoutNode| {
-        layout.nodes.iter().any(|it| it.site == voter.site && cluster.is_up(it.id) && !layout.has_given_up(it.id))
+        layout.nodes.iter().any(|it| it.site == voter.site && cluster.can_vote(it.id) && !layout.has_given_up(it.id))
     };
     let absent = layout.absent_nodes().into_keys().filter(|&node| layout.voter(node).is_some());
     absent.filter_map(|node| layout.node(node)).any(has_a_mate) && rule("absent_node_is_no_voter")

@@ -149,7 +149,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         sleep(tick).await;
         let layout = cluster.layout().unwrap_or_default();
         let is_well = cluster.is_absent()
-            && layout.voters(&[]).is_quorum(|node| cluster.is_up(node))
+            && layout.voters().is_quorum(|node| cluster.is_up(node))
             && cluster.has_recovered().await;
         if !is_well {
             well_since = Instant::now();

@@ -174,7 +174,7 @@ pub(super) async fn confirmed(cluster: &Arc<Cluster>, base: &Layout, mut dead: V
     if dead.is_empty() {
         return None;
     }
-    let voters = base.voters(&[]);
+    let voters = base.voters();
     let witnesses = BTreeMap::from_iter(cluster.poll(voters.nodes(), &AskMissing(dead.clone())).await);
     let is_missed = |node| voters.is_quorum(|by| witnesses.get(&by).is_some_and(|missed| missed.contains(&node)));
     dead.retain(|&node| is_missed(node) || !rule("replace_needs_witnesses"));

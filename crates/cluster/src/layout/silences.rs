@@ -192,7 +192,7 @@ pub(super) async fn save_timer(cluster: &Cluster, row: &'static [u8], value: Byt
 /// Those of `due` that most sites' saved timers have run out for too.
 pub(super) async fn agreed(cluster: &Arc<Cluster>, layout: &Layout, mut due: Overdue) -> Overdue {
     if !due.is_empty() {
-        let voters = layout.voters(&[]);
+        let voters = layout.voters();
         let answers = BTreeMap::from_iter(cluster.poll(voters.nodes(), &AskOverdue).await);
         let is_agreed = |due: &_| voters.is_quorum(|by| answers.get(&by).is_some_and(|it| it.contains(due)));
         due.retain(|due| is_agreed(due) || !rule("saved_silence_needs_most_sites"));

@@ -120,7 +120,7 @@ impl Cluster {
         let absent: Vec<_> = nodes.difference(&answered).copied().collect();
         let is_there = |node| answered.contains(&node);
         let can_do_without = layout.placements.iter().all(|placement| is_quorum(placement, is_there))
-            && layout.voters(&[]).is_quorum(is_there);
+            && layout.voters().is_quorum(is_there);
         let why = if !old.is_empty() {
             format!("format {format} is too new for {}; upgrade first", self.named(&old))
         } else if !absent.is_empty() && !force {

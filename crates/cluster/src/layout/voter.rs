@@ -159,7 +159,7 @@ impl Cluster {
         let layout = self.layout().unwrap_or_default();
         let is_lost = |voter: &&LayoutVoter| self.published_life(voter.node).is_some_and(|life| life != voter.life);
         let lost: Vec<NodeId> = layout.voters.iter().filter(is_lost).map(|voter| voter.node).collect();
-        let (voters, votes) = (layout.voters(&[]), |node| self.is_up(node) && !lost.contains(&node));
+        let (voters, votes) = (layout.voters(), |node| self.is_up(node) && !lost.contains(&node));
         let mends_itself = |&node: &NodeId| self.is_up(node) && voters.suffice_for_rebirth(node, votes);
         if voters.is_quorum(votes) || lost.iter().any(mends_itself) { Vec::new() } else { lost }
     }
@@ -172,11 +172,12 @@ impl Cluster {
             .then(|| Step::MoveProgressStep(MoveProgressStep { reborn: vec![reborn], ..MoveProgressStep::default() })))
     }
 
-    /// Which of `nodes` would be appointed now: those that answer before those that do not, and otherwise as before.
+    /// Which of `nodes` would be appointed now: those that can vote before those that cannot, and otherwise as before.
     pub(super) fn fittest_voters(&self, layout: &Layout, nodes: &[LayoutNode]) -> Voters {
-        let voters = Voters::choose(nodes, |node| (self.is_up(node), layout.voter(node).is_some()));
+        let voters =
+            Voters::choose(nodes, |node| (self.can_vote(node), self.is_up(node), layout.voter(node).is_some()));
         let may_pair = self.format() >= Format::RELEASE_0_5 && mutation::rule("voters_pair_up_while_a_site_is_away");
-        if may_pair { voters.with_pairs(nodes, |node| self.is_up(node)) } else { voters }
+        if may_pair { voters.with_pairs(nodes, |node| self.can_vote(node)) } else { voters }
     }
 
     /// Gives a planned layout its voters.
@@ -215,7 +216,7 @@ impl Cluster {
 pub(super) fn candidates(cluster: &Cluster, layout: &Layout) -> Vec<LayoutNode> {
     let is_absent = |node: &LayoutNode| layout.has_given_up(node.id) && mutation::rule("absent_node_is_no_voter");
     let is_idle_and_silent = |node: &LayoutNode| {
-        !cluster.is_up(node.id) && !layout.has_a_place(node.id) && mutation::rule("silent_idle_site_has_no_vote")
+        !cluster.can_vote(node.id) && !layout.has_a_place(node.id) && mutation::rule("silent_idle_site_has_no_vote")
     };
     let is_out = |node: &LayoutNode| {
         let mut site = layout.nodes.iter().filter(|it| it.site == node.site);

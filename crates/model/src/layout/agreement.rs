@@ -145,12 +145,12 @@ impl Layout {
         self.voters.iter().copied().find(|voter| voter.node == node)
     }
 
-    /// Who decides the next epoch, once the voters that are `struck` off are gone for good.
-    pub fn voters(&self, struck: &[NodeId]) -> Voters {
+    /// Who decides the next epoch.
+    pub fn voters(&self) -> Voters {
         let named = || self.nodes.iter().filter(|node| self.voter(node.id).is_some());
         let has_pairs = Voters::from_iter(named()).by_site.values().any(|nodes| nodes.len() == 2);
         let away = self.voters.last().filter(|_| has_pairs).and_then(|it| Some(self.node(it.node)?.site.clone()));
-        Voters { away, ..named().filter(|node| !struck.contains(&node.id)).collect() }
+        Voters { away, ..named().collect() }
     }
 }
 

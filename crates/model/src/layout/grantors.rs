@@ -16,7 +16,7 @@ pub struct Grantors {
 
 impl Grantors {
     pub fn of(layout: &Layout) -> Self {
-        Self::new(layout, layout.voters(&[]))
+        Self::new(layout, layout.voters())
     }
 
     /// As they would be if the layout had these `voters`.

@@ -23,7 +23,7 @@ impl Sites {
 
     /// Those that count for changes of rights: all but the ones that have lost their votes, and have no replica at work.
     pub fn present_in(layout: &Layout) -> Self {
-        let voters = layout.voters(&[]).by_site;
+        let voters = layout.voters().by_site;
         let is_at_work = |node| !layout.has_given_up(node) && layout.has_a_place(node);
         let is_present = |site: &Site| layout.nodes.iter().any(|it| it.site == *site && is_at_work(it.id));
         Self::among(layout, |site| voters.is_empty() || voters.contains_key(site) || is_present(site))

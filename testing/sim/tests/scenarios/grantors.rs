@@ -257,6 +257,21 @@ fn a_new_grantor_takes_over_only_what_it_has_saved() {
     });
 }
 
+/// The proposer cannot read the third grantor's records, so it would have to count on the one that leaves.
+#[test]
+fn an_old_grantor_hands_over_only_once_it_has_saved_who_follows_it() {
+    needs_rule("old_grantors_save_the_announcement", || {
+        with_nodes_per_site(2).run(async |w| {
+            let [[near, _], [third, _], [leaving, heir]] = [0, 1, 2].map(|site| grantor_and_mate(w, site));
+            let _no_pulls = w.net().lose(Calls::named("BranchSums").from(near).to(third));
+            w.disk(leaving).fill();
+            let _ = w.remove(near, &[leaving]).await;
+            assert!(w.layout().voter(heir).is_none(), "after a restart the old one would confirm changes alone");
+            w.disk(leaving).mend();
+        })
+    });
+}
+
 #[test]
 fn the_grantors_of_a_proposal_that_has_failed_are_not_needed_for_good() {
     needs_rule("voters_are_appointed_anew", || {

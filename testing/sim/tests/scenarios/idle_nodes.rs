@@ -52,6 +52,26 @@ fn any_site_can_go_away_beside_a_dead_one_without_partitions_and_again_once_that
 }
 
 #[test]
+fn so_it_can_beside_one_whose_disk_hangs() {
+    needs_rule("failing_store_costs_the_vote", || {
+        Setup { sites: 4, nodes_per_site: 1, partitions: 32, ..Setup::default() }.run(async |w| {
+            let [idle, away, near, last] = [0, 1, 2, 3].map(|site| w.site(site)[0]);
+            let keys = keys(w, near).await;
+            give_up_the_share(w, idle).await;
+            w.disk(idle).hang();
+            w.wait(90).await;
+            w.isolate(&[away]);
+            w.wait(20).await;
+            assert_eq!(revoke_and_try(w, &keys[..10], near, last).await, 10);
+            assert_eq!(revoke_and_try(w, &keys[10..20], near, idle).await, 10);
+
+            w.heal().await;
+            w.until("it has its vote back", async || w.layout().voter(idle).is_some()).await;
+        })
+    });
+}
+
+#[test]
 fn a_cut_between_an_idle_site_and_one_other_changes_no_voters() {
     Setup { sites: 4, nodes_per_site: 1, partitions: 32, ..Setup::default() }.run(async |w| {
         give_up_the_share(w, w.site(0)[0]).await;

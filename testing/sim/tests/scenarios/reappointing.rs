@@ -2,7 +2,7 @@
 
 use cobble_cluster::Staged;
 use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, World, fake::Disk, needs_rule};
 use futures::future::join_all;
 
 use crate::{
@@ -62,6 +62,48 @@ fn a_site_or_a_second_voter_can_fail_before_a_dead_voter_has_stand_ins() {
             })
         }
     });
+}
+
+#[test]
+fn so_they_can_before_a_voter_whose_disk_hangs_has_any() {
+    for (fault, more) in [(Disk::hang as fn(&Disk), 2), (Disk::stall_syncs, 1), (Disk::fill, 2)] {
+        needs_rule("failing_store_costs_the_vote", || {
+            sites_of_two(3).run(async |w| {
+                let ([hung, mate], near) = (grantor_and_mate(w, 0), w.site(2)[0]);
+                let (dead, keys) = (grantor_and_mate(w, 1)[..more].to_vec(), keys(w, near).await);
+                fault(&w.disk(hung));
+                // A disk is found to be full only once it has something to save.
+                let _ = revoke(w, near, &keys[0]).await;
+                w.wait(A_WHILE).await;
+                assert!(works(w, hung, &keys[1]).await.unwrap());
+                dead.iter().for_each(|&node| w.crash(node));
+                w.wait(A_WHILE).await;
+                assert!(revoke_and_try(w, &keys[1..20], near, mate).await > 0);
+                assert!(revoke_and_try(w, &keys[20..], near, hung).await > 0);
+                assert!(w.cluster(near).layout().unwrap().voter(hung).is_none(), "it was appointed again");
+                w.disk(hung).mend();
+            })
+        });
+    }
+}
+
+/// It restarts with a layout in which it still votes, and reaches only one other voter of that layout.
+#[test]
+fn a_voter_that_could_not_save_the_loss_of_its_vote_obeys_no_revoked_key() {
+    sites_of_two(3).run(async |w| {
+        let [[hung, mate], [far, _], [near, _]] = [0, 1, 2].map(|site| grantor_and_mate(w, site));
+        let (keys, island) = (keys(w, near).await, [&w.site(1)[..], &[hung]].concat());
+        w.disk(hung).hang();
+        w.wait(A_WHILE).await;
+        assert!(w.layout().voter(mate).is_some() && w.cluster(hung).layout().unwrap().voter(hung).is_some());
+        w.crash(hung);
+        w.disk(hung).mend();
+        w.net().cut(&island, &w.nodes_except(&island));
+        w.restart(hung).await;
+        w.wait(30).await;
+        assert!(revoke_and_try(w, &keys[..20], near, hung).await > 0);
+        assert!(revoke_and_try(w, &keys[20..], near, far).await > 0);
+    })
 }
 
 #[test]

@@ -137,13 +137,21 @@ fn sites_that_were_said_to_fail_together_are_replaced_like_one() {
 #[test]
 fn a_node_whose_disk_has_hung_is_replaced_and_then_says_that_it_cannot_serve() {
     needs_rule("hung_node_is_replaced", || {
-        for hang in [Disk::hang, Disk::stall_syncs] {
+        for (hang, is_voter) in [Disk::hang, Disk::stall_syncs].into_iter().flat_map(|it| [(it, false), (it, true)]) {
             impatient(4).run(async |w| {
-                let [hung, through, _] = w.replicas("k");
+                let first = w.layout();
+                let mut keys = (0..).map(|number| format!("k{number}"));
+                let key = &keys.find(|key| first.voter(w.replicas(key)[0]).is_some() == is_voter).unwrap();
+                let [hung, through, _] = w.replicas(key);
                 hang(&w.disk(hung));
-                let value = w.put(through, "k").await.unwrap();
+                let value = w.put(through, key).await.unwrap();
                 w.wait(NODE_DELAY - 10).await;
-                assert!(retired(w).is_empty() && !w.cluster(hung).is_stuck_with_old_layout());
+                assert!(retired(w).is_empty() && w.layout().placements == first.placements);
+                // The one version that it may have failed to save is that which takes its vote.
+                let has_lost_its_vote = is_voter && w.layout().voter(hung).is_none();
+                assert_eq!(w.layout().version, first.version + u32::from(has_lost_its_vote));
+                assert!(has_lost_its_vote || !w.cluster(hung).is_stuck_with_old_layout());
+                assert_eq!(w.get(hung, key).await.unwrap(), Some(value));
                 w.wait(NODE_DELAY).await;
                 assert!(retired(w) == [hung] && w.cluster(hung).is_stuck_with_old_layout());
                 w.until("its partitions have moved", async || w.layout().moving_partitions() == 0).await;
@@ -151,7 +159,7 @@ fn a_node_whose_disk_has_hung_is_replaced_and_then_says_that_it_cannot_serve() {
                 w.heal().await;
                 w.settle().await;
                 assert!(!w.cluster(hung).is_stuck_with_old_layout());
-                assert_eq!(w.get(hung, "k").await.unwrap(), Some(value));
+                assert_eq!(w.get(hung, key).await.unwrap(), Some(value));
             })
         }
     });
