@@ -342,7 +342,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-740-uploads-in-doubt.md](bug-740-uploads-in-doubt.md): open: an upload from format 7 stays in doubt
 - [bug-332-507-safety-beside-stand-ins.md](bug-332-507-safety-beside-stand-ins.md): `status` could spare a site that had the last copy of blocks
 - [bug-348-403-404-versions-of-the-layout.md](bug-348-403-404-versions-of-the-layout.md): changes of the layout took quorums away, filled stand-ins, or differed from what was shown
-- [bug-895-hung-voters.md](bug-895-hung-voters.md): open: a voter with a hung disk keeps its vote
+- [bug-895-hung-voters.md](bug-895-hung-voters.md): a voter with a hung disk kept its vote, and (923) could forget its successors
+- [bug-920-922-full-and-idle-nodes.md](bug-920-922-full-and-idle-nodes.md): a full node whose disk hung, and dead nodes without a share that held up keys and shares
 - [bug-881-no-new-node-beside-an-impaired-one.md](bug-881-no-new-node-beside-an-impaired-one.md): `layout apply` refused a new node while another refilled
 - [bug-417-506-509-returns.md](bug-417-506-509-returns.md): a node's return was worse than its absence
 - [bug-317-412-used-folders.md](bug-317-412-used-folders.md): a cluster that was founded in a used folder merged with the old one

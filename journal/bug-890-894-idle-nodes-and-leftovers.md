@@ -13,7 +13,7 @@
 The site asks for its votes itself when it has reached a quorum for half a minute. If the voters gave them back, one that reaches it and one that does not could take turns.
 Such a site also counted as a second fault for good, so that no other dead site got stand-ins. It now counts like one that has them.
 
-**Cost.** Two versions of the layout for each such absence. A node without a place whose `meta/` hangs still answers, and so keeps its vote.
+**Cost.** Two versions of the layout for each such absence. A node without a place whose `meta/` hangs still answers, and so kept its vote until [895](bug-895-hung-voters.md) was mended.
 
 **Tests.** The first two scenarios of `idle_nodes.rs`, and `tests/faults/test_idle_nodes.py`.
 

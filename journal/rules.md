@@ -585,11 +585,11 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | It outlasts the leases of those whom it has missed | `change_outlasts_leases` | `nor_does_a_node_that_only_some_nodes_of_other_sites_reach` |
 | A site counts on one side of a cut only | `own_site_gives_leases_too`, `each_grantor_speaks_for_itself` | `one_side_of_a_cut_through_a_site_revokes_keys_and_neither_obeys_a_revoked_one` |
 | Nobody goes by former grantors alone | `new_grantors_are_announced` | `nodes_that_have_missed_a_change_of_grantors_do_not_go_by_the_old_ones` |
-| A grantor confirms only what it has saved | `grantor_confirms_what_it_saved`, `new_grantors_save_all_records` | `nor_does_one_whose_disk_has_hung_or_had_no_room`, `a_new_grantor_takes_over_only_what_it_has_saved` |
+| A grantor confirms only what it has saved | `grantor_confirms_what_it_saved`, `new_grantors_save_all_records`, `old_grantors_save_the_announcement` | `nor_does_one_whose_disk_has_hung_or_had_no_room`, `an_old_grantor_hands_over_only_once_it_has_saved_who_follows_it`, `a_new_grantor_takes_over_only_what_it_has_saved` |
 | A grantor that cannot catch up makes do with a lease | `lease_makes_up_for_catching_up` | `so_they_do_after_one_of_them_was_paused_or_has_restarted_and_it_obeys_no_revoked_key` |
 | Absent voters, and those of a failed proposal, are not needed for good | `voters_are_appointed_anew` | `the_grantors_of_a_proposal_that_has_failed_are_not_needed_for_good`, `so_it_does_soon_after_an_upgrade_that_found_them_dead` |
 | Votes follow failures | `votes_go_to_nodes_that_answer`, `voters_pair_up_while_a_site_is_away`, `absent_site_has_no_vote`, `cut_does_not_stop_a_grantor`, `hopeless_proposal_is_not_announced`, `failing_store_costs_the_vote` | the scenarios of `reappointing.rs` |
-| A node without a share holds nothing up | `silent_idle_site_has_no_vote`, `idle_site_asks_for_its_votes`, `stand_in_has_a_share` | the scenarios of `idle_nodes.rs` |
+| A node without a share holds nothing up | `silent_idle_site_has_no_vote`, `idle_site_asks_for_its_votes`, `stand_in_has_a_share`, `idle_node_is_done_without` | the scenarios of `idle_nodes.rs` |
 | A failed proposal's sites stop counting | `announcement_of_sites_is_ended` | `so_is_one_whose_proposer_died_when_it_had_announced_only_its_sites` |
 | A partition's move fails no first versioning | `fence_gives_way_to_a_moving_partition` | `a_bucket_is_given_versioning_although_its_partition_begins_to_move_just_then` |
 | Saved timers count only if they were kept up to date | `neglected_silences_are_dropped` | the scenarios of `saved_silences.rs` |

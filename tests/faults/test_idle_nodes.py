@@ -6,7 +6,59 @@ import time
 from absences import kill_and_await_stand_ins, row_of
 from data_disks import BadDisk
 from harness import each, eventually, need, slow, with_control
-from steps import FOUR_SITES, enable_versioning, failures, kill, move, stage
+from steps import FOUR_SITES, enable_versioning, failures, kill, move, outcome, stage
+
+
+def is_safe(node):
+    return (status := node.status()).get("safety") == "safe" and not status["moving_partitions"]
+
+
+@slow
+@with_control
+def test_buckets_are_made_after_a_power_cut_with_dead_idle_nodes_in_two_sites(new_cluster, control):
+    """Two nodes lose their data disks and so their shares, except in the control, and are switched off."""
+    zones = ("lyon", "lyon", "gent", "gent", "porto", "porto")
+    cluster = new_cluster(zones=zones, delays_ms=(0,) * 6, tuning='stand_in_after = "6s"\nshrink_after = "5s"')
+    lyon, first, gent, second, *porto = cluster.nodes
+    disks = {node: BadDisk(node, node.dir / "blocks") for node in (first, second)}
+    for node in disks:
+        node.restart()
+    objects = lyon.store("photo", 40, 50_000)
+    for node, disk in disks.items():
+        if not control:
+            disk.set("errors")
+            need(eventually(lambda: row_of(node, lyon)["partitions"] == 0 and is_safe(lyon), 60), "its share to go")
+    for node in disks:
+        kill_and_await_stand_ins(node, lyon)
+        time.sleep(40)
+        need(eventually(lambda: is_safe(lyon), 90), "`status` to say that a site can be lost")
+    living = [lyon, gent, *porto]
+    kill(*living)
+    for node in living:
+        node.start()
+    made = eventually(lambda: lyon.s3("PUT", "/another").status == 200, 90)
+    got = bool(made), bool(lyon.cli("key", "create", "new")), lyon.wrong_reads(objects)
+    assert got == (True, True, {}), f"{got}: {outcome(lyon.s3('PUT', '/another'))}\n{lyon.cli('status')}"
+
+
+@slow
+@with_control
+def test_a_share_follows_its_disk_beside_a_dead_node_that_had_no_share(new_cluster, control):
+    """Gent's data disk dies, except in the control, and it is switched off. Then Porto's dies."""
+    tuning = 'stand_in_after = "6s"\nshrink_after = "5s"'
+    cluster = new_cluster(zones=(*FOUR_SITES, "oslo"), delays_ms=(0,) * 5, tuning=tuning)
+    lyon, gent, porto, *_ = cluster.nodes
+    first, second = (BadDisk(node, node.dir / "blocks") for node in (gent, porto))
+    gent.restart(), porto.restart()
+    lyon.store("photo", 40, 50_000)
+    if not control:
+        first.set("errors")
+        need(eventually(lambda: row_of(gent, lyon)["partitions"] == 0 and is_safe(lyon), 60), "its share to go")
+    kill_and_await_stand_ins(gent, lyon)
+    time.sleep(10)
+    need(eventually(lambda: is_safe(lyon), 90), "`status` to say that a site can be lost")
+    second.set("errors")
+    assert eventually(lambda: row_of(porto, lyon)["partitions"] == 0, 90), lyon.cli("status")
 
 
 @slow

@@ -114,6 +114,10 @@ impl Store for TimedStore {
         self.problem().is_some()
     }
 
+    fn is_dead(&self) -> bool {
+        self.store.has_hung() || self.dead.lock().is_some()
+    }
+
     fn reclaim(&self) -> DiskFuture<()> {
         self.store.reclaim()
     }

@@ -157,6 +157,11 @@ pub trait Store: Rows {
         false
     }
 
+    /// Whether the disk is dead, hung or read-only. Unlike [`Self::is_failing`], a lack of room never causes this.
+    fn is_dead(&self) -> bool {
+        false
+    }
+
     /// Gives back the space of deleted rows now, if the store would otherwise wait for more writes.
     fn reclaim(&self) -> DiskFuture<()> {
         Box::pin(async { Ok(()) })

@@ -4,7 +4,7 @@
 //! is not caught up until it has pulled from one that is, or from all nodes of a majority of the sites. No node that is
 //! caught up may then lack the change. That a node notices its absence before the others do is assumed.
 //!
-//! Others stand in for one node. It is left out by a node that has read the registers, where a change is before it is spread.
+//! Two nodes have stand-ins, or no place. They are left out by a node that has read the registers, where a change is before it is spread.
 
 use stateright::{Checker, Model, Property};
 
@@ -13,7 +13,7 @@ const NODES: usize = 6;
 const ALL: u8 = (1 << NODES) - 1;
 /// The pulls of only this node are followed one by one. The others make theirs all at once.
 const WATCHED: usize = 0;
-const ABSENT: u8 = 0b00_10_00;
+const ABSENT: u8 = 0b10_10_00;
 /// They are in the masks like one more node.
 const REGISTERS: u8 = 1 << NODES;
 

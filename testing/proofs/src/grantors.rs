@@ -77,7 +77,15 @@ impl Model for Handover {
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
-        let kinds = [Action::Tell, Action::Reply, Action::Announce, Action::SaveAnnouncement, Action::Restart, Action::Pull, Action::TakeOver];
+        let kinds = [
+            Action::Tell,
+            Action::Reply,
+            Action::Announce,
+            Action::SaveAnnouncement,
+            Action::Restart,
+            Action::Pull,
+            Action::TakeOver,
+        ];
         actions.extend(kinds.into_iter().flat_map(|kind| (0..NODES).map(move |node| kind(1 << node))));
         actions.push(Action::Acknowledge);
     }

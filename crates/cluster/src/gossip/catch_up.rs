@@ -309,7 +309,7 @@ pub(crate) async fn run<F: Future<Output = Result<()>>>(cluster: Arc<Cluster>, l
             cluster.make_do_with_a_lease(since);
             // These are asked again, in case one has caught up meanwhile.
             cluster.first_relays().iter().for_each(|node| _ = pulled.remove(node));
-            if !layout.absent_nodes().is_empty() {
+            if layout.does_without_some() {
                 pulled.retain(|&node, _| layout.voter(node).is_none());
             }
             progress = Some((since, (pulled, compared)));

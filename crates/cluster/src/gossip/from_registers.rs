@@ -1,4 +1,4 @@
-//! [Catching up](super::catch_up) without the nodes for which others stand in.
+//! [Catching up](super::catch_up) without the nodes for which others stand in. Here a node without a place counts as absent too.
 //!
 //! An absent node may be the only one of its site that has saved a change of rights, so the rest of the site cannot speak
 //! for it. But each change is in its register before it is spread. So a node that has compared its map with a quorum of every
@@ -9,7 +9,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use cobble_model::{Layout, NodeId, PartitionId, mutation::rule};
+use cobble_model::{Format, Layout, NodeId, PartitionId, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::registers::is_quiet;
@@ -28,7 +28,11 @@ impl Cluster {
         compared: &mut BTreeSet<PartitionId>,
         learn_layout: impl Future<Output = Result<()>>,
     ) -> bool {
-        let is_covered = |&node: &NodeId| pulled.contains(&node) || self.is_expelled(node) || layout.has_given_up(node);
+        // Release 0.4 does not tell the voters of new sites for the sake of a node without a place.
+        let is_left_out = |node| {
+            if self.format() >= Format::RELEASE_0_5 { layout.does_without(node) } else { layout.has_given_up(node) }
+        };
+        let is_covered = |&node: &NodeId| pulled.contains(&node) || self.is_expelled(node) || is_left_out(node);
         let has_answered = |node: &NodeId| pulled.contains(node) && !self.is_expelled(*node);
         layout.voter(self.id()).is_some()
             && self.are_enough(&self.counted_sites(layout), |_, it| {

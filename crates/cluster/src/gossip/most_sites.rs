@@ -99,13 +99,13 @@ impl Cluster {
         // Earlier proposals are left out, or one that has failed could stand in the way of all others.
         self.spread_among(Audience { layout: base, with_proposals: false }, &name, record.clone()).await?;
         let records = vec![(name.into(), record)];
-        if !base.absent_nodes().is_empty() && rule("voters_hear_of_new_sites") {
+        if base.does_without_some() && rule("voters_hear_of_new_sites") {
             self.tell_voters(base, &records).await?;
         }
         Ok(records)
     }
 
-    /// An absent node may have answered for its site, and others [catch up without it](super::from_registers).
+    /// An absent or idle node may have answered for its site, and others [catch up without it](super::from_registers).
     async fn tell_voters(&self, base: &Layout, records: &GossipRecords) -> Result<()> {
         let (voters, mut told) = (base.voters(), Vec::new());
         let tell = |node| async move {

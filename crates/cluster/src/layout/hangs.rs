@@ -151,7 +151,8 @@ pub(super) async fn until_disks_work(cluster: &Cluster, tick: Duration) {
         }
         sleep(tick).await;
     }
-    while cluster.host.blocks.health().is_stalled() {
+    // No change is tried on a full disk, so only the store's own watch shows that it has died too.
+    while cluster.host.store.is_dead() || cluster.host.blocks.health().is_stalled() {
         sleep(tick).await;
     }
 }

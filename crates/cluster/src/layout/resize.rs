@@ -2,6 +2,8 @@
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
+use cobble_model::LayoutNode;
+
 use crate::{Cluster, Error, Result};
 
 impl Cluster {
@@ -18,8 +20,10 @@ impl Cluster {
             || self.layout().is_some_and(|it| it.node(self.id()).is_none_or(|own| own.capacity == weight));
         if !is_in_force() {
             // A partition that had one silent replica, and was given a second, would have no quorum. An absent node gets
-            // stand-ins in its new places.
-            if let Some(silent) = base.nodes.iter().find(|node| !self.is_up(node.id) && !base.has_given_up(node.id)) {
+            // stand-ins in its new places, and one without capacity gets no places.
+            let is_harmless =
+                |node: &LayoutNode| base.does_without(node.id) && (node.capacity == 0 || base.has_given_up(node.id));
+            if let Some(silent) = base.nodes.iter().find(|node| !self.is_up(node.id) && !is_harmless(node)) {
                 return Err(Error::Refused(format!("node {:?} in {} does not answer", silent.id, silent.site)));
             }
             let mut nodes = base.nodes.clone();

@@ -102,6 +102,16 @@ impl Layout {
         self.placements.iter().any(|it| it.replicas.contains(&node) || it.is_absent(node))
     }
 
+    /// Whether the node may stay silent for days with no further change of the layout. One without a place never gets stand-ins.
+    pub fn does_without(&self, node: NodeId) -> bool {
+        self.has_given_up(node) || (!self.has_a_place(node) && rule("idle_node_is_done_without"))
+    }
+
+    /// Whether it [does without](Self::does_without) any of its nodes.
+    pub fn does_without_some(&self) -> bool {
+        self.nodes.iter().any(|node| self.does_without(node.id))
+    }
+
     /// The stand-ins that have no share of their own. Such a node has lost its data disks, and takes no blocks.
     pub fn stand_ins_without_a_share(&self) -> Vec<NodeId> {
         let only_stands_in =

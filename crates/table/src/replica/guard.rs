@@ -123,6 +123,10 @@ impl Store for Guarded<dyn Store> {
         self.rows.is_failing()
     }
 
+    fn is_dead(&self) -> bool {
+        self.rows.is_dead()
+    }
+
     fn reclaim(&self) -> DiskFuture<()> {
         self.rows.reclaim()
     }

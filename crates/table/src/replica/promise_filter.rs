@@ -106,6 +106,10 @@ impl Store for PromiseFilter {
         self.rows.is_failing()
     }
 
+    fn is_dead(&self) -> bool {
+        self.rows.is_dead()
+    }
+
     fn reclaim(&self) -> DiskFuture<()> {
         self.rows.reclaim()
     }

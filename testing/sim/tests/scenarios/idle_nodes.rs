@@ -17,6 +17,14 @@ async fn give_up_the_share(w: &World, node: NodeId) {
     w.entries_have_moved().await;
 }
 
+/// Like a real node, it asks again if a step of an earlier move was decided instead.
+async fn set_share(w: &World, node: NodeId, share: u64) {
+    w.cluster(node).set_capacity(w.layout().node(node).unwrap().capacity.max(share), share);
+    let apply = async || w.on(node, |cluster| async move { cluster.apply_own_weight().await }).await.unwrap();
+    w.until("the layout has its share", apply).await;
+    w.until("partitions have moved", async || w.layout().moving_partitions() == 0).await;
+}
+
 fn lose_an_idle_site_and_then_another(idle: usize, away: usize) {
     Setup { sites: 4, nodes_per_site: 1, partitions: 32, ..Setup::default() }.run(async |w| {
         let [idle, away, near, last] = [idle, away, 2, 3].map(|site| w.site(site)[0]);
@@ -67,6 +75,53 @@ fn so_it_can_beside_one_whose_disk_hangs() {
 
             w.heal().await;
             w.until("it has its vote back", async || w.layout().voter(idle).is_some()).await;
+        })
+    });
+}
+
+#[test]
+fn keys_are_made_after_a_power_cut_beside_dead_idle_nodes_in_two_sites_and_none_comes_back() {
+    needs_rule("idle_node_is_done_without", || {
+        Setup { sites: 3, nodes_per_site: 2, partitions: 16, ..Setup::default() }.run(async |w| {
+            let idle = [0, 1].map(|site| w.site(site)[0]);
+            let left = w.nodes_except(&idle);
+            let keys = keys(w, left[0]).await;
+            for node in idle {
+                set_share(w, node, 0).await;
+            }
+            assert_eq!(revoke_and_try(w, &keys[..5], idle[0], left[0]).await, 5);
+            for node in idle {
+                w.crash(node);
+                w.wait(90).await;
+            }
+            left.iter().for_each(|&node| w.crash(node));
+            for &node in &left {
+                w.restart(node).await;
+            }
+            w.wait(30).await;
+            w.as_member(left[0], |it| async move { it.create_account("zoe").await }).await.unwrap();
+            for &node in &left {
+                assert!(w.cluster(node).is_caught_up());
+                assert!(!works(w, node, &keys[0]).await.unwrap() && works(w, node, &keys[5]).await.unwrap());
+            }
+        })
+    });
+}
+
+#[test]
+fn shares_follow_their_disks_beside_a_dead_node_that_has_none() {
+    needs_rule("idle_node_is_done_without", || {
+        Setup { sites: 5, nodes_per_site: 1, partitions: 32, ..Setup::default() }.run(async |w| {
+            let [dead, ailing] = [0, 1].map(|site| w.site(site)[0]);
+            let (capacity, value) = (w.layout().node(ailing).unwrap().capacity, w.put(dead, "k").await.unwrap());
+            give_up_the_share(w, dead).await;
+            w.crash(dead);
+            w.wait(90).await;
+            for share in [0, capacity] {
+                set_share(w, ailing, share).await;
+                assert_eq!([dead, ailing].map(|node| w.layout().has_a_place(node)), [false, share > 0]);
+            }
+            assert_eq!(w.get(ailing, "k").await.unwrap(), Some(value));
         })
     });
 }

@@ -79,7 +79,7 @@ fn a_buckets_move_ends_although_the_disk_dies_under_the_node_that_began_it() {
 
 #[test]
 fn a_node_whose_disk_has_died_leaves_its_sites_vote_to_another() {
-    needs_rule("absent_node_is_no_voter", || {
+    needs_rule_without("failing_store_costs_the_vote", "absent_node_is_no_voter", || {
         prompt(3).run(async |w| {
             let [broken, dead, through] = [0, 1, 2].map(|site| voter_of(w, site));
             w.disk(broken).hang();
