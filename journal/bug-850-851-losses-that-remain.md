@@ -1,6 +1,6 @@
 # Bugs 850 and 851: two losses that earlier fixes left
 
-A model found both by reading the journal, which admitted them with no test. Both are **open**.
+A model found both by reading the journal, which admitted them with no test. 850 is **open**, and 851 is mended in part.
 
 ## 850: backups from before a run that left no note
 
@@ -14,21 +14,21 @@ It would not help either if the untouched originals were started in place of the
 
 ## 851: old versions that `accept-loss` can still lose
 
-[Bug 670](bug-651-670-old-objects-on-two-replicas.md) has a replica keep a version that leaves one entry before it reaches the other. It does not in two cases, each with a marked scenario in `versions/accepted_losses.rs`.
+[Bug 670](bug-651-670-old-objects-on-two-replicas.md) has a replica keep a version that leaves one entry before it reaches the other. It did not in two cases.
 
 **A promotion through release 0.4** removes the archive's copy by a tombstone that looks like a deletion. Keeping the version after every tombstone brings deleted ones back, as `DeletionLeavesItKept` in the model shows.
-The case ends with the upgrade.
+The case ends with the upgrade. It is **open**, with a marked scenario in `versions/accepted_losses.rs`.
 
-**A survivor that does not count** takes no writes, but pulls. It may have pulled the head and not yet the archive when the other two are lost. It keeps nothing aside, since it may have been away for so long
-that the version has been deleted and its tombstone purged. A survivor that is damaged or has a stand-in was not staged.
+**A survivor that does not count** takes no writes, but pulls. It could have pulled the head and not yet the archive when the other two are lost. It keeps nothing aside, since it may have been away for so long
+that the version has been deleted and its tombstone purged.
 Pulls bring the oldest entries first, so the archive's copy mostly comes before the head. Three stagings lost nothing. The scenario also crashes the survivor just as it has stored the head.
 
-**Cures for that survivor were tried in a model,** `testing/proofs/src/displaced/joining.rs`. It adds to the model of 670 a join, during which the others may purge a tombstone that the replica has never seen.
-Each row has up to 18,000 states.
+**Cures for that survivor were tried in a first model.** It added to the model of 670 a join, during which the others may purge a tombstone that the replica has never seen.
+Each row had up to 18,000 states.
 
 | While it does not count, the replica | A loss takes the version | Once it counts, a loss brings back a purged one |
 |---|---|---|
-| keeps nothing, as today | yes | no |
+| keeps nothing | yes | no |
 | keeps every displaced version | no | yes |
 | keeps those that are younger than the others' purge watermark | yes | yes, if the purge comes later |
 | keeps them until it counts | yes | no |
@@ -39,5 +39,28 @@ Each row has up to 18,000 states.
 No rule that looks only at what the replica holds has passed. A join may read the archive before a write and the head after it, and then the replica holds the same whether the version was archived or purged.
 Keeping it until the replica counts would close the scenario's case, but leaves that one, and a loss amid the join could bring back a purged version, as in known issue 120.
 
-**Neither cure that passes was built,** since both change how a join pulls, and there was no time to test that before the release. The one that asks later looks smaller.
-The model takes the answer to be a quorum's, and at one instant. It does not show that a join ends while writes keep displacing versions, and it has no promotion through 0.4.
+That model left out that a join also **drops** what its source lacks. A backup drops its old head as soon as it compares that span, before any successor has come. Neither cure covered that.
+
+### The fix
+
+It is the second cure, with an order in place of one batch. It needs no new call and no format.
+
+- **A join, or a node that catches up beside its stand-in,** goes through its source's snapshot in three passes (`table/src/repair/leftovers.rs`). It takes what displaces no version, then fetches the rest again, and then drops.
+  The snapshot is fixed, so later writes cannot prolong it. Nothing is kept aside, so nothing purged can return.
+- **A resync** has no snapshot. Before it replaces an entry that a version leaves, it asks the same peers for the other entry (`table/src/recovery/counterparts.rs`).
+- **A survivor whose archive is damaged** did keep the version aside, but `accept-loss` passed over damaged names. It now puts the version back, if no other replica is left that could hold its deletion.
+
+**The model,** `testing/proofs/src/displaced/joining.rs`, now has these passes and the resync, and fails without either order. It takes a source to have both writes, and has a resync ask for both entries at one moment.
+
+**The tests** are in `versions/recovering_survivors.rs`. Each of the four rules has a scenario that fails without it. Two more show that no purged version returns, and that a join ends under steady writes with a site away.
+The scenario with a stand-in is a weak one: without the order it lost the version on 1 of 19 draws, and early drops lost it on none of 32.
+
+**The cost.** An entry that displaces a version travels twice in a join, and again whenever the first pass breaks off. So a line must hold for as long as one partition's such entries take.
+A join frees the room of dead entries only at the end of a source's pull, and lists them in memory until then.
+A page of a resync takes one more round trip for each 256 versions that have moved. An empty disk displaces nothing in its first pull.
+
+**What the order does not cover.** These were found by reading, and none has been staged:
+
+- The source is itself behind, and has only one of the two writes.
+- The joiner has no room for the other entry. It still drops, since that makes room.
+- A returning node prunes what its source lacks just before it votes. Only the loss of all three other holders would leave it alone then.

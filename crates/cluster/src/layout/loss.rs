@@ -104,7 +104,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
         for (&partition, Lost { left, names }) in lost.iter().filter(|(it, _)| own.contains(it)) {
             // Any other may lack a deletion that the heir has gathered.
             if *left == 0 || cluster.table.replica.state().has_joined(partition) {
-                cluster.table.put_back_displaced(partition, names.clone()).await?;
+                cluster.table.put_back_displaced(partition, names.clone(), *left == 1).await?;
             }
         }
         let note = move |txn: &mut Txn| {

@@ -8,6 +8,7 @@
 //! - Where two replicas have lost something and an operator accepts that, it begins with [`gathering`] what is left.
 
 mod copied;
+pub(crate) mod counterparts;
 mod excerpt;
 pub(crate) mod gathering;
 pub(crate) mod join;

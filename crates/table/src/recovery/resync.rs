@@ -12,8 +12,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Entry, Key, NodeId, PartitionId,
+    Entry, Key, NodeId, PartitionId, Stamp,
     damage::{ALL_NAMES, Copy, newest},
     mutation::{reached, rule},
     ranges::{Ranges, in_two, only},
@@ -34,7 +35,12 @@ use crate::{
         ENTRIES_PER_CHANGE,
         pull::{PullError, Terms},
     },
-    replica::{Acceptance, PartitionState, SyncPriority, Txn, calls::PartitionEpoch, index, rows},
+    replica::{
+        Acceptance, PartitionState, SyncPriority, Txn,
+        calls::PartitionEpoch,
+        index,
+        rows::{self, Head},
+    },
 };
 
 /// The pause before another try, which doubles while tries restore nothing.
@@ -169,9 +175,9 @@ fn end_acceptance(txn: &mut Txn, partition: PartitionId) {
 }
 
 /// One try at one partition.
-struct Resync<'a> {
-    table: &'a Arc<Table>,
-    partition_epoch: PartitionEpoch,
+pub(super) struct Resync<'a> {
+    pub table: &'a Arc<Table>,
+    pub partition_epoch: PartitionEpoch,
     incarnation: u32,
     damaged_ranges: Ranges,
     /// The lost bodies that lie in no damaged range.
@@ -239,7 +245,7 @@ impl<'a> Resync<'a> {
     }
 
     /// Asks the peers for their entries under these names, and leaves out those that do not answer.
-    async fn ask(&self, peers: &[NodeId], names: Ranges) -> Vec<(Terms, Excerpt)> {
+    pub(super) async fn ask(&self, peers: &[NodeId], names: Ranges) -> Vec<(Terms, Excerpt)> {
         let Self { table, partition_epoch, incarnation, .. } = *self;
         let call = &ReadExcerpt { partition_epoch, incarnation, names };
         let ask = async |source: NodeId| {
@@ -300,7 +306,7 @@ impl<'a> Resync<'a> {
         }
         let theirs = excerpts.iter().flat_map(|(_, excerpt)| excerpt.entries.keys());
         let all: BTreeSet<Bytes> = theirs.filter(|name| names.contains(name)).chain(held.keys()).cloned().collect();
-        let mut resynced: Vec<(Key, Option<Entry>, bool)> = Vec::with_capacity(all.len());
+        let mut resynced: Vec<(Key, Option<Entry>, Option<Stamp>)> = Vec::with_capacity(all.len());
         for key in all.into_iter().map(|name| self.partition_epoch.key(name)) {
             let is_accepted = self.accepted_loss.contains(&key.name) && rule("accepted_loss_keeps_untrusted_entries");
             let untrusted = match held.get(&key.name).filter(|_| is_accepted) {
@@ -315,21 +321,22 @@ impl<'a> Resync<'a> {
                 // The replies straddle a purge, or a peer has lost a row and will find out.
                 (Verdict::Contradiction, _) if !is_accepted => names = names.without(&only(&key.name).into()),
                 (_, entry) => {
-                    let lacks_item = match held.get(&key.name) {
-                        Some(head) => !index::has_item(&*own, &key, head).await?,
-                        None => false,
-                    };
-                    resynced.push((key, entry.cloned(), lacks_item));
+                    let bodiless = stamp_if_bodiless(&*own, &key, held.get(&key.name)).await?;
+                    resynced.push((key, entry.cloned(), bodiless));
                 }
             }
         }
+        let counterpart =
+            |(key, entry, _): &(Key, _, _)| replica.counterpart(key, held.get(&key.name), Option::as_ref(entry));
+        let counterparts: Ranges = resynced.iter().filter_map(counterpart).map(|key| only(&key.name)).collect();
+        self.take_counterparts(counterparts, excerpts.iter().map(|(terms, _)| terms.source).collect()).await?;
         while !resynced.is_empty() {
             let some = resynced.split_off(resynced.len().saturating_sub(ENTRIES_PER_CHANGE.get()));
             let keys = some.iter().map(|(key, ..)| key.clone()).collect();
             let restore = move |txn: &mut Txn| {
-                for (key, entry, lacks_item) in some {
+                for (key, entry, bodiless) in some {
                     if txn.state().partition(partition).damage.hides(&key.name) {
-                        txn.replace_held(&key, entry.as_ref(), !lacks_item);
+                        txn.replace_held(&key, entry.as_ref(), txn.held(&key).map(|held| held.stamp) != bodiless);
                     }
                 }
             };
@@ -349,7 +356,7 @@ impl<'a> Resync<'a> {
     }
 
     /// Makes a change, unless the placement or an incarnation is no longer the one that the excerpts were read under.
-    async fn change(
+    pub(super) async fn change(
         &self,
         keys: Vec<Key>,
         excerpts: &[(Terms, Excerpt)],
@@ -372,13 +379,23 @@ impl<'a> Resync<'a> {
     }
 }
 
+/// The stamp of the untrusted entry that is `held`, if that is not in the Merkle tree.
+pub(super) async fn stamp_if_bodiless(
+    own: &dyn Rows,
+    key: &Key,
+    held: Option<&Head>,
+) -> Result<Option<Stamp>, DiskError> {
+    let Some(head) = held else { return Ok(None) };
+    Ok((!index::has_item(own, key, head).await?).then_some(head.stamp))
+}
+
 /// Those of `names` at which two of the peers are undamaged.
 fn provable(names: &Ranges, excerpts: &[(Terms, Excerpt)]) -> Ranges {
     let sound = excerpts.iter().map(|(_, excerpt)| names.clone().without(&excerpt.damaged));
     in_two(sound.chain((!rule("damaged_range_needs_two_sound_peers")).then(|| names.clone())))
 }
 
-fn copies<'a>(key: &Key, excerpts: &'a [(Terms, Excerpt)]) -> Vec<Copy<'a>> {
+pub(super) fn copies<'a>(key: &Key, excerpts: &'a [(Terms, Excerpt)]) -> Vec<Copy<'a>> {
     let copy = |(_, excerpt): &'a (Terms, Excerpt)| {
         let resolved = if key.kind().is_collected() { excerpt.resolved } else { Default::default() };
         Copy {

@@ -22,21 +22,41 @@ use crate::{
     replica::{State, Txn, index::Entries},
 };
 
+/// What was offered and not taken.
+#[derive(Default)]
+pub(super) struct Untaken {
+    /// In a join, the versions that were [outranked](super::pull::Surplus::outranked). In a repair, the live versions that this
+    /// replica's own resolved watermark calls dead.
+    refused: Vec<(Key, Stamp)>,
+    /// Whether an entry was [held back](super::leftovers).
+    pub has_held_back: bool,
+    /// Whether an entry was left out for lack of room.
+    lacks_room: bool,
+}
+
+impl Untaken {
+    /// The versions that were refused.
+    pub(super) fn unless_full(self) -> Result<Vec<(Key, Stamp)>, PullError> {
+        if self.lacks_room { Err(Refusal::DiskFull.into()) } else { Ok(self.refused) }
+    }
+}
+
 impl Table {
-    /// In a join, it returns the versions that were [outranked](super::pull::Surplus::outranked).
+    /// If it `holds_back`, it takes no entry that would displace a version.
     pub(super) async fn take_pulled(
         self: &Arc<Self>,
         terms: Terms,
         mode: Mode,
+        holds_back: bool,
         mut entries: Vec<(Key, Entry)>,
-    ) -> Result<Vec<(Key, Stamp)>, PullError> {
-        let (mut outranked, state) = (Vec::new(), self.replica.state());
+    ) -> Result<Untaken, PullError> {
+        let state = self.replica.state();
         entries.retain(|(key, _)| !state.hides(key));
         drop(state);
         // A replica that is joining is of no use until it has everything, so only the disk itself stops it.
         let room = if matches!(mode, Mode::Merge) { self.room() } else { self.room().beyond_capacity() };
-        let has_dropped = self.drop_what_does_not_fit(room, &mut entries).await?;
-        let outcome = if has_dropped { Err(Refusal::DiskFull.into()) } else { Ok(()) };
+        let lacks_room = self.drop_what_does_not_fit(room, &mut entries).await?;
+        let mut untaken = Untaken { lacks_room, ..Untaken::default() };
         while !entries.is_empty() {
             let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE.get()));
             let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);
@@ -46,16 +66,17 @@ impl Table {
                 // Here, since the change is made even if the pull is dropped meanwhile.
                 table.repair.backlog.pulled(terms.partition_epoch.partition, count);
                 table.repair.late.pulled(terms.partition_epoch.partition, count);
-                Ok::<_, PullError>(take(&table, txn, mode, some))
+                Ok::<_, PullError>(take(&table, txn, mode, holds_back, some))
             };
-            let mut refused = self.update_in_background(keys, change).await??;
+            let Untaken { mut refused, has_held_back, .. } = self.update_in_background(keys, change).await??;
+            untaken.has_held_back |= has_held_back;
             if matches!(mode, Mode::Join { .. }) {
-                outranked.append(&mut refused);
+                untaken.refused.append(&mut refused);
             } else if let Some((key, stamp)) = refused.pop() {
                 self.settle_dispute(&key, stamp).await;
             }
         }
-        outcome.map(|()| outranked)
+        Ok(untaken)
     }
 
     /// Decides who is right when a peer sent a live version that this replica's resolved watermark calls dead. Usually
@@ -107,10 +128,8 @@ impl Table {
     }
 }
 
-/// Returns the live versions that this replica's own resolved watermark calls dead, or in a join those that were
-/// outranked.
-fn take(table: &Table, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Vec<(Key, Stamp)> {
-    let mut refused = Vec::new();
+fn take(table: &Table, txn: &mut Txn, mode: Mode, holds_back: bool, entries: Vec<(Key, Entry)>) -> Untaken {
+    let (mut refused, mut has_held_back) = (Vec::new(), false);
     for (key, entry) in entries {
         if !rule("pull_everything") && entry.stamp > txn.state().partition(key.partition).watermarks.closed {
             continue;
@@ -123,6 +142,9 @@ fn take(table: &Table, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) ->
         if matches!(mode, Mode::Mirror) && held > Some(entry.stamp) {
             txn.replace(&key, None);
             txn.replace(&key, Some(&entry));
+        } else if holds_back && takes_pulled(resolved, held, entry.stamp) && txn.is_displacing(&key, &entry) {
+            reached("pulled_entry_is_held_back");
+            has_held_back = true;
         } else if takes_pulled(resolved, held, entry.stamp) || txn.is_restored_by(&key, &entry) {
             table.expect_copy(txn, &key, entry.stamp);
             txn.replace(&key, Some(&entry));
@@ -133,5 +155,5 @@ fn take(table: &Table, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) ->
             refused.push((key, entry.stamp));
         }
     }
-    refused
+    Untaken { refused, has_held_back, lacks_room: false }
 }

@@ -16,6 +16,7 @@ pub(crate) mod calls;
 mod claims;
 mod gaps;
 mod late;
+pub(crate) mod leftovers;
 mod overwrites;
 mod paces;
 pub(crate) mod pull;

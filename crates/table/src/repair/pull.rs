@@ -16,7 +16,6 @@ use cobble_model::{
     Entry, Key, NodeId, Stamp, Watermark,
     mutation::{Limit, rule},
     tree::{Fingerprint, Item, Span},
-    watermarks::join_drops,
 };
 use cobble_peers::rpc::{Failure, Refusal};
 use futures::{StreamExt, stream::FuturesUnordered};
@@ -24,20 +23,18 @@ use parking_lot::Mutex;
 
 use super::{
     PAGE_BYTES,
+    apply::Untaken,
     calls::{
         Compressed, Descend, EntryPage, Fetch, Outline, ReplicaStatus, ReportBadTree, SnapshotSpan, SourceDamage,
         SourceView,
     },
     claims::Claim,
+    leftovers::{Extras, Leftovers},
     span_queue::{ComparedSpan, SpanQueue},
 };
 use crate::{
     Table,
-    replica::{
-        State, View,
-        calls::PartitionEpoch,
-        index::{self, Entries},
-    },
+    replica::{State, View, calls::PartitionEpoch, index},
 };
 
 /// If this replica holds at most this many items of a span, it lists them to the source. Descending once more would
@@ -86,7 +83,7 @@ pub(crate) enum Mode {
 
 impl Mode {
     /// Whether it undoes whatever is newer than the source's snapshot.
-    fn is_undoing(self) -> bool {
+    pub(super) fn is_undoing(self) -> bool {
         matches!(self, Self::Mirror | Self::Prune)
     }
 }
@@ -122,14 +119,15 @@ impl Terms {
 }
 
 pub(crate) struct Pull {
-    table: Arc<Table>,
+    pub(super) table: Arc<Table>,
     pub terms: Terms,
     pub status: ReplicaStatus,
     pub damage: SourceDamage,
     pub surplus: Mutex<Surplus>,
     /// Whether an entry was left out for lack of room. The pull then goes on, and fails at its end.
     is_incomplete: AtomicBool,
-    mode: Mode,
+    pub(super) leftovers: Mutex<Leftovers>,
+    pub(super) mode: Mode,
     snapshot: u64,
     cleared: u64,
     /// The source's weight, and the first level of its tree. Empty if nothing differs.
@@ -164,7 +162,7 @@ impl Pull {
         snapshot: u64,
         SourceView { status, damage, outline }: SourceView,
     ) -> Option<Self> {
-        let (surplus, is_incomplete) = Default::default();
+        let (surplus, is_incomplete, leftovers) = Default::default();
         let mut pull = Self {
             table,
             terms,
@@ -172,6 +170,7 @@ impl Pull {
             damage,
             surplus,
             is_incomplete,
+            leftovers,
             mode,
             snapshot,
             cleared: 0,
@@ -242,23 +241,38 @@ impl Pull {
         if self.mode.is_undoing() && !self.damage.names.is_empty() {
             return Err(PullError::Overtaken);
         }
+        self.walk(&self.outline, claim, self.mode.has_leftovers() && rule("joiner_displaces_last")).await?;
+        let mut held_back = std::mem::take(&mut self.leftovers.lock().held_back);
+        if !held_back.is_empty() {
+            held_back.sort_unstable_by_key(|&(span, _)| span);
+            self.walk(&held_back, claim, false).await?;
+        }
+        self.drop_leftovers().await?;
+        if self.is_incomplete.load(Relaxed) {
+            return Err(Refusal::DiskFull.into());
+        }
+        self.terms.check_for(self.mode, &self.table.replica.state())
+    }
+
+    async fn walk(
+        &self,
+        parts: &[(Span, Fingerprint)],
+        claim: Option<&Claim>,
+        holds_back: bool,
+    ) -> Result<(), PullError> {
         let (mut span_queue, mut steps) = (SpanQueue::default(), FuturesUnordered::new());
-        let mut found = self.compare(&self.outline).await?;
+        let mut found = self.compare(parts).await?;
         loop {
             found.retain(|part| part.mine.count > 0 || !matches!(self.mode, Mode::Prune));
             found.into_iter().for_each(|part| span_queue.add(part));
             self.table.repair.backlog.lacks(self.terms.partition_epoch.partition, span_queue.missing);
             while let Some(part) = span_queue.begin_next() {
-                steps.push(async move { (part, self.step(part.span, part.theirs, claim).await) });
+                steps.push(async move { (part, self.step(part.span, part.theirs, claim, holds_back).await) });
             }
-            let Some((part, outcome)) = steps.next().await else { break };
+            let Some((part, outcome)) = steps.next().await else { return Ok(()) };
             span_queue.end(part);
             found = outcome?;
         }
-        if self.is_incomplete.load(Relaxed) {
-            return Err(Refusal::DiskFull.into());
-        }
-        self.terms.check_for(self.mode, &self.table.replica.state())
     }
 
     /// Settles a span, or returns those of its parts that differ.
@@ -267,6 +281,7 @@ impl Pull {
         span: Span,
         theirs: Fingerprint,
         claim: Option<&Claim>,
+        holds_back: bool,
     ) -> Result<Vec<ComparedSpan>, PullError> {
         let Some(ComparedSpan { mine, .. }) = self.compare(&[(span, theirs)]).await?.pop() else {
             return Ok(Vec::new());
@@ -275,7 +290,7 @@ impl Pull {
             if matches!(self.mode, Mode::Join { .. }) {
                 self.view()?.visit(span, self.cleared, |item| _ = self.surplus.lock().extras.insert(item)).await?;
             }
-            self.drop_extras(span, |_, _| true).await?;
+            self.drop_extras(Extras { span, items: None }).await?;
             return Ok(Vec::new());
         }
         if matches!(self.mode, Mode::Prune) {
@@ -283,7 +298,7 @@ impl Pull {
             if parts.len() > 1 {
                 return self.compare(&parts).await;
             }
-            return self.drop_extras(span, |_, _| true).await.map(|()| Vec::new());
+            return self.drop_extras(Extras { span, items: None }).await.map(|()| Vec::new());
         }
         let worth_naming = (theirs.count.saturating_sub(mine.count) / 2).clamp(FEW_ITEMS.count(), MANY_ITEMS.count());
         if mine.count > worth_naming || theirs.count > MAX_STREAM.count() {
@@ -295,7 +310,7 @@ impl Pull {
                 }
             }
         }
-        self.fetch(span, theirs, claim).await?;
+        self.fetch(span, theirs, claim, holds_back).await?;
         Ok(Vec::new())
     }
 
@@ -304,11 +319,17 @@ impl Pull {
         parts.within(span).ok_or(PullError::Inconsistent)
     }
 
-    async fn fetch(&self, span: Span, theirs: Fingerprint, claim: Option<&Claim>) -> Result<(), PullError> {
+    async fn fetch(
+        &self,
+        span: Span,
+        theirs: Fingerprint,
+        claim: Option<&Claim>,
+        holds_back: bool,
+    ) -> Result<(), PullError> {
         let (table, Terms { source, partition_epoch, .. }) = (&self.table, self.terms);
         let mut unmatched: Vec<Item> = Vec::new();
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
-        let (mut seen, mut bookmark, mut has_dropped) = (Fingerprint::default(), None, false);
+        let (mut seen, mut bookmark, mut has_dropped, mut has_held_back) = (Fingerprint::default(), None, false, false);
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
         let since = table.repair.late.since(partition_epoch.partition, table.age_of_time(span.first));
         loop {
@@ -336,7 +357,9 @@ impl Pull {
             entries.retain(|(key, _)| {
                 !self.damage.damaged_ranges.contains(&key.name) || !rule("untrusted_entries_are_not_pulled")
             });
-            match table.take_pulled(self.terms, self.mode, entries).await {
+            let taken = table.take_pulled(self.terms, self.mode, holds_back, entries).await;
+            has_held_back |= taken.as_ref().is_ok_and(|it| it.has_held_back);
+            match taken.and_then(Untaken::unless_full) {
                 // Other pages may have tombstones, which make room.
                 Err(PullError::Local(Refusal::DiskFull)) if rule("pull_goes_on_without_room") => {
                     self.is_incomplete.store(true, Relaxed);
@@ -355,6 +378,7 @@ impl Pull {
             let _ = table.peers.call(source, &ReportBadTree(partition_epoch.partition)).await;
             return Err(PullError::Inconsistent);
         }
+        self.leftovers.lock().held_back.extend(has_held_back.then_some((span, theirs)));
         // What seems to be purged at the source may only have a successor that did not fit.
         if has_dropped && !self.mode.is_undoing() {
             return Ok(());
@@ -366,38 +390,7 @@ impl Pull {
         if matches!(self.mode, Mode::Join { .. }) {
             self.surplus.lock().extras.extend(&extras);
         }
-        let is_extra = |key: &Key, entry: &Entry| extras.contains(&index::item(key, entry.stamp, entry.head()));
-        if extras.is_empty() { Ok(()) } else { self.drop_extras(span, is_extra).await }
-    }
-
-    /// Removes the entries of a span that the source lacks, where the mode says so.
-    async fn drop_extras(&self, span: Span, is_extra: impl Fn(&Key, &Entry) -> bool) -> Result<(), PullError> {
-        let (terms, mode, resolved) = (self.terms, self.mode, self.status.watermarks.resolved);
-        let allowed = move |state: &State| terms.check_for(mode, state);
-        if matches!(self.mode, Mode::Merge) && rule("only_a_joiner_drops") {
-            return Ok(());
-        }
-        if self.mode.is_undoing() {
-            let entries = Entries::new(terms.partition_epoch.partition, span);
-            return self.table.remove_entries(entries, is_extra, allowed).await.map(drop);
-        }
-        let may_be_lost = |key: &Key| self.damage.names.contains(&key.name) && rule("lost_is_not_purged");
-        // Resolved watermarks know only of writes, so a source that holds the write says nothing against its edit.
-        let writes: BTreeSet<(Key, Stamp)> =
-            self.surplus.lock().outranked.iter().map(|(key, stamp)| (key.clone(), stamp.unedited())).collect();
-        let is_edit = |key: &Key, entry: &Entry| {
-            writes.contains(&(key.clone(), entry.stamp.unedited())) && rule("join_keeps_edits_of_held_writes")
-        };
-        let doomed = |key: &Key, entry: &Entry| {
-            key.kind().is_collected()
-                && join_drops(resolved, entry.stamp)
-                && is_extra(key, entry)
-                && !may_be_lost(key)
-                && !is_edit(key, entry)
-        };
-        let entries =
-            Entries::new(terms.partition_epoch.partition, Span { last: span.last.min(resolved.time), ..span });
-        self.table.remove_entries(entries, doomed, allowed).await.map(drop)
+        if extras.is_empty() { Ok(()) } else { self.drop_extras(Extras { span, items: Some(extras) }).await }
     }
 }
 

@@ -12,7 +12,7 @@ use cobble_model::{
 
 /// Spans of one partition that are worked on at once. With the largest pages, four partitions fill
 /// 200 Mbit/s at 300 ms.
-const MAX_STEPS: Limit = Limit::new(16, 12);
+pub(super) const MAX_STEPS: Limit = Limit::new(16, 12);
 /// Spans in which the source has no more than this replica are first tried one at a time, this many of them. One may
 /// hide new entries that make all the others match.
 const CAUTIOUS_STEPS: Limit = Limit::new(8, 2);

@@ -7,6 +7,9 @@
 //! Only a head says which version is `null`. So that table also notes which was, until the archive has its deletion. Otherwise a
 //! loss would bring it back under a number that no client was ever given.
 //!
+//! A replica that does not count keeps nothing aside: it may have missed a deletion of which nothing is left. Its
+//! [pulls](crate::repair::leftovers) and its [resync](crate::recovery::counterparts) take the two writes in the right order.
+//!
 //! Invariant: a replica that counts gives up a version only for a write which shows that it was deleted.
 
 use std::sync::Arc;
@@ -25,7 +28,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    State, Txn,
+    Replica, State, Txn,
     rows::{self, Head, Keyspace},
 };
 use crate::Table;
@@ -60,7 +63,33 @@ fn history_in(held: Option<&Head>, split: SplitHead) -> Option<History<()>> {
     Some(split(held?.head.as_ref()?, held?.stamp)?.0)
 }
 
+/// The **counterpart** of a change that may take a version out of this entry: the other entry, to which it may have moved.
+fn counterpart(split: SplitHead, key: &Key, held: Option<&Head>, new: Option<&Entry>) -> Option<Key> {
+    let held = held.filter(|held| held.version().live)?;
+    match key.kind() {
+        Kind::OBJECT => {
+            let new = new.filter(|new| new.stamp.is_swapped())?;
+            let (before, (after, _)) = (history_in(Some(held), split)?, split(new.head()?, new.stamp)?);
+            after.has_archived(&before).then(|| archived_key(key, before.current))
+        }
+        Kind::ARCHIVED if new.is_none_or(|new| is_removed_copy(new.version())) => Some(head_and_number(key)?.0),
+        _ => None,
+    }
+}
+
+impl Replica {
+    /// The [`counterpart`] of putting `new` in the place of `held`.
+    pub(crate) fn counterpart(&self, key: &Key, held: Option<&Head>, new: Option<&Entry>) -> Option<Key> {
+        counterpart(self.split_head, key, held, new)
+    }
+}
+
 impl Txn {
+    /// Whether `new` has a [`counterpart`].
+    pub(crate) fn is_displacing(&self, key: &Key, new: &Entry) -> bool {
+        counterpart(self.split_head, key, self.held(key), Some(new)).is_some()
+    }
+
     /// Call it before `new` replaces what is held.
     pub(super) fn note_what_leaves(&mut self, key: &Key, new: &Entry, counts: bool) {
         let leaving = match key.kind() {
@@ -71,7 +100,6 @@ impl Txn {
             Kind::ARCHIVED => return self.set_row(row_of(key), None),
             _ => return,
         };
-        // One that has been out of the partition may have missed a deletion of which nothing is left.
         if let Some(((archived, head), old)) = leaving.zip(self.held(key)).filter(|_| counts) {
             self.leaving.push(Leaving { archived, parts: Some((rows::version_key(key, old.stamp), head)) });
         }
@@ -161,10 +189,17 @@ fn is_hidden(state: &State, archived: &Key) -> bool {
 
 impl Table {
     /// For a loss that is being accepted at these names. No other replica may have begun to join from this one.
-    pub async fn put_back_displaced(&self, partition: PartitionId, lost: Ranges) -> Result<(), Refusal> {
+    ///
+    /// In a damaged range, another owner may hold the deletion that this one has lost. So there it acts only if it `is_last`.
+    pub async fn put_back_displaced(&self, partition: PartitionId, lost: Ranges, is_last: bool) -> Result<(), Refusal> {
+        let is_last = is_last && rule("damaged_heir_puts_versions_back");
         let put_back = move |txn: &mut Txn, key: Key, displaced| {
             let is_lost = |key: &Key| lost.contains(&key.name);
+            // An untrusted entry may be missing from the Merkle tree, so only a resync can replace it.
+            let is_writable = txn.state().partition(partition).damage.salvaged.is_none()
+                && !(txn.state().hides(&key) && txn.held(&key).is_some());
             if let Some(content) = txn.still_lacks(&key, displaced)
+                && (!is_hidden(txn.state(), &key) || (is_last && is_writable))
                 && (is_lost(&key) || head_and_number(&key).is_some_and(|(it, _)| is_lost(&it)))
             {
                 let closed = txn.state().partition(partition).watermarks.closed;
@@ -181,7 +216,7 @@ impl Table {
     /// Most go when their entry comes. These are the rest: of a key that has been deleted wholly and made again, say.
     pub(crate) async fn drop_needless_displaced(&self, partition: PartitionId) -> Result<(), Refusal> {
         let drop_it = |txn: &mut Txn, key: Key, displaced| {
-            if txn.still_lacks(&key, displaced).is_none() {
+            if !is_hidden(txn.state(), &key) && txn.still_lacks(&key, displaced).is_none() {
                 txn.set_row(row_of(&key), None);
             }
         };
@@ -207,7 +242,6 @@ impl Table {
             let change_all = move |txn: &mut Txn| {
                 for (row, value) in page {
                     match DISPLACED.decode(&value) {
-                        _ if is_hidden(txn.state(), &key_of(&row)) => {}
                         Ok(displaced) => change(txn, key_of(&row), displaced),
                         Err(_) => txn.set_row(row, None),
                     }

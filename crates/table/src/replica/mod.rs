@@ -7,7 +7,7 @@ mod accepted;
 pub(crate) mod calendar;
 pub mod calls;
 pub(crate) mod damage;
-mod displaced;
+pub(crate) mod displaced;
 mod fast_write;
 mod guard;
 pub(crate) mod index;
@@ -70,6 +70,7 @@ pub struct Replica {
     unguarded: Arc<dyn Store>,
     merkle_trees: Arc<MerkleTrees>,
     tallies: Arc<Tallies>,
+    split_head: SplitHead,
     position: Arc<Mutex<LogPosition>>,
     state: watch::Receiver<Arc<State>>,
     jobs: jobs::Sender<writer::Job>,
@@ -121,6 +122,7 @@ impl Replica {
             unguarded,
             merkle_trees,
             tallies,
+            split_head,
             position,
             state,
             jobs,

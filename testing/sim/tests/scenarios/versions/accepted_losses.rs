@@ -1,43 +1,43 @@
 //! An old version that has just moved between its key's head and the archive, when two replicas are lost.
 
-use cobble_sim::{Calls, Shows, known_issue, known_issue_among};
+use cobble_sim::{Calls, Shows, known_issue};
 use cobble_table::replica::rows::Keyspace;
 
 use super::*;
-use crate::staging::{accept_loss, missing_writes, write_in_bulk};
+use crate::staging::{accept_loss, missing_writes};
 
 impl Scene<'_> {
-    fn survivor(&self) -> NodeId {
+    pub(super) fn survivor(&self) -> NodeId {
         self.w.replicas("")[2]
     }
 
-    fn displaced(&self) -> usize {
+    pub(super) fn displaced(&self) -> usize {
         self.w.disk(self.survivor()).image().rows.keys().filter(|row| row[0] == Keyspace::Displaced as u8).count()
     }
 
     /// The survivor is kept `behind` until the other two have lost their disks.
-    async fn lose_two(&self, behind: impl Sized) {
+    pub(super) async fn lose_two(&self, behind: impl Sized) {
         self.w.wait(2).await;
         self.w.replicas("")[..2].iter().for_each(|&node| self.w.wipe(node));
         drop(behind);
         self.accept().await;
     }
 
-    async fn accept(&self) {
+    pub(super) async fn accept(&self) {
         self.w.heal().await;
         self.w.wait(30).await;
         accept_loss(self.w, self.survivor(), true).await.unwrap();
         self.w.wait(2 * SEVERAL_COLLECTIONS).await;
     }
 
-    async fn finds(&self, id: VersionId) -> bool {
+    pub(super) async fn finds(&self, id: VersionId) -> bool {
         let bucket = self.bucket.clone();
         let found = self.w.as_member(self.near, move |it| async move { it.get_version(&bucket, "k", Some(id)).await });
         found.await.unwrap().is_some()
     }
 
     /// It is a version like any other: every byte can be read, and it can be deleted for good.
-    async fn assert_whole(&self, old: VersionId) {
+    pub(super) async fn assert_whole(&self, old: VersionId) {
         assert!(self.finds(old).await, "the old version is gone");
         assert_eq!(self.w.get_version(self.near, &self.bucket, "k", Some(old)).await.unwrap(), Some(old));
         self.delete(&[old]).await;
@@ -115,33 +115,6 @@ fn and_one_that_was_promoted_through_release_0_4() {
             });
             deleting.await.unwrap();
             s.lose_two(behind).await;
-            s.assert_whole(old).await;
-        })
-    });
-}
-
-/// Known issue 851. The survivor's folder has been moved, and it crashes once it has pulled the new head, but not the archive.
-#[test]
-fn an_old_version_outlasts_a_loss_although_the_survivor_was_joining_when_its_head_was_replaced() {
-    known_issue_among(Shows::OnSomeDraws, "the old version is gone", [300, 900, 2500], |between| {
-        scene_in(calm(), async |s| {
-            let old = s.put().await;
-            s.w.converge().await;
-            let head = async || {
-                let held = s.w.entries(s.survivor(), PartitionId(0)).await;
-                held.into_iter().find(|(key, _)| key.kind() == Kind::OBJECT && key.name.ends_with(b"k"))
-            };
-            let before = head().await;
-            s.w.move_folder(s.survivor());
-            write_in_bulk(s.w, s.near, 0..between, true).await;
-            s.put().await;
-            s.w.restart(s.survivor()).await;
-            while head().await == before {
-                tokio::time::sleep(Duration::from_millis(1)).await;
-            }
-            s.w.crash(s.survivor());
-            s.w.replicas("")[..2].iter().for_each(|&node| s.w.wipe(node));
-            s.accept().await;
             s.assert_whole(old).await;
         })
     });
