@@ -20,10 +20,13 @@ Where several sites are in reach, one is drawn for each lookup, so a retry finds
 **Cause.** That restart puts [the stamp clock](stamp-clock.md) up to 5.5 minutes ahead of the date, which wears off over a day. A key's age is taken by the date, so it is 0 until the date has passed its stamp.
 Behind a proxy, an upload that has waited for 3 s replaces nothing that is so young.
 
-**A cure was designed, and not built.** A node could take the age by its stamp clock, for stamps from after the last jump that it has seen. But two sites that hold a key's quorum can be cut off from most others and miss a jump.
+**Narrowed** (`peers/src/clock/sightings.rs`). A node notes when it first saw such a stamp on a key. The write had begun by then, whatever any clock says, so a retry that begins later is not overtaken by it.
+In four cases of four the first retry now passes. A client that hands over its whole body at once may need a second, by reading. It costs a lock and a lookup at each swap or slow write, and at most 16,384 notes.
+
+**A cure of the first refusal was designed, and not built.** A node could take the age by its stamp clock, for stamps from after the last jump that it has seen. But two sites that hold a key's quorum can be cut off from most others and miss a jump.
 Their writes would then look older by that jump, and a request that was given up could undo them as the cut heals. Forgetting the calm whenever a site is heard again narrows that to a second, and does not close it. A refusal is the lesser harm.
 
-**Test.** `test_slow_uploads_behind_proxies.py`, marked.
+**Test.** `test_slow_uploads_behind_proxies.py`. Its mark excuses the first refusal, and not a third.
 
 ## 954: rclone's copies in parts
 

@@ -46,4 +46,5 @@ def test_a_file_that_was_written_half_a_minute_ago_can_be_replaced(new_cluster, 
             with closing(connect(lyon) if case == "control_no_proxy" else proxy()) as line:
                 line.sendall(wire(lyon, "PUT", "/photos/film", os.urandom(16 * MB)))
                 statuses.append(status_of(line))
+    assert 200 in statuses[:3], f"the AWS CLI would have given up: {statuses}"
     assert statuses == [200], f"it got {statuses} in {time.monotonic() - began:.0f} s"

@@ -75,7 +75,7 @@ impl Cluster {
     }
 
     pub fn age_of(&self, stamp: Stamp) -> Duration {
-        self.peers.age_of(stamp)
+        self.peers.sightings.age_of(stamp, self.peers.age_of(stamp))
     }
 
     pub async fn heard_times(&self) -> Result<Times> {

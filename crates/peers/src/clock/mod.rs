@@ -10,6 +10,7 @@
 //!
 //! What must outlast that day, or a restart of all sites, goes by the [calendar](crate::calendar).
 
+mod sightings;
 mod sleep;
 mod stamps;
 mod times;
@@ -21,11 +22,12 @@ use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use self::{sleep::FalseJumps, stamps::Voters};
 pub use self::{
+    sightings::Sightings,
     stamps::{MatesReading, StampClock, StampReading, outlasting_its_stamps},
     times::Times,
 };
+use self::{sleep::FalseJumps, stamps::Voters};
 use crate::{Calendar, CalendarNote, Error, Peers, Result, calendar::Outlook};
 
 /// A reading older than this is from a site that has gone away.

@@ -166,7 +166,10 @@ impl Table {
     pub(super) fn unchanged_for(&self, held: Option<Stamp>, watermark: Watermark) -> Duration {
         // Clocks that have just been set forward would make every write look old.
         let age = |stamp: Stamp| self.peers.age_of(stamp).min(self.peers.times().earlier().since(stamp.date()));
-        held.map_or_else(|| age(watermark.last_stamp()).max(self.settings.collection_delay / 2), age)
+        held.map_or_else(
+            || age(watermark.last_stamp()).max(self.settings.collection_delay / 2),
+            |held| self.peers.sightings.age_of(held, age(held)),
+        )
     }
 
     /// A write's first trip.
