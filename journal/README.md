@@ -396,11 +396,12 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-803-slow-completions.md](bug-803-slow-completions.md): a slow completion failed other writes of its key
 - [bug-840-841-false-bounds.md](bug-840-841-false-bounds.md): a quota refused by a bound that was none, and members were shown stale counts
 - [bug-868-false-alarm-after-going-back.md](bug-868-false-alarm-after-going-back.md): a log that release 0.4 had rightly deleted was reported as lost
+- [bug-772-vouched-folders.md](bug-772-vouched-folders.md): open: letting a moved folder vote at once gave wrong answers
 - [bug-843-dropped-first-passes.md](bug-843-dropped-first-passes.md): the first pass of new lifecycle rules was dropped in an outage, or amid an upgrade
 - [bug-793-forwarded-lookups.md](bug-793-forwarded-lookups.md): a node that reached one other site refused good keys
 - [bug-711-parts-of-dead-gateways.md](bug-711-parts-of-dead-gateways.md): parts counted for a day after their gateway had died
 - [bug-657-first-of-its-name.md](bug-657-first-of-its-name.md): behind a proxy, a slow clock could not fill a new bucket
-- [bug-56-730-773-cures-on-paper.md](bug-56-730-773-cures-on-paper.md): open: three cures that were weighed and not built
+- [bug-56-730-773-rejected-cures.md](bug-56-730-773-rejected-cures.md): open: cures that were weighed for three bugs, and two that were built and failed
 - [remainders-clocks-and-rights.md](remainders-clocks-and-rights.md): what became of 0.4's known faults of clocks and rights
 - [remainders-upgrades.md](remainders-upgrades.md): what became of the known faults of the upgrade from 0.3
 - [remainders-checks.md](remainders-checks.md): what became of loosened tests, the judges' excuses and untraced failures

@@ -36,3 +36,6 @@ The first version counted an absent disk's refusals as errors of that disk, so `
 
 **What remains.** A node has no note until this release has run once with the disk mounted. Until then a bare `meta/` is exactly one that was emptied for a refill, which must start.
 Its new life cannot be ignored later, since the empty store votes. Old folders beneath a mount point were [bug 578](bug-578-folders-beneath-mounts.md).
+
+**What was tried for that** (known issue 439). We built a start that refuses an empty `meta/` in a folder that has run before, and ran it on real nodes. The marked test passed, and `test_an_empty_disk_finds_its_cluster_and_refills` failed:
+a node with a new disk would need a command. Looking for the mount point in `/etc/fstab` was only reasoned. It misses mount units and containers, and a stale line would keep a sound node from starting.

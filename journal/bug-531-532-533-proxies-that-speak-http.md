@@ -33,6 +33,8 @@ The new age is kept apart from the client's silence. As one, they would have ref
 **Known issue 533.** For the presigned PUT we first weighed closing the connection after each, which takes away its idle time, the only bound on the next request's age. The cause was simpler: the 2 s that allow for a rounded date were added where there is none.
 An undated request now replaces what is older than its connection's last answer. The writers that wait for their turn stay refused.
 Not counting a rival's write needs proof that the rival is the older request, and a key's age does not give that.
+We built a small cure, and ran it once on real nodes: a versioned or conditional write is held against 10 s without progress, in place of 3 s of its client's silence. Of the marked test's 16 writes 6 still got 503, against 7 without it.
+By reasoning it also widens known issue 530 from 3 s to 10 s for such writes, although the six tests of late requests that we ran with it passed. A longer limit would widen that further.
 
 ## Tests
 

@@ -13,6 +13,8 @@ The peers log that, and tell surveys. The verdict counts the node as away, and `
 |---|---|
 | Each peer keeps the process that it met first | Peers can choose differently, and two disks would then vote as one replica, with nothing to expose them |
 | The process that hears that it is old stops | Both hear it, and a restored backup must refill |
+| Each peer refuses a process that another has replaced | The old machine starts last, so it would win. A peer that restarts forgets its choice, and two disks would again vote as one |
+| The first process that most sites have met keeps the key, by a lease | It is a new protocol, and each restart would wait for the lease to end |
 | A node stops at its second refill | Both stop, and systemd starts both again |
 
 **Cost.** The finding lasts for two minutes after the second machine has stopped.

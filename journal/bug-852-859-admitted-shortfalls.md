@@ -37,6 +37,8 @@ and stop the websites of those without a key. Ending only those from an expelled
 
 **857: a copy onto itself gives up on a busy key.** It may replace only the version that it has read, and a far gateway loses that race each time. Calling it a success that was overwritten at once would lose it
 to a rival that had read the old metadata. Holding plain writes back would cost them a trip. Marked in `test_busy_copies.py`.
+We built the first, and ran it on real nodes. The marked test passed. But beside a client that kept copying the object to change its tags, five copies of five got 200, and none of their metadata was there afterwards.
+It would be right only if the version that replaced the source was a plain write. To prove that, a swap would have to decide by its key's lineage in a new way, which needs a model. That was only reasoned.
 
 **858: `confirm-time` revives a key that got its end from release 0.3 under clocks that were ahead.** That release did not note when an end was set. The record equals that of a key which was meant to last so long,
 and which must go on working. Marked in `calendar.rs`, where a rule that is switched off stands for that release.
