@@ -21,7 +21,12 @@ New grantors had the same fault: they took over the old ones' records in memory.
 
 **Cost.** For changes of keys and buckets, a voter with such a disk counts as a dead one. Where its site then lacks a majority, and too many other sites are away, they get 503. The change still spreads to all nodes in reach.
 A voter that is only slow is asked again for about 6 s. That is too little for a disk that stays 300 times slower than usual, which is **known issue 724**.
-Its case had been replaced by a stall of 3 s, which passes. It is back, marked, as `so_they_are_beside_a_disk_that_stays_slow`. No fix was tried.
+Its case had been replaced by a stall of 3 s, which passes. It is back, marked, as `so_they_are_beside_a_disk_that_stays_slow`.
+
+Longer waits were tried in the simulator, under five draws. With a disk 300 times slower than usual, 66 of 200 keys were revoked. Giving grantors 15 s more (`LAST_WAIT`) changed nothing.
+With 20 s for the first step too (`Delivery::until`), all 200 were, and all of 40 with a disk 1,000 times slower. The 70 other scenarios of grantors, leases and catching up passed.
+That is not in the product. By reading, the same deadline ends the wait of a node that is cut off, so its refusal could take 20 s where 5 s are promised. That was not measured, and nothing ran on real nodes.
+A fix should wait longer only for a site that answers and has yet to save.
 
 **Tests.** The model `forgetful_grantors.rs`, and in `grantors.rs` the scenario `nor_does_one_whose_disk_has_hung_or_had_no_room` and the three after it.
 

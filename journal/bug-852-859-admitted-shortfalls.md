@@ -30,7 +30,7 @@ The cost is that a large bucket near its quota may answer 503 until that walk is
 ## Open
 
 **852: a passkey from a stolen node's sign-in link outlasts `key rotate --all`.** It becomes the way that the member joined with. A rotation that ended every such passkey would lock out all who have ever needed a link,
-and stop the websites of those without a key. Ending only those from an expelled node's links needs a new record, and a changed program would forge it. Neither was built. Marked in `test_after_a_theft.py`.
+and stop the websites of those without a key. Marked in `test_after_a_theft.py`.
 
 **856: a request can be replayed after most clocks jump.** For a day, dates near either time are accepted, so that a wrong clock refuses nobody. A client whose clock is right cannot be told from a recording, since
 [nothing shows which time is right](bug-790-new-links-after-a-jump.md). Marked in `test_doubtful_dates.py`, as is an older URL of version 2 that runs out early. One of version 4 went on working there.
@@ -42,3 +42,20 @@ It would be right only if the version that replaced the source was a plain write
 
 **858: `confirm-time` revives a key that got its end from release 0.3 under clocks that were ahead.** That release did not note when an end was set. The record equals that of a key which was meant to last so long,
 and which must go on working. Marked in `calendar.rs`, where a rule that is switched off stands for that release.
+
+## Fixes of 852, 856 and 858 that were built, and are not in the product
+
+Each made its marked test pass, and shut out somebody honest.
+
+| | What was built | What it broke |
+|---|---|---|
+| 852 | A link's token names the node that made it, and the passkey's handle is a hash of that name, so no new record is needed. A rotation removes the passkeys whose node is expelled | On real nodes, a member who had been invited through that node before the theft could no longer sign in. One invited through another node could |
+| 856 | After a jump back, only dates near the steady time are accepted | On real nodes, `test_right_dates_work_and_expired_urls_do_not_when_most_clocks_jump`: a date that agrees with the new time gets 403. If the jump was a correction, that is every client whose clock is right |
+| 858 | An end with no note counts as set at its own date, so `confirm-time` leaves it ended | In the simulator, `confirming_the_time_gives_no_key_more_life_than_it_had_left`: keys that were made with an end under right clocks are ended for good, since they have no note either |
+
+The rest is reasoned, and was not run.
+
+- **852.** The thief and the operator give the same commands, so only the time of the theft tells their links apart, and no node knows it. Operators tend to invite everybody through one node, so the fix could lock out
+  all members. A thief who changes the program names another node. An option with which the operator gives that time would narrow the first harm, and not the second.
+- **856.** A wrong jump back with a recording, and a correction with an honest client, show a node the same clocks and the same request. One of the two gets the wrong answer. After a day the new time is believed anyway.
+- **858.** The record cannot tell the two keys apart. The audit log might, while it still has the `key expire`. That was not tried.
