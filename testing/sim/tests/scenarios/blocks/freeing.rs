@@ -264,6 +264,37 @@ fn an_upload_that_a_gateway_began_before_it_had_compared_clocks_leaves_nothing_b
     });
 }
 
+fn lose_all_rows(w: &World, nodes: [NodeId; 2]) {
+    for node in nodes {
+        let mut image = w.disk(node).image();
+        image.rows.clear();
+        w.restore(node, image);
+    }
+}
+
+/// The third replica has the entry, and the references to any number of its blocks.
+#[test]
+fn an_accepted_loss_frees_no_block_of_a_surviving_entry_whichever_references_are_left() {
+    for lost in 0..=4 {
+        Setup { sites: 3, ..collecting() }.run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            let unrepaired = ["Open", "Fill", "FetchBlock"].map(|name| w.net().lose(Calls::named(name)));
+            let unsent = w.net().lose(Calls::named("HoldBlock").to(c));
+            let unhinted = (lost > 0).then(|| w.net().lose(Calls::named("HintBlock").first(lost)));
+            let stored = store(w, a, "k", noise(w, 4, SMALL)).await;
+            w.until("it has the entry", async || w.held(c, "k").await.is_some()).await;
+            w.wait(1).await;
+            lose_all_rows(w, [a, b]);
+            drop((unrepaired, unsent, unhinted));
+            w.heal().await;
+            w.wait(30).await;
+            accept_loss(w, c, true).await.unwrap();
+            w.wait(MANY_COLLECTIONS).await;
+            stored.assert_copies(w, 3);
+        })
+    }
+}
+
 #[test]
 fn an_accepted_loss_frees_no_block_whose_reference_it_took() {
     needs_rule("accepted_loss_keeps_blocks", || {
@@ -271,11 +302,9 @@ fn an_accepted_loss_frees_no_block_whose_reference_it_took() {
             let [a, b, c] = w.replicas("k");
             w.crash(c);
             let stored = store(w, a, "k", noise(w, 4, SMALL)).await;
-            for node in [a, b] {
-                let mut image = w.disk(node).image();
-                image.rows.clear();
-                w.restore(node, image);
-            }
+            lose_all_rows(w, [a, b]);
+            // A reference that is still on its way to the third replica would not be lost.
+            w.wait(1).await;
             w.heal().await;
             w.wait(30).await;
             accept_loss(w, c, true).await.unwrap();
