@@ -383,7 +383,9 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-759-ends-of-http2.md](bug-759-ends-of-http2.md): over HTTP/2, long downloads lost their last bytes
 - [bug-870-874-clients-that-are-kept-waiting.md](bug-870-874-clients-that-are-kept-waiting.md): signs of life that hung boto3, or that other clients could not read
 - [bug-875-876-what-an-operator-met.md](bug-875-876-what-an-operator-met.md): an upgrade with no free inode, and a repeated rotation
-- [bug-865-868-reports-of-losses.md](bug-865-868-reports-of-losses.md): open: four wrong reports after a loss or amid an upgrade
+- [bug-865-868-reports-of-losses.md](bug-865-868-reports-of-losses.md): four wrong reports after a loss or amid an upgrade
+- [bug-865-866-867-reports-after-a-loss.md](bug-865-866-867-reports-after-a-loss.md): the fixes of three of those
+- [bug-910-stand-in-lost-a-second-copy.md](bug-910-stand-in-lost-a-second-copy.md): data was called safe after a stand-in had lost a second copy, and a suspected loss that was none
 - [bug-877-878-given-up-behind-a-proxy.md](bug-877-878-given-up-behind-a-proxy.md): two more ways for a given-up request to undo a write behind a proxy
 - [bug-800-uncounted-pulls.md](bug-800-uncounted-pulls.md): entries that an interrupted pull had stored were not counted
 - [bug-801-802-after-votes-moved.md](bug-801-802-after-votes-moved.md): a loss that no voter survives, and many large policies at once

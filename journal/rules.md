@@ -355,6 +355,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A copied folder takes on no damage | `copy_inherits_no_damage` | `a_folder_that_is_moved_beside_a_damaged_replica_needs_no_command` |
 | It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
 | Nor one on a disk that comes later | `lost_references_are_rebuilt`, `open_mark_keeps_blocks`, `open_mark_keeps_strays`, `strays_go_only_on_proof`, `lost_reference_is_no_release` | those of `versions/late_disks.rs` |
+| Lost blocks are counted before data is called safe, and their objects are named | `safety_waits_for_claims_after_a_loss`, `claimed_block_is_not_on_its_way`, `inspection_asks_the_holders` | those of `blocks/verdicts.rs` |
 | It deletes a revived version whatever date that shows | `revived_version_is_known_by_its_commit` | `nor_an_upload_in_parts_whose_date_is_ambiguous` |
 | What it brings back has its blocks | `release_waits_for_the_third` | `the_version_that_an_accepted_loss_brings_back_still_has_its_blocks` |
 
@@ -412,6 +413,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A silent node gets stand-ins | `silent_node_gets_stand_ins` | `by_default_a_node_that_died_an_hour_ago_and_any_absent_site_cost_no_request` |
 | One stand-in leaves old blocks for later | `stand_in_defers_old_blocks` | `old_blocks_wait_until_a_second_node_dies_and_then_nobody_has_to_act` |
 | But not those with one copy | `stand_in_fetches_last_copies` | `a_stand_in_fetches_the_old_blocks_that_a_second_replica_cannot_keep_and_no_others` |
+| Nor a second copy that it has lost | `stand_in_looks_for_lost_second_copies` | those of `blocks/verdicts.rs` |
 | No duty stays with an absent node | `work_leaves_an_absent_node`, `absent_node_is_no_voter` | those of `blocks/second_failures.rs` |
 | A second dead node is seen to, also across restarts | `site_with_stand_ins_is_no_second_fault`, `silences_outlast_restarts`, `saved_silence_needs_most_sites`, `reborn_voter_breaks_a_tie` | the same |
 | Rights can be changed beside a dead node, and none comes back | `catching_up_does_without_absent_nodes`, `registers_make_up_for_absent_nodes`, `voters_hear_of_new_sites` | the same |

@@ -4,7 +4,7 @@ import os
 import time
 
 import pytest
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import each, eventually, need, slow, with_control
 from layouts import join
 from losses import accept_loss, is_up, remove, try_to_accept
 from steps import entries, kill
@@ -14,7 +14,6 @@ with_the_last_release = pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS")
 
 @slow
 @with_the_last_release
-@known_issue(866, "it has stopped halfway")
 @with_control
 def test_a_refused_loss_shuts_nobody_out_beside_a_newcomer_of_the_last_release(new_cluster, monkeypatch, control):
     """Faro has joined with the last release. Only in the control is it upgraded with the others."""
@@ -65,7 +64,6 @@ def lose_blocks(new_cluster, control):
 
 
 @slow
-@known_issue(865, "s later")
 @with_control
 def test_wait_does_not_call_data_safe_before_lost_blocks_are_counted(new_cluster, control):
     cluster, objects = lose_blocks(new_cluster, control)
@@ -77,7 +75,6 @@ def test_wait_does_not_call_data_safe_before_lost_blocks_are_counted(new_cluster
 
 
 @slow
-@known_issue(867, "cannot be read", by_chance=True)
 @with_control
 def test_inspect_names_the_objects_whose_blocks_were_lost(new_cluster, control):
     cluster, objects = lose_blocks(new_cluster, control)

@@ -26,7 +26,7 @@ use crate::{
         AdoptBlocks, CheckCondition, Condition, FetchBlock, Forward, Forwarded, HasBlocks, HintBlock, HoldBlock,
         Holding, InheritBlocks, MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
     },
-    store::{format::Verified, references::record},
+    store::{backlog::AuditState, format::Verified, references::record},
     transfer::steering::SLOW_DISK,
 };
 
@@ -130,6 +130,11 @@ async fn hint(blocks: Arc<Blocks>, gateway: NodeId, at: At<HintBlock>) -> Result
     if vote.disk.spent() >= SLOW_DISK && mutation::rule("third_copy_reports_a_slow_disk") {
         blocks.holdings.note_disk_time(vote.disk.spent());
         vote.answer = blocks.condition();
+    }
+    // Nobody is sending this block, so it is missing although its reference is new.
+    if sources.is_empty() && !blocks.holds(&block).await && mutation::rule("claimed_block_is_not_on_its_way") {
+        blocks.backlog.ledger(block.partition, AuditState::doubt_all);
+        blocks.backlog.audit_soon(block.partition);
     }
     blocks.backlog.hint(block, sources);
     Ok(vote)

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_model::{NodeId, PartitionId, safety::Problems};
+use cobble_model::{NodeId, PartitionId, mutation::rule, safety::Problems};
 use tokio::time::Instant;
 
 use crate::Cluster;
@@ -49,11 +49,21 @@ impl Cluster {
             |&it: &PartitionId| !state.has_joined(it) || self.table.may_lack_references_since(it).is_some();
         lacking.extend(state.own_partitions().map(|(it, _)| it).filter(is_unaware).map(|it| (it, Vec::new())));
         lacking.extend(state.own_partitions().filter(|_| has_no_disk).map(|(partition, _)| (partition, Vec::new())));
+        // After an accepted loss, nobody knows which blocks are needed until the surviving entries have claimed them again.
+        let is_unclaimed = |&it: &PartitionId| {
+            (self.blocks.lacks_references(it) || state.acceptance(it).is_some_and(|it| !it.unreviewed.is_empty()))
+                && rule("safety_waits_for_claims_after_a_loss")
+        };
+        let mut lacking_many = self.blocks.lacking_many_blocks();
+        for partition in state.own_partitions().map(|(it, _)| it).filter(is_unclaimed) {
+            lacking.insert(partition, Vec::new());
+            lacking_many.insert(partition);
+        }
         Problems {
             not_counting: self.not_counting().into_iter().collect(),
             damaged: self.damaged_partitions().into_iter().collect(),
             lacking,
-            lacking_many: self.blocks.lacking_many_blocks(),
+            lacking_many,
             blocks_endangered: self.block_backlog().endangered,
             store_fails: self.host.store.is_failing(),
             refuses_objects: !room.takes_objects(),

@@ -27,7 +27,7 @@ pub struct Problems {
     /// Partitions of which it may lack blocks, each with the nodes that were found to have those. To keep surveys
     /// small, a node that takes blocks leaves a partition out if those include both other replicas: any quorum has one of them.
     pub lacking: BTreeMap<PartitionId, Vec<NodeId>>,
-    /// Partitions of which it lacks so many blocks that it has looked for only some.
+    /// Partitions of which it lacks so many blocks that it has looked for only some, or cannot know which it lacks.
     pub lacking_many: BTreeSet<PartitionId>,
     /// Missing blocks of which at most one copy was reachable.
     pub blocks_endangered: u64,
@@ -80,6 +80,8 @@ pub struct Assessment {
     pub blocks_endangered: u64,
     /// Partitions whose stand-in has left the old blocks to the other holders, of which at most one is up.
     pub with_one_holder: usize,
+    /// Partitions in which two replicas may lack any blocks, and know of no node that has them.
+    pub with_unknown_blocks: usize,
     /// Even with no further loss, some requests may be refused by replicas that are full or damaged.
     pub is_degraded: bool,
     /// The sites that must not be lost. If anything fails or is at risk already, that is all of them.
@@ -128,6 +130,7 @@ fn assess_one_view(
                 placement.holders().filter(|node| *node != stand_in && partition.survivor(node, None).is_some());
             found.with_one_holder += usize::from(others.count() < 2);
         }
+        found.with_unknown_blocks += usize::from(partition.has_unknown_blocks());
         let sites: BTreeSet<&Site> = placement.holders().filter_map(|node| Some(&nodes.get(&node)?.site)).collect();
         let can_spare = |site| partition.has_quorum(Some(site), Seen::takes_claims) && partition.keeps_blocks(site);
         let needed: Vec<&Site> = sites.iter().copied().filter(|&site| !can_spare(site)).collect();
@@ -202,6 +205,13 @@ impl Partition<'_> {
         let votes = |node| self.nodes.get(&node).is_some_and(|node| node.votes(self.id));
         let is_vital = |&voter: &NodeId| !is_quorum(self.placement, |node| node != voter && votes(node));
         self.placement.voters().filter(|voter| is_vital(voter) && is_quorum(self.placement, votes)).collect()
+    }
+
+    fn has_unknown_blocks(&self) -> bool {
+        let cannot_tell =
+            |it: &&Problems| it.lacking_many.contains(&self.id) && it.lacking.get(&self.id).is_some_and(Vec::is_empty);
+        let up = self.placement.replicas.iter().filter_map(|node| self.survivor(node, None));
+        up.map(|node| &node.problems).filter(cannot_tell).count() > 1
     }
 
     /// Whether every block survives the loss of this site. Each was saved on two replicas, so one of those is left, and

@@ -1,22 +1,26 @@
 //! This node's own object entries, for comparing replicas. It repairs nothing, and asks other nodes only for the
-//! pages of a long block list.
+//! pages of a long block list, and whether they have the blocks that are not this node's to hold.
 
 use std::{collections::BTreeMap, ops::Range};
 
 use bytes::Bytes;
-use cobble_model::{BlockRef, BucketId, Content, Key, Kind, PartitionId};
+use cobble_model::{BlockRef, BucketId, Content, Entry, Key, Kind, PartitionId};
 use data_encoding::HEXLOWER;
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bucket, Object, Objects, Result,
+    Bucket, Error, Object, Objects, Result,
     schema::{
         body, names,
         object::{Data, Manifest},
         table::Table,
     },
 };
+
+/// Objects whose blocks are asked for at once. A page of 1,000 then takes 16 round trips.
+const AT_ONCE: usize = 64;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct InspectedEntry {
@@ -25,7 +29,7 @@ pub struct InspectedEntry {
     pub key: String,
     pub stamp: String,
     pub deleted: bool,
-    /// Of the object's blocks that this node should hold.
+    /// The object's blocks that this node should hold and does not, or that none of their holders can read.
     pub blocks_missing: usize,
 }
 
@@ -56,8 +60,7 @@ impl Objects {
         let mut rows = self.cluster.local_entries(partition, from, limit).await?;
         rows.retain(|(key, _)| key.kind() == Kind::OBJECT);
         let next = rows.last().map(|(key, _)| [&key.name[..], &[0]].concat().into());
-        let mut entries = Vec::with_capacity(rows.len());
-        for (key, entry) in rows {
+        let inspect = |(key, entry): (Key, Entry)| async move {
             let (id, stamp) = (key.bucket().unwrap_or(BucketId([0; 8])), entry.stamp.to_string());
             let object = Object::decode(key.clone(), entry)?;
             let blocks_missing = match object.as_ref().map(|object| &object.data) {
@@ -65,8 +68,9 @@ impl Objects {
                 _ => 0,
             };
             let (bucket, key) = (self.bucket_name(id), names::parse_object(&key.name)?);
-            entries.push(InspectedEntry { bucket, key, stamp, deleted: object.is_none(), blocks_missing });
-        }
+            Ok::<_, Error>(InspectedEntry { bucket, key, stamp, deleted: object.is_none(), blocks_missing })
+        };
+        let entries = stream::iter(rows).map(inspect).buffered(AT_ONCE).try_collect().await?;
         Ok(Inspected { entries, next })
     }
 

@@ -81,7 +81,8 @@ pub fn verdict(
     } else if found.is_degraded {
         (Safety::Degraded, format!("Some requests may be refused, and no other site can be lost: {}.", why()))
     } else if !found.needed.is_empty() {
-        let state = if found.with_one_holder > 0 { "Some data may be at risk, and" } else { "Data is safe, but" };
+        let is_in_doubt = found.with_one_holder + found.with_unknown_blocks > 0;
+        let state = if is_in_doubt { "Some data may be at risk, and" } else { "Data is safe, but" };
         (Safety::Exposed, format!("{state} losing another site would stop some requests: {}.", why()))
     } else {
         (Safety::Safe, "Data is safe, and any one site can be lost right now without harm.".into())
@@ -378,6 +379,15 @@ mod tests {
         };
         assert_eq!(lacking_many(&[10]).safety, Safety::Safe);
         assert_eq!(needed(&lacking_many(&[10, 20])), ["lyon"]);
+    }
+
+    #[test]
+    fn data_is_not_called_safe_while_nobody_knows_which_blocks_are_needed() {
+        let found = assess_with(&[([0, 10, 20], None)], |_, seen| {
+            seen.problems.lacking.insert(PartitionId(0), Vec::new());
+            seen.problems.lacking_many.insert(PartitionId(0));
+        });
+        assert!(found.summary.starts_with("Some data may be at risk"), "{}", found.summary);
     }
 
     fn ailing() -> impl Strategy<Value = (bool, Problems)> {

@@ -1,6 +1,6 @@
 //! How the cluster is, and what this node holds.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use cobble_model::PartitionId;
 use data_encoding::HEXLOWER;
 use serde::Deserialize;
+use tokio::time::Instant;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
@@ -22,6 +23,8 @@ use crate::{
 
 /// Reading an entry loads its body, of up to 16 KiB.
 const ENTRIES_PER_PAGE: usize = 1000;
+/// Each partition may take a round trip, so a page begins no further one after this long.
+const PAGE_TIME: Duration = Duration::from_secs(5);
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(status)).routes(routes!(overview)).routes(routes!(trends)).routes(routes!(entries))
@@ -69,7 +72,8 @@ async fn entries(State(admin): State<Arc<Admin>>, Query(cursor): Query<Cursor>) 
         .decode(cursor.from.as_bytes())
         .map_err(|_| Refusal::bad_request("`from` must be the last page's `next`"))?;
     let (mut partition, mut from, mut entries) = (cursor.partition, Bytes::from(from), Vec::new());
-    while partition < admin.cluster.partitions() && entries.len() < ENTRIES_PER_PAGE {
+    let began = Instant::now();
+    while partition < admin.cluster.partitions() && entries.len() < ENTRIES_PER_PAGE && began.elapsed() < PAGE_TIME {
         let page = admin.objects.inspect(PartitionId(partition), from, ENTRIES_PER_PAGE).await?;
         entries.extend(page.entries.iter().map(|entry| serde_json::json!(entry)));
         if page.next.is_none() {

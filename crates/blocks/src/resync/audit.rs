@@ -50,12 +50,15 @@ pub(super) struct AuditFindings {
     pub deferred: u64,
     /// Whether a missing block may have been left out since it is not wanted or not known yet.
     pub awaits_more: bool,
+    pub has_open_mark: bool,
+    /// A stand-in could not ask about its [second copies](super::second_copies).
+    pub awaits_replica: bool,
     /// When there will be more to do even if nothing else happens.
     pub again_in: Option<Duration>,
 }
 
 impl AuditFindings {
-    fn look_again_in(&mut self, pause: Duration) {
+    pub(super) fn look_again_in(&mut self, pause: Duration) {
         self.again_in = Some(self.again_in.map_or(pause, |sooner| sooner.min(pause)));
     }
 }
@@ -65,6 +68,8 @@ impl AuditFindings {
 pub(super) struct BlockNeed {
     /// The block, and the time of its oldest live reference.
     pub live: Option<(BlockRef, u64)>,
+    /// The time of its newest live reference.
+    newest: u64,
     /// The time of the latest release.
     released: Option<u64>,
 }
@@ -75,7 +80,7 @@ impl Blocks {
         let names_all = self.backlog.ledger(partition, |ledger| ledger.found_only_lost);
         let mut findings = AuditFindings { duty, names_all, ..AuditFindings::default() };
         if duty.is_whole {
-            self.look_for_rebuilding(partition).await;
+            findings.has_open_mark = self.look_for_rebuilding(partition).await;
         }
         if self.owes_mark(partition) {
             self.rebuilding.owed.add(partition);
@@ -99,6 +104,7 @@ impl Blocks {
             skips_damaged_ranges: mutation::rule("audit_steps_over_damaged_ranges"),
             ..BlockNeeds::new(partition, &[])
         };
+        let mut second_copies = self.second_copies(partition, duty);
         while (duty.resyncs || duty.frees)
             && let Some((hash, need)) = scan.next(self).await?
         {
@@ -112,8 +118,14 @@ impl Blocks {
                 && duty.resyncs
                 && (index.is_none() || self.holdings.is_damaged(partition, hash))
             {
-                self.note_missing(&mut findings, block, index.is_none().then_some(time));
+                match second_copies.as_mut().filter(|it| index.is_none() && it.covers(time, need.newest)) {
+                    Some(second_copies) => second_copies.add(block, &mut findings).await,
+                    None => self.note_missing(&mut findings, block, index.is_none().then_some(time)),
+                }
             }
+        }
+        if let Some(second_copies) = second_copies {
+            second_copies.finish(&mut findings).await;
         }
         findings.named.append(&mut findings.mendable);
         let unneeded: Vec<_> =
@@ -145,9 +157,13 @@ impl Blocks {
             findings.awaits_more |= !mutation::rule("refill_waits_for_no_new_block");
             return findings.look_again_in(Duration::from_micros(ON_ITS_WAY));
         }
+        self.count_missing(findings, block, awaited_since.is_none());
+    }
+
+    pub(super) fn count_missing(&self, findings: &mut AuditFindings, block: BlockRef, is_damaged: bool) {
         findings.missing += 1;
         findings.missing_bytes += u64::from(block.len);
-        if awaited_since.is_none() && findings.mendable.len() < MAX_NAMED.get() && self.condition().full {
+        if is_damaged && findings.mendable.len() < MAX_NAMED.get() && self.condition().full {
             findings.mendable.push(block);
         } else if findings.named.len() < MAX_NAMED.get()
             || findings.names_all && mutation::rule("every_lost_block_is_named")
@@ -276,7 +292,8 @@ impl BlockNeeds {
                 }
                 match row.head.as_ref().map(|head| Reference::block_of(&key, head)) {
                     Some(Some(block)) => {
-                        need.live = Some((block, need.live.map_or(time, |(_, oldest)| oldest.min(time))))
+                        need.live = Some((block, need.live.map_or(time, |(_, oldest)| oldest.min(time))));
+                        need.newest = need.newest.max(time);
                     }
                     Some(None) if !mutation::rule("unreadable_reference_is_no_release") => need.released = Some(time),
                     // A live reference that cannot be understood is treated as damage.

@@ -50,7 +50,7 @@ const MAX_IN_ROUND: Limit = Limit::new(2048, 5);
 const ROUND_TIME: Duration = Duration::from_secs(15);
 /// The pause before blocks that no reachable holder has, or that do not fit here, are asked for again.
 /// A node's return ends it.
-const UNAVAILABLE_PAUSE: Duration = Duration::from_secs(60);
+pub(super) const UNAVAILABLE_PAUSE: Duration = Duration::from_secs(60);
 /// Lost blocks that one round looks for in their other candidate partitions.
 const MAX_SOUGHT: Limit = Limit::new(32, 2);
 /// Partitions that ask at once whose their lost blocks are.
@@ -62,10 +62,10 @@ const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
 /// A missing block, and who has it.
 pub(super) struct MissingBlock {
-    block: BlockRef,
+    pub block: BlockRef,
     /// The partition in which the sources have it.
     found_in: PartitionId,
-    sources: Vec<NodeId>,
+    pub sources: Vec<NodeId>,
     /// Holders that have not said whether they have it.
     unknown: usize,
     /// Those of them that have not answered at all. The others have a disk that cannot tell.
@@ -83,7 +83,7 @@ impl MissingBlock {
         self.sources.is_empty() && self.unknown == 0
     }
 
-    fn is_unreadable(&self) -> bool {
+    pub(super) fn is_unreadable(&self) -> bool {
         self.sources.is_empty() && self.silent == 0
     }
 
@@ -164,12 +164,12 @@ impl AuditTrigger {
                 backlog.audit_soon(block.partition);
             }
         }
-        if backlog.has_found_any_missing() || !backlog.due().is_empty() {
+        if backlog.waits_for_holders() || !backlog.due().is_empty() {
             let nodes = blocks.peers.nodes().into_iter().map(|record| record.id);
             let down: BTreeSet<NodeId> = nodes.filter(|&node| !blocks.peers.is_up(node)).collect();
             if !down.is_superset(&self.down) {
                 for &partition in self.duties.keys() {
-                    backlog.ledger(partition, |it| (it.missing > 0).then(|| it.audit_by(Instant::now())));
+                    backlog.ledger(partition, |it| it.waits_for_holders().then(|| it.audit_by(Instant::now())));
                 }
             }
             self.down = down;
@@ -263,7 +263,8 @@ impl Blocks {
                     Ok(findings) => {
                         backlog.ledger(partition, |ledger| {
                             (ledger.missing, ledger.missing_bytes) = (findings.missing, findings.missing_bytes);
-                            ledger.deferred = findings.deferred;
+                            (ledger.deferred, ledger.has_open_mark) = (findings.deferred, findings.has_open_mark);
+                            ledger.awaits_replica = findings.awaits_replica;
                             ledger.has_unnamed = findings.missing > findings.named.len() as u64;
                             if findings.missing == 0 {
                                 (ledger.holders, ledger.unreadable, ledger.lost_objects, ledger.unwanted) =

@@ -3,7 +3,7 @@
 //! A reference outlives its upload or its version by hours, so a lost block may belong to no object at all. So may one
 //! that only an absent node has, if that node's upload was cut off with it.
 //!
-//! Invariant: this decides only what operators are told. Whatever cannot be found out counts as a loss.
+//! Invariant: this decides only what operators are told. A lost block whose object cannot be asked counts as needed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -19,7 +19,7 @@ use cobble_model::{
 use cobble_table::replica::rows;
 use tokio::time::{Instant, timeout_at};
 
-use crate::Blocks;
+use crate::{Blocks, calls::MAX_BATCH};
 
 /// The objects with a lost block that one partition names for the operators. It looks no further once it has them.
 const MAX_LOST_OBJECTS: usize = 8;
@@ -37,6 +37,27 @@ pub(super) struct Losses {
 }
 
 impl Blocks {
+    /// How many of these blocks this node should hold and does not, and how many of the others no holder can read. A holder
+    /// that does not answer may have them, so those are not counted.
+    pub async fn blocks_missing(self: &Arc<Self>, blocks: &[BlockRef]) -> usize {
+        let Some(layout) = self.table.layout() else { return 0 };
+        let mut missing = 0;
+        for blocks in blocks.chunks(MAX_BATCH.get()) {
+            let mut elsewhere = Vec::new();
+            for block in blocks {
+                if self.holds(block).await {
+                    continue;
+                }
+                match layout.placement(block.partition).is_some_and(|it| it.replicas.contains(&self.peers.id())) {
+                    true => missing += 1,
+                    false => elsewhere.extend(rule("inspection_asks_the_holders").then_some(*block)),
+                }
+            }
+            missing += self.find_sources(elsewhere.iter()).await.iter().filter(|it| it.is_unreadable()).count();
+        }
+        missing
+    }
+
     /// The blocks that are `out_of_reach` are not lost, so their objects are not named.
     pub(super) async fn losses(self: &Arc<Self>, unreadable: Vec<BlockRef>, out_of_reach: Vec<BlockRef>) -> Losses {
         let (mut losses, until) = (Losses::default(), Instant::now() + ASKING_TIME);

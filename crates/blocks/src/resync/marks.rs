@@ -65,6 +65,11 @@ impl Blocks {
         !self.table.replica.state().partition(partition).lost_references.is_empty()
     }
 
+    /// Whether an accepted loss has taken references there that are not rebuilt yet, as of the last audit.
+    pub fn lacks_references(&self, partition: PartitionId) -> bool {
+        self.owes_mark(partition) || self.backlog.ledger(partition, |ledger| ledger.has_open_mark)
+    }
+
     /// An open stamp above `held`. Two nodes do not draw the same, even if their clocks are behind it.
     pub(super) fn opening_after(&self, held: Option<Stamp>) -> Stamp {
         let held = held.unwrap_or_default();

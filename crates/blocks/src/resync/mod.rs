@@ -5,7 +5,7 @@
 //! accepted loss of references, a replica has to [`retain`] all that it holds, and [`marks`] keep it from freeing any
 //! other block during their [`rebuilding`]. Blocks outside its partitions are [`strays`], and go only once others
 //! show that there is no [`need`] for them. So do the [`spares`] of a node that is full.
-//! A stand-in fetches old blocks only if they are [`last_copies`].
+//! A stand-in fetches old blocks only if they are [`last_copies`], or [`second_copies`] that it has lost.
 
 pub(crate) mod audit;
 pub(crate) mod concurrency;
@@ -17,5 +17,6 @@ mod need;
 pub(crate) mod rebuilding;
 mod retain;
 pub(crate) mod scrub;
+pub(crate) mod second_copies;
 pub(crate) mod spares;
 pub(crate) mod strays;

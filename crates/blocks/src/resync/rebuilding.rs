@@ -119,14 +119,17 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
 }
 
 impl Blocks {
-    /// Wakes the tasks that this replica's mark or order calls for. What cannot be read now, they try again.
-    pub(super) async fn look_for_rebuilding(&self, partition: PartitionId) {
-        let Rebuilding { marked, ordered, .. } = &self.rebuilding;
-        for (key, inbox) in [(Key::loss_mark(partition), marked), (order_key(partition), ordered)] {
-            if self.own_stamp(&key).await.map_or(true, is_open) {
-                inbox.add(partition);
-            }
+    /// Wakes the tasks that this replica's mark or order calls for. What cannot be read now, they try again. Returns
+    /// whether the mark may be open.
+    pub(super) async fn look_for_rebuilding(&self, partition: PartitionId) -> bool {
+        let is_marked = self.own_stamp(&Key::loss_mark(partition)).await.map_or(true, is_open);
+        if is_marked {
+            self.rebuilding.marked.add(partition);
         }
+        if self.own_stamp(&order_key(partition)).await.map_or(true, is_open) {
+            self.rebuilding.ordered.add(partition);
+        }
+        is_marked
     }
 
     /// One turn, unless another node leads.

@@ -89,6 +89,12 @@ pub(crate) struct AuditState {
     pub is_unchecked: bool,
     /// When [`Self::doubt_all`] was last called.
     pub doubted: Option<Instant>,
+    /// The partition's [mark](crate::resync::marks) is open, so blocks may be missing that no reference names yet.
+    pub has_open_mark: bool,
+    /// A stand-in has yet to ask about its [second copies](crate::resync::second_copies), since a replica is away.
+    pub awaits_replica: bool,
+    /// The [`Backlog::disks_found`] for which it has asked, and found no block with one copy.
+    pub second_copies_checked: Option<Instant>,
     /// The placement under which this replica was found to lack nothing that any holder could give it.
     pub complete_since: Option<Epoch>,
 }
@@ -96,6 +102,11 @@ pub(crate) struct AuditState {
 impl AuditState {
     fn missed(&self) -> u64 {
         self.missing.saturating_sub(self.unwanted.0)
+    }
+
+    /// Whether a node's return calls for another audit.
+    pub(crate) fn waits_for_holders(&self) -> bool {
+        self.missing > 0 || self.awaits_replica
     }
 
     /// Any block may be missing, however new: the node has started, a disk has changed, or references have come back.
@@ -129,6 +140,7 @@ struct Notes {
     was_joining: bool,
     /// The disks' [surprises](cobble_host::BlockStore::surprises) by then.
     surprises: Option<u64>,
+    disks_found: Option<Instant>,
     /// For the partitions that have not been found whole since the start: when they last were. It is only for reports.
     inherited: BTreeMap<PartitionId, Instant>,
 }
@@ -179,6 +191,7 @@ impl Observer for Backlog {
 
     fn entry_changed(&self, key: &Key, entry: Option<&Entry>) {
         if key.kind() == Kind::LOSS {
+            self.ledger(key.partition, |ledger| ledger.is_unchecked |= *key == Key::loss_mark(key.partition));
             return self.audit_soon(key.partition);
         }
         let live =
@@ -264,7 +277,15 @@ impl Backlog {
     /// Call it once the audit states are up to date.
     pub(crate) fn note_looked(&self, is_joining: bool, surprises: u64) {
         let mut notes = self.notes.lock();
+        if notes.surprises != Some(surprises) {
+            notes.disks_found = Some(Instant::now());
+        }
         (notes.was_joining, notes.surprises) = (is_joining, Some(surprises));
+    }
+
+    /// When the node started, or its disks last changed. Any block from before may have been lost.
+    pub(crate) fn disks_found(&self) -> Option<Instant> {
+        self.notes.lock().disks_found
     }
 
     pub(crate) fn note_whole(&self, partition: PartitionId) {
@@ -287,8 +308,8 @@ impl Backlog {
         due.map(|(&partition, ledger)| (partition, ledger.clone())).collect()
     }
 
-    pub(crate) fn has_found_any_missing(&self) -> bool {
-        self.notes.lock().ledgers.values().any(|ledger| ledger.missing > 0)
+    pub(crate) fn waits_for_holders(&self) -> bool {
+        self.notes.lock().ledgers.values().any(AuditState::waits_for_holders)
     }
 
     pub(super) fn found_damage(&self, partition: PartitionId) {
@@ -389,8 +410,9 @@ impl Blocks {
             let own = (0..self.table.partitions()).map(PartitionId).filter(|&partition| self.duty(partition).resyncs);
             return own.map(|partition| (partition, Vec::new())).collect();
         }
-        let lacking = notes.ledgers.iter().filter(|(_, ledger)| ledger.is_unchecked || ledger.missed() > 0);
-        let holders = |ledger: &AuditState| if ledger.is_unchecked { Vec::new() } else { ledger.holders.clone() };
+        let cannot_tell = |ledger: &AuditState| ledger.is_unchecked || ledger.awaits_replica;
+        let lacking = notes.ledgers.iter().filter(|(_, ledger)| cannot_tell(ledger) || ledger.missed() > 0);
+        let holders = |ledger: &AuditState| if cannot_tell(ledger) { Vec::new() } else { ledger.holders.clone() };
         lacking.map(|(&partition, ledger)| (partition, holders(ledger))).collect()
     }
 

@@ -132,17 +132,6 @@ impl Blocks {
         self.disk.space().used
     }
 
-    /// How many of these blocks this node should hold and does not.
-    pub async fn blocks_missing(&self, blocks: &[BlockRef]) -> usize {
-        let Some(layout) = self.table.layout() else { return 0 };
-        let mut missing = 0;
-        for block in blocks {
-            let is_replica = layout.placement(block.partition).is_some_and(|it| it.replicas.contains(&self.peers.id()));
-            missing += usize::from(is_replica && !self.holds(block).await);
-        }
-        missing
-    }
-
     pub(crate) fn condition(&self) -> Condition {
         let room = self.table.room();
         Condition {

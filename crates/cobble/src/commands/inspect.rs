@@ -1,4 +1,4 @@
-//! What one node holds, without asking any other.
+//! The entries that one node holds, and whether their blocks are there.
 
 use std::io::{self, BufWriter, IsTerminal, Write};
 

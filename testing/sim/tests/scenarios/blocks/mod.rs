@@ -17,6 +17,7 @@ mod safety;
 mod second_failures;
 mod stand_ins;
 mod strays;
+mod verdicts;
 
 use std::{sync::Arc, time::Duration};
 
