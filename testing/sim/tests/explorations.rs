@@ -32,18 +32,6 @@ fn a_plain_write_beside_a_change_of_tags_succeeds_promptly() {
     });
 }
 
-/// Known issue 902.
-#[test]
-#[ignore = "it may take hundreds of seeds"]
-fn a_plain_write_beside_a_slow_disk_succeeds_promptly() {
-    cobble_sim::known_issue(cobble_sim::Shows::Always, "a write had to begin again", || {
-        let is_one = |(kind, _): &(_, String)| *kind == explore::KnownFailure::PlainWriteRestartsBesideASlowDisk;
-        let found =
-            (0..5000).into_par_iter().find_map_any(|seed| explore::run(seed).known_failures.into_iter().find(is_one));
-        assert!(found.is_none(), "a write had to begin again, and was slow: {found:?}");
-    });
-}
-
 #[test]
 fn the_first_seeds_with_damaged_rows_keep_every_promise() {
     let reports = (0..32).into_par_iter().map(|seed| explore::run_in(&explore::Mix::DAMAGE, seed));

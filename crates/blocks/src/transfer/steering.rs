@@ -308,6 +308,13 @@ impl Blocks {
         if self.peers.is_up(node) { self.condition_of(node).fitness() } else { Fitness::Unfit }
     }
 
+    /// For a node that keeps a block waiting. The write's later rounds must not each wait for it again.
+    pub(crate) fn suspect_if_its_disk_is_slow(self: &Arc<Self>, node: NodeId) {
+        if self.condition_of(node).disk_time >= SLOW_DISK && mutation::rule("slow_disk_is_waited_for_once") {
+            self.peers.health.note_slow_disk(node);
+        }
+    }
+
     /// A node's last known condition. Bad news stands until the node itself says otherwise, so no member's block is
     /// spent on finding out.
     fn condition_of(self: &Arc<Self>, node: NodeId) -> Condition {

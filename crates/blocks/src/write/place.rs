@@ -138,6 +138,9 @@ impl Round for Attempt<'_, '_> {
     }
 
     fn hear(&mut self, event: Event<Self::Vote>) {
+        if let Event::Late(node) | Event::Doubt(node) = event {
+            self.blocks.suspect_if_its_disk_is_slow(node);
+        }
         let node = match event {
             Event::Done(node, Ok(voted)) => return self.count(node, voted),
             Event::Done(node, Err(failure)) => {

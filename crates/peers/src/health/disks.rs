@@ -65,9 +65,18 @@ impl PeerTrack<'_> {
         work.and_then(|work| fresh(self.node.disk[work as usize]).or(fresh(self.site.track.disk[work as usize])))
             .unwrap_or(Delay::none(Duration::ZERO, self.now))
     }
+
+    pub(super) fn has_a_slow_disk(&self) -> bool {
+        self.node.slow_disk_until.is_some_and(|until| self.now < until)
+    }
 }
 
 impl Health {
+    /// Notes that a request has had to do without this node because of its disk.
+    pub fn note_slow_disk(&self, node: NodeId) {
+        self.with(node, |peer| peer.node.slow_disk_until = Some(peer.now + DELAY_LIFE));
+    }
+
     pub fn note_disk(&self, node: NodeId, work: DiskWork, time: Duration) {
         self.with(node, |peer| {
             for track in [peer.node, &mut peer.site.track] {

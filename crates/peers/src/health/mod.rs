@@ -63,7 +63,8 @@ pub enum Status {
     Degraded,
     /// Its site's line cannot even carry that site's own members. It is asked only if no other node will do.
     Saturated,
-    /// Its last answer was late, or its whole site's. It is asked if need be, but never relied on.
+    /// Its last answer was late, or its whole site's, or its disk has just held up a block. It is asked if need be, but
+    /// never relied on.
     Suspect,
     /// Its site has not answered since this node started.
     Unheard,
@@ -99,6 +100,8 @@ struct Track {
     /// Until then its silence is that of a planned restart.
     excused_until: Option<Instant>,
     suspect: bool,
+    /// Until then it is a suspect whatever it answers, since small calls show nothing of its disk.
+    slow_disk_until: Option<Instant>,
     second_chance: Option<Instant>,
     refusals: Refusals,
 }
@@ -193,7 +196,7 @@ impl PeerTrack<'_> {
             Status::Away
         } else if self.is_remote && site.track.heard.is_none() {
             Status::Unheard
-        } else if self.node.suspect || site.track.suspect {
+        } else if self.node.suspect || site.track.suspect || self.has_a_slow_disk() {
             Status::Suspect
         } else if self.is_saturated() {
             Status::Saturated

@@ -114,8 +114,6 @@ pub struct Weather<'a> {
     kinds: Vec<Fault>,
     /// When each site's trouble ended, or `MAX` while it lasts.
     troubled_until: RefCell<BTreeMap<Site, Duration>>,
-    /// From when until when a disk was slow, hung or did not sync.
-    slow_disks: RefCell<Vec<(Duration, Duration)>>,
     /// Copies of the disks, from before calm times.
     backups: RefCell<BTreeMap<NodeId, Vec<Image>>>,
     rush_ends: Cell<Duration>,
@@ -144,7 +142,6 @@ impl<'a> Weather<'a> {
             damages_all,
             kinds,
             troubled_until: <_>::default(),
-            slow_disks: <_>::default(),
             backups: <_>::default(),
             rush_ends: <_>::default(),
             is_over: <_>::default(),
@@ -157,11 +154,6 @@ impl<'a> Weather<'a> {
     pub fn is_promised(&self, node: NodeId, start: Duration) -> bool {
         let was_troubled = self.troubled_until.borrow().get(&self.world.site_of(node)).is_some_and(|&end| end >= start);
         !self.is_storm && !was_troubled && self.absent.get() != Some(node)
-    }
-
-    /// Whether a disk was slow in the second after `start`.
-    pub fn had_a_slow_disk(&self, start: Duration) -> bool {
-        self.slow_disks.borrow().iter().any(|&(from, until)| from < start + Duration::from_secs(1) && start < until)
     }
 
     pub fn is_over(&self) -> bool {
@@ -352,16 +344,7 @@ impl<'a> Weather<'a> {
                     Fault::StalledSyncs => disk.stall_syncs(),
                     _ => disk.fill(),
                 }
-                let began = world.elapsed();
-                self.slow_disks
-                    .borrow_mut()
-                    .extend((!matches!(fault, Fault::FullDisk)).then_some((began, Duration::MAX)));
                 a_while().await;
-                self.slow_disks
-                    .borrow_mut()
-                    .iter_mut()
-                    .filter(|it| it.0 == began)
-                    .for_each(|it| it.1 = world.elapsed());
                 disk.mend();
             }
             Fault::ClockJump | Fault::AllClocksJump => {

@@ -15,14 +15,11 @@ pub(super) const LOSES_A_BALLOT: &str = "swap_loses_a_ballot";
 const FINDS_A_GAP: &str = "fate_of_a_swap_is_unknown";
 const MEETS_A_FREEZE: &str = "edit_met_a_frozen_set";
 const MEETS_A_MOVE: &str = "request_met_a_seal";
-const IS_ABORTED: &str = "fast_write_aborted";
 /// The branches of the product that tell the causes apart.
-pub(super) const CAUSES: &[&str] = &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP, MEETS_A_FREEZE, MEETS_A_MOVE, IS_ABORTED];
+pub(super) const CAUSES: &[&str] = &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP, MEETS_A_FREEZE, MEETS_A_MOVE];
 
 /// How long a slow request may take in all.
 pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(12);
-/// Two waits for a slow disk, and ten of the slowest round trips.
-const LONGEST_RESTART: Duration = Duration::from_secs(6);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum KnownFailure {
@@ -33,8 +30,6 @@ pub enum KnownFailure {
     PlainWriteWaitsAmongSwaps,
     /// The same, and it was still losing ballots when its client gave up. Known issue 56.
     PlainWriteStarvesAmongSwaps,
-    /// It waited for a slow disk until another write had passed it, and so had to begin again. Known issue 902.
-    PlainWriteRestartsBesideASlowDisk,
     /// It found the key late at too many replicas. So it had to settle it among the same proposers, or to wait for the
     /// freeze of a move, in which no key can be settled. Known issues 56 and 60.
     ReadWaitsAmongSwaps,
@@ -69,7 +64,6 @@ pub(super) struct Miss {
     pub took: Duration,
     pub branches: Branches,
     pub last_lost_ballot: Option<Duration>,
-    pub met_a_slow_disk: bool,
 }
 
 impl Miss {
@@ -85,11 +79,7 @@ impl Miss {
         let is_starved = matches!(self.end, End::Unanswered)
             && self.took >= LONGEST_WAIT
             && self.last_lost_ballot.is_some_and(|at| self.took - at < PROMPT);
-        let has_restarted = self.met_a_slow_disk && met_in_time(IS_ABORTED) && self.took <= LONGEST_RESTART;
         match request {
-            Exposed::PlainWriteAmongSwaps if has_restarted && has_only_waited => {
-                Some(KnownFailure::PlainWriteRestartsBesideASlowDisk)
-            }
             Exposed::PlainWriteAmongSwaps if is_late_after_a_move && has_only_waited => {
                 Some(KnownFailure::PlainWriteWaitsAmongSwaps)
             }
@@ -156,7 +146,6 @@ mod tests {
                     took: Duration::from_secs(took),
                     branches: branches.clone(),
                     last_lost_ballot: None,
-                    met_a_slow_disk: failure == PlainWriteRestartsBesideASlowDisk,
                 };
                 for other in [PlainWriteAmongSwaps, ReadAmongSwaps, ChangeWithoutARival] {
                     let is_expected = is_listed && took == seconds && other == request;
@@ -187,17 +176,6 @@ mod tests {
     }
 
     #[test]
-    fn a_restart_is_known_only_of_an_aborted_write_beside_a_slow_disk() {
-        let ends = [SUCCEEDED, STRUCK].map(|end| (end, &[IS_ABORTED][..]));
-        only_this_counts_as(PlainWriteRestartsBesideASlowDisk, PlainWriteAmongSwaps, 6, &ends);
-        for (seconds, met_a_slow_disk) in [(5, false), (7, true)] {
-            let (took, branches) = (Duration::from_secs(seconds), [(IS_ABORTED, Duration::from_secs(3))].into());
-            let miss = Miss { end: End::Succeeded, took, branches, last_lost_ballot: None, met_a_slow_disk };
-            assert_eq!(miss.known_failure(PlainWriteAmongSwaps), None);
-        }
-    }
-
-    #[test]
     fn a_reads_wait_is_known_only_if_it_had_to_settle_and_was_not_refused() {
         let (lost, frozen) = (&[LOSES_A_BALLOT][..], &[MEETS_A_FREEZE][..]);
         let ends = [(SUCCEEDED, lost), (STRUCK, lost), (SUCCEEDED, frozen), (STRUCK, frozen)];
@@ -209,8 +187,7 @@ mod tests {
         let known = |request, causes: &[&'static str], last_lost_at| {
             let branches = causes.iter().map(|&cause| (cause, Duration::from_secs(1))).collect();
             let last_lost_ballot = Some(Duration::from_secs(last_lost_at));
-            Miss { end: End::Unanswered, took: LONGEST_WAIT, branches, last_lost_ballot, met_a_slow_disk: false }
-                .known_failure(request)
+            Miss { end: End::Unanswered, took: LONGEST_WAIT, branches, last_lost_ballot }.known_failure(request)
         };
         assert_eq!(known(PlainWriteAmongSwaps, &[IS_LATE, LOSES_A_BALLOT], 11), Some(PlainWriteStarvesAmongSwaps));
         assert_eq!(known(PlainWriteAmongSwaps, &[IS_LATE, LOSES_A_BALLOT], 7), None);

@@ -154,8 +154,7 @@ impl<'a> Load<'a> {
         }
         let branches = exposed.map(|(_, trail)| trail.taken()).unwrap_or_default();
         let last_lost_ballot = exposed.and_then(|(_, trail)| trail.last_took(LOSES_A_BALLOT));
-        let met_a_slow_disk = self.weather.had_a_slow_disk(start);
-        let miss = Miss { end, took: self.world.elapsed() - start, branches, last_lost_ballot, met_a_slow_disk };
+        let miss = Miss { end, took: self.world.elapsed() - start, branches, last_lost_ballot };
         let story = format!("with one site in trouble, a {what} through {node:?} at {start:?}: {miss:?}");
         warn!("{story}");
         match exposed.and_then(|(kind, _)| miss.known_failure(kind)) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use cobble_sim::{Setup, fake::Disk, needs_rule};
 use futures::future::try_join_all;
 
@@ -74,4 +75,40 @@ fn nobody_is_replaced_while_one_site_hangs_and_another_is_away() {
             w.until("the site that stays away is replaced", async || retired(w) == [off]).await;
         })
     });
+}
+
+#[test]
+fn a_write_that_another_passes_waits_only_once_for_a_slow_disk() {
+    needs_rule("slow_disk_is_waited_for_once", || (0..24).for_each(write_beside_a_slow_disk));
+}
+
+/// The sites are far apart, and the write may take as long as in a random run.
+fn write_beside_a_slow_disk(seed: u64) {
+    Setup { seed, nodes_per_site: 1 + seed as usize % 2, fast_writes: true, ..Setup::default() }.run(async |w| {
+        for (a, b) in [(0, 1), (0, 2), (1, 2)] {
+            w.net().set_round_trip(&w.site_name(a), &w.site_name(b), w.dice().millis(330..=360));
+        }
+        let (gateway, rival) = (w.site(0)[0], w.site(w.dice().pick(&[0, 2]))[0]);
+        let bucket = w.create_bucket(gateway, "photos").await.unwrap();
+        w.wait(60).await;
+        let put = |node, key: &'static str, size| {
+            let (bucket, body) = (bucket.clone(), Bytes::from_iter((0..size).map(|_| w.dice().within(0..=u8::MAX))));
+            w.as_member(node, move |it| async move { it.put(&bucket, key, body).await })
+        };
+        put(gateway, "warm", 20_000).await.unwrap();
+        let disk = w.disk(w.dice().pick(&w.site(1)));
+        match seed / 2 % 3 {
+            0 => disk.hang(),
+            1 => disk.stall_syncs(),
+            _ => disk.slow_down(100),
+        }
+        let (delay, began) = (w.dice().millis(0..=2000), w.elapsed());
+        let first = async { put(gateway, "k", 20_000).await.map(|_| w.elapsed() - began).unwrap() };
+        let second = async {
+            tokio::time::sleep(delay).await;
+            put(rival, "k", 10).await.unwrap()
+        };
+        let (took, _) = futures::join!(first, second);
+        assert!(took < Duration::from_secs(4), "the write took {took:?}");
+    })
 }
