@@ -221,7 +221,8 @@ impl Table {
 
     /// Leaves out the pulled entries that there is no `room` for, and says whether there were any. What a full node must
     /// take all the same is what others wait for: the successor of a version that it holds, before they free that one's
-    /// blocks, and the entries of a shard that a bucket is leaving, before the move goes on.
+    /// blocks, and the entries of a shard that a bucket is leaving, before the move goes on. In the shard that it goes to
+    /// the watermarks are held, so only a tombstone lets the blocks of a missed copy go.
     pub(crate) async fn drop_what_does_not_fit(
         &self,
         room: Room,
@@ -231,12 +232,14 @@ impl Table {
         let doubtful: Vec<_> = entries.extract_if(.., |(key, entry)| is_rationed(room, key, entry)).collect();
         let mut has_dropped = false;
         for (key, entry) in doubtful {
-            let mut heads = rows::heads(store, [&key].into_iter().chain(&key.seal())).await?.into_iter();
-            let (held, seal) = (heads.next().flatten(), heads.next().flatten());
+            let of_set = [key.seal(), key.bucket().map(|set| Key::new(key.partition, Kind::HOLD, &[&set.0]))];
+            let mut heads = rows::heads(store, [&key].into_iter().chain(of_set.iter().flatten())).await?.into_iter();
+            let [held, seal, hold] = std::array::from_fn(|_| heads.next().flatten());
             let replaces = is_live(held.as_ref()) && rule("full_replica_takes_a_successor");
             let is_leaving = Access::of(attempt(seal.as_ref())) != Access::Open && rule("full_replica_lets_a_shard_go");
+            let is_arriving = is_live(hold.as_ref()) && rule("full_replica_takes_the_tombstone_of_a_copy");
             let share = match entry.content {
-                None if is_live(held.as_ref()) || is_leaving => Share::Erasure,
+                None if is_live(held.as_ref()) || is_leaving || is_arriving => Share::Erasure,
                 _ if replaces || is_leaving => Share::Successor,
                 _ => Share::Offer,
             };

@@ -132,6 +132,29 @@ fn deletions_make_room_for_a_move_that_has_filled_the_disks() {
 }
 
 #[test]
+fn a_deletion_amid_a_move_frees_its_blocks_although_one_replica_had_no_room_for_the_copy() {
+    needs_rule_without("stalled_move_erases_what_is_copied", "full_replica_takes_the_tombstone_of_a_copy", || {
+        unversioned(collecting(), async |s| {
+            // These come first, and take all that the move may have of the third disk.
+            s.store_many("a", 200, 100).await;
+            s.store_many("z", 1, 100_000).await;
+            s.w.wait(30).await;
+            s.begin_move().await;
+            s.until_stage_is(Stage::Freezing).await;
+            let no_copies_yet = s.w.net().hold(Calls::named("Read").from(s.far));
+            s.until_stage_is(Stage::Copying).await;
+            s.w.disk(s.w.replicas("")[2]).leave_only(50_000, 2_000_000);
+            no_copies_yet.release();
+            s.w.wait(30).await;
+            let bucket = s.bucket.clone();
+            s.w.as_member(s.near, |it| async move { it.delete(&bucket, "z0").await }).await.unwrap();
+            let is_freed = || s.w.nodes().into_iter().all(|node| s.w.disk(node).image().blocks.is_empty());
+            s.w.until("its block is freed", async || is_freed()).await;
+        })
+    });
+}
+
+#[test]
 fn full_disks_let_versions_be_deleted_while_a_move_is_stalled() {
     needs_rule_without("stalled_move_erases_what_is_copied", "deletion_copies_without_room", || {
         scene(async |s| {
@@ -314,7 +337,9 @@ fn a_move_ends_although_disks_hold_its_bucket_only_once() {
 /// Known issue 675.
 #[test]
 fn so_it_does_if_all_three_hold_it_only_once() {
-    known_issue(Shows::Rarely, "still waiting until the bucket has moved", || move_with_room(3, 1_300_000));
+    known_issue(Shows::Rarely, "still waiting until the bucket has moved", || {
+        needs_rule("stalled_move_erases_what_is_copied", || move_with_room(3, 1_300_000));
+    });
 }
 
 #[test]

@@ -1,0 +1,14 @@
+# Bug 931: a deletion amid a move freed nothing, if one replica had missed the copy
+
+A model found it in the simulator. It loses nothing, and gives no wrong answer.
+
+**How it showed.** Under `COBBLE_SEED_SHIFT=52001`, `deletions_make_room_for_a_move_that_has_filled_the_disks` waited for good. Six large objects had been deleted, and all their blocks stayed.
+
+**The cause.** A copy claims its object's blocks anew, and that claim is released only once all three replicas have ruled it out. One of them had had room neither for the copies nor for their tombstones:
+a tombstone over nothing gets the smallest share of the reserve, and other copies had used that up. A full replica usually rules such a claim out by its closed watermark. But the move holds that, and waited for the room.
+
+**The fix** (`table/src/replica/room.rs`). In a set that a move is filling, a pulled tombstone gets the share of an erasure, as it already did in the set that the move leaves.
+
+**The cost.** A full replica reads one more row for each entry that it pulls. Amid a move, such tombstones may take up to five eighths of its reserve.
+
+**Test.** `a_deletion_amid_a_move_frees_its_blocks_although_one_replica_had_no_room_for_the_copy`.
