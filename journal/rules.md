@@ -314,6 +314,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Nor a gateway drown its replicas | `gateway_heeds_a_cut_off` | `a_gateway_with_time_to_spare_stops_sending_what_busy_replicas_would_refuse` |
 | A stall is no overload | `pause_is_no_overload` | `what_piles_up_while_all_nodes_stall_is_not_refused` |
 | Replicas that fail every call are not called busy | `late_retry_is_no_overload` | `replicas_that_kept_failing_a_request_are_not_called_busy_because_its_last_retry_was_late` |
+| A write waits only once for a slow disk | `slow_disk_is_waited_for_once` | `a_write_that_another_passes_waits_only_once_for_a_slow_disk` |
 | A slow disk that only makes third copies is avoided too | `third_copy_reports_a_slow_disk` | `a_slow_disk_that_only_makes_third_copies_is_steered_around` |
 | A small block does not wait for a slow local disk | `small_block_comes_from_the_sooner_site` | `a_small_block_comes_from_another_site_while_the_local_disk_is_slow` |
 | A lost body fails no read that others can serve | `read_goes_around_a_lost_body` | `a_body_that_nobody_else_has_is_read_around_and_given_up` |
@@ -373,7 +374,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Making room loses nothing | `held_watermark_is_not_stalled`, `freeing_asks_a_quorum`, `promotion_needs_no_room` | those in `versions/full_disks.rs` |
 | A cleared bucket's shards are not needed again | `cleared_bucket_holds_up_no_other` | `a_name_is_used_again_although_the_cleared_shards_of_its_last_bucket_do_not_answer` |
 | A deleted bucket's uploads go before its record | `new_bucket_clears_the_last` | `a_bucket_that_is_made_again_first_clears_the_uploads_that_the_deletion_has_left` |
-| Deletions get a move out of a lack of room | `move_needs_room`, `move_passes_the_capacity`, `full_replica_lets_a_shard_go`, `stalled_move_erases_what_is_deleted`, `deletion_copies_without_room` | those in `versions/full_disks.rs` |
+| Deletions get a move out of a lack of room | `move_needs_room`, `move_passes_the_capacity`, `full_replica_lets_a_shard_go`, `stalled_move_erases_what_is_deleted`, `full_replica_takes_the_tombstone_of_a_copy`, `deletion_copies_without_room` | those in `versions/full_disks.rs` |
 | But a copied entry stays in the old set | `only_deleted_keys_are_erased_early` | the model `every_rule_of_a_shard_move_is_needed` |
 | Also through restarts | `floor_outlasts_a_restart` | `restarts_do_not_lower_that_floor` |
 | So do changes of tags | `tags_leave_room_for_deletions` | `changes_of_tags_on_full_disks_end_before_they_could_have_used_up_the_reserve` |
@@ -553,6 +554,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A node follows the format of every message | `format_spreads_with_every_message` | `a_site_that_was_forced_past_is_told_and_loses_nothing` |
 | Or refuses the message | `newer_formats_are_refused` | `an_old_node_takes_in_nothing_after_the_switch` |
 | What an old release sends is refused too | `old_release_has_no_effect` | `a_write_through_an_old_node_has_no_effect_after_the_switch` |
+| No record is newer than the format in force | `new_records_wait_for_their_format` | `until_the_switch_no_record_is_newer_than_the_old_release` |
 | A disk says which format it holds | `format_is_saved_with_its_first_row` | `a_disk_says_which_format_it_holds` |
 | And an older release leaves it alone | `newer_disk_is_refused` | `an_old_release_refuses_a_newer_disk` |
 | Nobody follows an empty disk | `empty_disk_raises_no_format` | `an_empty_disk_does_not_switch_the_cluster_whatever_its_release` |

@@ -82,7 +82,7 @@ impl Cluster {
         if self.format() < format {
             self.choose_first_format();
         }
-        self.format() >= format
+        self.format() >= format || !rule("new_records_wait_for_their_format")
     }
 
     /// Whether this node has run this release under an older format.

@@ -9,7 +9,7 @@ use cobble_cluster::Tuning;
 use cobble_model::{Format, Kind, NodeId, PartitionId};
 use cobble_objects::{Attributes, Bucket, Field};
 use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
-use futures::{FutureExt, future::join};
+use futures::{FutureExt, future::{join, join_all}};
 
 use crate::staging::recover;
 
@@ -44,22 +44,27 @@ fn finish(w: &World, node: NodeId, force: bool) -> impl Started<Vec<NodeId>> + u
     w.on(node, move |cluster| async move { cluster.finish_upgrade(force).await })
 }
 
-/// A gateway that has the newer format gives it another media type, which stands for a record of that format.
-fn put_photo(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl Started<u64> + use<> {
-    let is_newer = w.is_running(node) && w.cluster(node).format() == AFTER;
-    let fields = vec![(Field::ContentType, if is_newer { "image/heic" } else { "image/jpeg" }.into())];
-    w.put_object_with(node, bucket, key, Attributes { fields, ..Attributes::default() })
+fn photo(media_type: &str) -> Attributes {
+    Attributes { fields: vec![(Field::ContentType, media_type.into())], ..Attributes::default() }
 }
 
-/// The objects on this node whose bodies name that media type.
+/// The newer format changes no object's record. So a gateway that has it gives another media type, which stands for one.
+fn put_photo(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl Started<u64> + use<> {
+    let is_newer = w.is_running(node) && w.cluster(node).format() == AFTER;
+    w.put_object_with(node, bucket, key, photo(if is_newer { "image/heic" } else { "image/jpeg" }))
+}
+
+/// The objects on this node whose bodies name that media type, and the buckets whose records only the newer format has.
 async fn newer_records(w: &World, node: NodeId) -> usize {
     let mut count = 0;
     for partition in (0..w.setup().partitions).map(PartitionId) {
-        let entries = w.entries(node, partition).await.into_iter().filter(|(key, _)| key.kind() == Kind::OBJECT);
-        count += entries
-            .filter_map(|(_, entry)| entry.content)
-            .filter(|content| matches!(content.body[..], [1, 16..=255, ..]))
-            .count();
+        for (key, entry) in w.entries(node, partition).await {
+            count += usize::from(entry.content.is_some_and(|content| match key.kind() {
+                Kind::OBJECT => matches!(content.body[..], [1, 16..=255, ..]),
+                Kind::REGISTER => key.name[1..].starts_with(b"bucket/") && matches!(content.head[..], [3..=255, ..]),
+                _ => false,
+            }));
+        }
     }
     count
 }
@@ -78,7 +83,7 @@ async fn under_load(w: &World, bucket: &Arc<Bucket>, scenario: impl AsyncFnOnce(
             });
             tokio::time::sleep(Duration::from_millis(500)).await;
         }
-        futures::future::join_all(requests).await.into_iter().filter(|&succeeded| succeeded).count()
+        join_all(requests).await.into_iter().filter(|&succeeded| succeeded).count()
     };
     join(load, scenario().map(|()| is_over.set(true))).await.0
 }
@@ -97,12 +102,14 @@ fn upgrade_node_by_node() {
     old_cluster(3, 2).run(async |w| {
         let (nodes, bucket) = (w.nodes(), w.create_bucket(w.nodes()[0], "photos").await.unwrap());
         put_photo(w, nodes[0], &bucket, "from before").await.unwrap();
+        let count = async || join_all(nodes.iter().map(|&node| newer_records(w, node))).await.iter().sum::<usize>();
         let scenario = async || {
             install(w, &nodes, NEW).await;
+            w.create_bucket(nodes[1], "during-the-trial").await.unwrap();
             w.wait(TRIAL * 3 / 4).await;
             install(w, &nodes[3..4], OLD).await;
             w.wait(TRIAL).await;
-            assert_eq!((formats(w, &nodes), newer_records(w, nodes[3]).await), (vec![BEFORE], 0));
+            assert_eq!((formats(w, &nodes), count().await), (vec![BEFORE], 0));
 
             install(w, &nodes[3..4], NEW).await;
             w.wait(TRIAL * 3 / 4).await;
@@ -114,7 +121,23 @@ fn upgrade_node_by_node() {
         };
         assert!(under_load(w, &bucket, scenario).await > 500);
 
+        // From now on a bucket does get the newer record.
         w.converge().await;
+        let before = count().await;
+        w.create_bucket(nodes[1], "after-the-switch").await.unwrap();
+        w.converge().await;
+        assert_eq!(count().await, before + 3);
+
+        // An old object keeps its attributes, also once an edit has written it anew.
+        for node in [nodes[1], nodes[2]] {
+            let held = bucket.clone();
+            let edit = w.as_member(node, |objects| async move {
+                let object = objects.get(&held, "from before").await?.expect("the object");
+                let attributes = object.attributes.clone();
+                objects.edit(&held, "from before", object, |_| {}).await.map(|()| attributes)
+            });
+            assert_eq!(edit.await.unwrap(), photo("image/jpeg"));
+        }
         w.get_object(nodes[2], &bucket, "from before").await.unwrap().expect("the object");
     });
 }
@@ -127,6 +150,11 @@ fn the_format_switches_a_day_after_the_last_upgrade() {
 #[test]
 fn a_node_that_went_back_has_a_whole_day_again() {
     needs_rule("going_back_voids_the_trial", upgrade_node_by_node);
+}
+
+#[test]
+fn until_the_switch_no_record_is_newer_than_the_old_release() {
+    needs_rule("new_records_wait_for_their_format", upgrade_node_by_node);
 }
 
 #[test]
@@ -316,7 +344,7 @@ fn with_a_site_away_requests_wait_for_a_planned_restart() {
                     let list = w.list_objects(gateway, &bucket);
                     futures::try_join!(put, get, list).unwrap_or_else(|error| panic!("request {number}: {error}"));
                 });
-                join(restart, futures::future::join_all(requests)).await;
+                join(restart, join_all(requests)).await;
             });
         }
     });
@@ -340,6 +368,7 @@ fn no_order_of_upgrades_and_faults_gives_a_wrong_answer_or_a_newer_record_to_an_
                         _ if step > 15 => drop(finish(w, node, true)),
                         _ => {}
                     }
+                    drop(w.create_bucket(node, &format!("step-{step}")));
                     tokio::time::sleep(Duration::from_millis(w.dice().within(0..=3000))).await;
                     for &node in nodes.iter().filter(|&&node| w.is_running(node)) {
                         let (held, cluster) = (newer_records(w, node).await, w.cluster(node));
@@ -347,7 +376,7 @@ fn no_order_of_upgrades_and_faults_gives_a_wrong_answer_or_a_newer_record_to_an_
                     }
                 }
                 w.heal().await;
-                futures::future::join_all(nodes.iter().map(|node| install(w, std::slice::from_ref(node), NEW))).await;
+                join_all(nodes.iter().map(|node| install(w, std::slice::from_ref(node), NEW))).await;
                 w.until("the switch", async || formats(w, &nodes) == [AFTER]).await;
             };
             under_load(w, &bucket, scenario).await;
