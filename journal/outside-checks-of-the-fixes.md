@@ -123,6 +123,6 @@ version had no answer in 35 s (issue 64).
 
 A model ran 32 scenarios on seeds from 41001, five of them its own: **1,098,079 requests, with no lost write and no wrong read.** 25 runs were clean, and one had no full verdict.
 Six had failed requests: issue 56, bug 892, refusals of rights that had ended, 114 `SlowDown` on saturated cores, and three that were not traced. Two of those were waiting clients at healthy nodes that got
-"could not confirm that the client still waits" (`crash_loops`, 41022). One was a first versioning that got 503 after 11.8 s in a move (`feature_moves`, 41013).
+"could not confirm that the client still waits" (`crash_loops`, 41022), which is now [bug 930](bug-930-tenth-probe.md). One was a first versioning that got 503 after 11.8 s in a move (`feature_moves`, 41013).
 
 At `1503f1ef` six more scenarios, with the seed 43001, lost nothing. Neither run is of the release, and the other standard scenarios were not run.

@@ -8,8 +8,8 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import each, eventually, need
-from steps import done, outcome, put
+from harness import each, eventually, known_issue, need, slow, with_control
+from steps import done, enable_versioning, outcome, put, set_versioning
 
 TAG = "<Tag><Key>%s</Key><Value>%s</Value></Tag>"
 TAGS = "<Tagging><TagSet>%s</TagSet></Tagging>"
@@ -67,6 +67,30 @@ def test_one_rival_does_not_hold_up_a_busy_key_for_good(new_cluster, rival):
 
     each(client, range(19), 19)
     assert set(answers) == {200}, dict(Counter(answers))
+
+
+@slow
+@known_issue(930, "could not confirm")
+@with_control
+def test_a_client_that_waits_through_many_lost_turns_is_not_taken_for_gone(new_cluster, control):
+    """porto is far, and its clients delete a `null` version that the other sites keep replacing. In the control they are boto3,
+    which can take any number of probes."""
+    lyon, gent, porto = new_cluster(delays_ms=(5, 5, 60)).nodes
+    enable_versioning(lyon)
+    done(set_versioning(lyon, "Suspended"))
+    end, refusals = time.monotonic() + (40 if control else 240), []
+
+    def client(node):
+        while time.monotonic() < end and not refusals:
+            if node is not porto:
+                node.s3("PUT", "/photos/state", b"x")
+                continue
+            reply = node.s3("DELETE", "/photos/state?versionId=null", headers={"User-Agent": "Boto3/1" if control else "tests"})
+            if b"could not confirm" in reply.body:
+                refusals.append(reply)
+
+    each(client, [lyon, gent, porto] * 2)
+    assert not refusals, refusals[0].body.decode()
 
 
 def test_new_tags_do_not_use_up_the_reserve_of_full_nodes(new_cluster):
