@@ -363,6 +363,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-902-restart-beside-a-slow-disk.md](bug-902-restart-beside-a-slow-disk.md): a write that waits twice for a slow disk, and then begins again
 - [bug-930-tenth-probe.md](bug-930-tenth-probe.md): a client that still waits is refused at its tenth probe
 - [bug-931-deletions-amid-a-full-move.md](bug-931-deletions-amid-a-full-move.md): a full replica that missed a copy kept a deleted object's blocks
+- [bug-932-rows-that-come-at-once.md](bug-932-rows-that-come-at-once.md): a burst of rows passes its share of a full disk's reserve
 - [remainders-buckets.md](remainders-buckets.md): what became of the remainders of buckets and their moves
 - [bug-652-plan-of-a-loss.md](bug-652-plan-of-a-loss.md): `accept-loss` applied another layout than it had shown
 - [bug-658-lost-holds.md](bug-658-lost-holds.md): after a loss amid a move, later deletions were undone

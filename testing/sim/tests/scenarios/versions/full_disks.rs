@@ -131,6 +131,25 @@ fn deletions_make_room_for_a_move_that_has_filled_the_disks() {
     });
 }
 
+/// Known issue 932.
+#[test]
+fn copies_that_come_all_at_once_take_no_more_of_the_reserve_than_their_share() {
+    known_issue(Shows::OnSomeDraws, "bytes are left", || {
+        unversioned(collecting(), async |s| {
+            s.store_many("small", 100, 2000).await;
+            s.w.wait(30).await;
+            s.begin_move().await;
+            // This one is never needed for a quorum, so it is sent nothing that a read must write back.
+            let third = s.w.replicas("")[2];
+            s.w.disk(third).leave_only(200_000, 400_000);
+            s.until_stage_is(Stage::Copying).await;
+            s.w.wait(5).await;
+            let available = s.w.disk(third).available();
+            assert!(available > 147_000, "only {available} bytes are left");
+        })
+    });
+}
+
 #[test]
 fn a_deletion_amid_a_move_frees_its_blocks_although_one_replica_had_no_room_for_the_copy() {
     needs_rule_without("stalled_move_erases_what_is_copied", "full_replica_takes_the_tombstone_of_a_copy", || {
