@@ -9,7 +9,10 @@ use cobble_cluster::Tuning;
 use cobble_model::{Format, Kind, NodeId, PartitionId};
 use cobble_objects::{Attributes, Bucket, Field};
 use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
-use futures::{FutureExt, future::{join, join_all}};
+use futures::{
+    FutureExt,
+    future::{join, join_all},
+};
 
 use crate::staging::recover;
 
