@@ -12,3 +12,8 @@ a tombstone over nothing gets the smallest share of the reserve, and other copie
 **The cost.** A full replica reads one more row for each entry that it pulls. Amid a move, such tombstones may take up to five eighths of its reserve.
 
 **Test.** `a_deletion_amid_a_move_frees_its_blocks_although_one_replica_had_no_room_for_the_copy`.
+
+## Another shift's failure, which was the scenario's
+
+Under `COBBLE_SEED_SHIFT=64101`, `so_does_one_that_lies_on_a_replica_which_is_away` found its version deleted. A pull had brought the stalled deletion to a surviving replica just before the crash.
+The change of the default then finished that deletion before it returned, which is right. The scenario now stops repair until the crash, so that the step does lie only on the absent replica.

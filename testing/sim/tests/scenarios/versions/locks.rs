@@ -182,6 +182,8 @@ fn so_does_one_that_lies_on_a_replica_which_is_away() {
         scene_in(calm(), async |s| {
             let ([_, id], away) = ([s.put().await, s.put().await], s.w.replicas("")[2]);
             s.w.converge().await;
+            // A step that repair has brought to another replica is rightly finished, before the default holds.
+            let no_pulls = s.w.stop_repair();
             let others =
                 [0, 1].map(|it| s.w.net().hold(Calls::named("AcceptSwap").from(s.far).to(s.w.replicas("")[it])));
             let switch = async {
@@ -189,6 +191,7 @@ fn so_does_one_that_lies_on_a_replica_which_is_away() {
                 s.w.wait(1).await;
                 s.w.crash(s.far);
                 s.w.crash(away);
+                no_pulls.release();
                 s.set_default(Some(ROLLING)).await;
             };
             assert!(join(s.w.delete_versions(s.far, &s.bucket, "k", &[id]), switch).await.0.is_err());
