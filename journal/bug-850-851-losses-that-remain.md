@@ -59,8 +59,11 @@ The scenario with a stand-in is a weak one: without the order it lost the versio
 A join frees the room of dead entries only at the end of a source's pull, and lists them in memory until then.
 A page of a resync takes one more round trip for each 256 versions that have moved. An empty disk displaces nothing in its first pull.
 
-**What the order does not cover.** These were found by reading, and none has been staged:
+**What the order does not cover.** A model found three cases by reading. Two have since been staged, each beside a control, and both lose the version on each of 100 draws. They are **open**, with marked scenarios in the same file.
 
-- The source is itself behind, and has only one of the two writes.
-- The joiner has no room for the other entry. It still drops, since that makes room.
-- A returning node prunes what its source lacks just before it votes. Only the loss of all three other holders would leave it alone then.
+- **The joiner has no room for the other entry.** A full disk refuses the archive's copy, which is a new entry, and takes the head, which replaces one. The join also still drops, since that makes room.
+  `so_does_a_joiner_with_a_full_disk` stages the replaced head. A promotion and a drop have not been staged on a full disk.
+- **The source is itself behind,** and has only the write that takes the version away. It has kept the version aside, where no pull looks. The loss must come before the joiner has pulled from its second source.
+  The other write had a quorum without that source, so the scenario has the joiner take it and then go back to a backup. `so_does_a_joiner_whose_source_is_behind` loses both a replaced and a promoted version.
+  A first staging of the promotion lost nothing on 21 draws. It crashed the joiner at the archive's first change, which is the marker's tombstone and comes a pass before the removal of the copy.
+- **A returning node prunes** what its source lacks just before it votes. Only the loss of all three other holders would leave it alone then. This has not been staged.

@@ -1,12 +1,13 @@
 //! An old version moves between its key's head and the archive while the survivor of a loss does not count.
 
 use bytes::Bytes;
+use cobble_host::Class;
 use cobble_model::ranges::only;
-use cobble_sim::Calls;
+use cobble_sim::{Calls, Shows, known_issue};
 use cobble_table::replica::rows::Keyspace;
 
 use super::*;
-use crate::staging::{accept_loss, missing_writes, stop_anti_entropy, write_in_bulk};
+use crate::staging::{accept_loss, missing_writes, place, stop_anti_entropy, write_in_bulk};
 
 fn start_of(kind: Kind) -> Bytes {
     vec![Keyspace::Heads as u8, 0, 0, kind.0].into()
@@ -22,8 +23,12 @@ impl Scene<'_> {
 
     /// Crashes the node as soon as its disk no longer has what it had `before`.
     async fn crash_once_changed(&self, node: NodeId, kind: Kind, before: Vec<Bytes>) {
+        self.crash_once(node, || self.rows_of(node, kind) != before).await;
+    }
+
+    async fn crash_once(&self, node: NodeId, is_due: impl Fn() -> bool) {
         let began = Instant::now();
-        while self.rows_of(node, kind) == before {
+        while !is_due() {
             assert!(began.elapsed() < Duration::from_secs(600), "the node does not catch up");
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
@@ -222,4 +227,69 @@ fn a_join_ends_while_versions_keep_moving_and_another_site_is_away() {
         futures::join!(writing, joining);
         assert!(mutation::times("pulled_entry_is_held_back") > held_back);
     })
+}
+
+/// The survivor joins with a disk that is into its reserve if it `is_full`, and otherwise has as much left above it.
+fn join_with_little_room(is_full: bool) {
+    const LEFT: u64 = 1 << 20;
+    scene_in(calm(), async |s| {
+        let (old, _) = s.old_version(false).await;
+        s.w.until("it has the block", async || !s.w.disk(s.survivor()).image().blocks.is_empty()).await;
+        s.w.wait(5).await;
+        s.w.move_folder(s.survivor());
+        s.put().await;
+        s.w.disk(s.survivor()).leave_only(LEFT, if is_full { 2 * LEFT } else { 0 });
+        s.lose_two_once_changed(Kind::OBJECT).await;
+        s.assert_whole(old).await;
+    })
+}
+
+#[test]
+fn a_joiner_with_room_for_the_archives_copy_keeps_the_old_version() {
+    join_with_little_room(false);
+}
+
+/// Known issue 851. A full disk refuses the copy, which is a new entry, and takes the head, which replaces one.
+#[test]
+fn so_does_a_joiner_with_a_full_disk() {
+    known_issue(Shows::Always, "the old version is gone", || join_with_little_room(true));
+}
+
+/// A backup joins, first from the nearer source. If that `is_behind`, it has only the write that takes the version away.
+fn join_from_the_nearer_source(is_archived: bool, is_behind: bool) {
+    scene_in(calm(), async |s| {
+        let (source, (old, marker)) = (s.w.replicas("")[1], s.old_version(is_archived).await);
+        place(s.w, s.survivor(), source, s.near);
+        s.w.wait(30).await;
+        let backup = s.w.disk(s.survivor()).image();
+        let missed: &[_] = if is_archived { &["AcceptSwap", "PullSwap", "Read"] } else { &["Store"] };
+        let missed = missed.iter().map(|it| Calls::named(it).to(source));
+        let calls = missed.chain([Calls::of_class(Class::Repair).from(source)]);
+        let behind = Vec::from_iter(calls.filter(|_| is_behind).map(|it| s.w.net().lose(it)));
+        let left = s.move_it(marker).await;
+        s.w.wait(5).await;
+
+        s.w.restore_files(s.survivor(), backup);
+        // Any change would be too early, since the archive first gains the marker's tombstone.
+        let [row]: [Bytes; 1] = s.rows_of(s.survivor(), left).try_into().unwrap();
+        s.w.restart(s.survivor()).await;
+        s.crash_once(s.survivor(), || !s.rows_of(s.survivor(), left).contains(&row)).await;
+        s.lose_two(behind).await;
+        s.assert_whole(old).await;
+    })
+}
+
+#[test]
+fn a_joiner_whose_source_has_both_writes_keeps_the_old_version() {
+    for is_archived in [false, true] {
+        join_from_the_nearer_source(is_archived, false);
+    }
+}
+
+/// Known issue 851. The source has kept the version aside, where no pull looks.
+#[test]
+fn so_does_a_joiner_whose_source_is_behind() {
+    for is_archived in [false, true] {
+        known_issue(Shows::Always, "the old version is gone", || join_from_the_nearer_source(is_archived, true));
+    }
 }
