@@ -359,11 +359,11 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-67-versioning-by-quorum.md](bug-67-versioning-by-quorum.md): no first versioning while a site was away
 - [bug-60-swaps-in-a-move.md](bug-60-swaps-in-a-move.md): swaps wait or fail while their bucket moves
 - [bug-632-675-names-and-full-replicas.md](bug-632-675-names-and-full-replicas.md): a deleted bucket's name, and copies that fill a disk
-- [bug-900-901-waits-in-moves.md](bug-900-901-waits-in-moves.md): a returning node that votes late, and a move that made no room
-- [bug-902-restart-beside-a-slow-disk.md](bug-902-restart-beside-a-slow-disk.md): a write that waits twice for a slow disk, and then begins again
-- [bug-930-tenth-probe.md](bug-930-tenth-probe.md): a client that still waits is refused at its tenth probe
+- [bug-900-901-waits-in-moves.md](bug-900-901-waits-in-moves.md): a returning node that voted late, and a move that made no room
+- [bug-902-restart-beside-a-slow-disk.md](bug-902-restart-beside-a-slow-disk.md): a write that waited twice for a slow disk, and then began again
+- [bug-930-tenth-probe.md](bug-930-tenth-probe.md): open: a client that still waits is refused at its tenth probe
 - [bug-931-deletions-amid-a-full-move.md](bug-931-deletions-amid-a-full-move.md): a full replica that missed a copy kept a deleted object's blocks
-- [bug-932-rows-that-come-at-once.md](bug-932-rows-that-come-at-once.md): a burst of rows passes its share of a full disk's reserve
+- [bug-932-rows-that-come-at-once.md](bug-932-rows-that-come-at-once.md): open: a burst of rows passes its share of a full disk's reserve
 - [remainders-buckets.md](remainders-buckets.md): what became of the remainders of buckets and their moves
 - [bug-652-plan-of-a-loss.md](bug-652-plan-of-a-loss.md): `accept-loss` applied another layout than it had shown
 - [bug-658-lost-holds.md](bug-658-lost-holds.md): after a loss amid a move, later deletions were undone
@@ -395,14 +395,14 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-801-810-survivors-decide.md](bug-801-810-survivors-decide.md): who decides the layout after a loss
 - [bug-700-stopped-nodes-records.md](bug-700-stopped-nodes-records.md): partly open: a bucket that only stopped nodes knew of was replaced
 - [bug-811-812-slow-tests-and-a-null-version.md](bug-811-812-slow-tests-and-a-null-version.md): `confirm-time` too soon, and a `null` version that came back
-- [bug-850-851-losses-that-remain.md](bug-850-851-losses-that-remain.md): backups from before a run elsewhere (open), and old versions that `accept-loss` could lose beside a survivor that did not count
+- [bug-850-851-losses-that-remain.md](bug-850-851-losses-that-remain.md): backups from before a run elsewhere (open), and old versions that `accept-loss` could lose (partly open)
 - [bug-861-snapshots-around-going-back.md](bug-861-snapshots-around-going-back.md): a run of release 0.4 hid a rollback
 - [bug-852-859-admitted-shortfalls.md](bug-852-859-admitted-shortfalls.md): eight shortfalls that the guides admitted: the audit log, quotas in a move, `fetch` and more
 - [bug-803-slow-completions.md](bug-803-slow-completions.md): a slow completion failed other writes of its key
 - [bug-840-841-false-bounds.md](bug-840-841-false-bounds.md): a quota refused by a bound that was none, and members were shown stale counts
 - [bug-868-false-alarm-after-going-back.md](bug-868-false-alarm-after-going-back.md): a log that release 0.4 had rightly deleted was reported as lost
 - [bug-772-vouched-folders.md](bug-772-vouched-folders.md): open: letting a moved folder vote at once gave wrong answers
-- [bug-843-dropped-first-passes.md](bug-843-dropped-first-passes.md): the first pass of new lifecycle rules was dropped in an outage, or amid an upgrade
+- [bug-843-dropped-first-passes.md](bug-843-dropped-first-passes.md): partly open: the first pass of new lifecycle rules was dropped in an outage, or amid an upgrade
 - [bug-793-forwarded-lookups.md](bug-793-forwarded-lookups.md): a node that reached one other site refused good keys
 - [bug-711-parts-of-dead-gateways.md](bug-711-parts-of-dead-gateways.md): parts counted for a day after their gateway had died
 - [bug-657-first-of-its-name.md](bug-657-first-of-its-name.md): behind a proxy, a slow clock could not fill a new bucket
@@ -415,7 +415,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-794-safe-after-a-disk-has-gone.md](bug-794-safe-after-a-disk-has-gone.md): `status` went by audits from before a disk had gone
 - [bug-776-791-figures-of-a-catch-up.md](bug-776-791-figures-of-a-catch-up.md): a catch-up looked younger and shorter than it was
 - [bug-775-792-timers-and-restarts.md](bug-775-792-timers-and-restarts.md): restarts kept a node from being replaced
-- [bug-950-952-delays-that-a-proxy-hides.md](bug-950-952-delays-that-a-proxy-hides.md): a late handshake, a fast clock and a proxy's buffers each let a given-up request undo a write
+- [bug-950-952-delays-that-a-proxy-hides.md](bug-950-952-delays-that-a-proxy-hides.md): partly open: a late handshake, a fast clock and a proxy's buffers each let a given-up request undo a write
 - [bug-951-955-refusals-that-remain.md](bug-951-955-refusals-that-remain.md): open: four refusals amid an upgrade, behind a proxy, and of rclone's copies
 - [bug-956-share-of-a-bad-folder.md](bug-956-share-of-a-bad-folder.md): a share did not return with a disk that also held the node's folder
 - [bug-774-830-copies-on-a-full-disk.md](bug-774-830-copies-on-a-full-disk.md): a copied folder did not start on a full disk, and a later copy still may not

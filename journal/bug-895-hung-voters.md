@@ -28,7 +28,7 @@ The node cannot save that version, and goes on serving. A second failure within 
 
 ## 923: a vote that moves from a node which cannot save
 
-The models let a vote move from a live node, but that node could always save. `testing/proofs/src/grantors.rs` now has disks that hang, and restarts.
+A model found it while it mended 895. The proofs let a vote move from a live node, but that node could always save. `testing/proofs/src/grantors.rs` now has disks that hang, and restarts.
 It shows that an old grantor must have **saved** the announcement of its successors before its records are pulled. Otherwise it forgets them in a
 restart, and confirms a change that they never get. The code took a mere receipt for enough, and now waits for the save. That costs nothing, since a
 voter that cannot save cannot vote on the proposal either. It was not seen on real nodes.

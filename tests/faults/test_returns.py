@@ -158,7 +158,7 @@ def test_a_returning_node_keeps_the_writes_for_which_it_has_voted(new_cluster, s
             time.sleep(7)
             seen, deadline, _ = layouts(), time.monotonic() + 60, [pool.submit(write) for _ in range(12)]
             if not lyon.cli("layout", "apply", "--yes"):  # A version of the cluster's own may have come first.
-                need(eventually(lambda: len(layouts()) == 1, 10), "one layout")
+                need(eventually(lambda: len(now := layouts()) == 1 and now != seen, 10), "the cluster's own version")
                 seen = layouts()
                 need(lyon.cli("layout", "apply", "--yes"), "a new layout")
             while len(seen := seen | layouts()) < 3:

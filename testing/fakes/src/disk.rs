@@ -476,7 +476,7 @@ impl Store for Mount {
     fn is_failing(&self) -> bool {
         let (disk, state) = (&self.view.disk, self.view.disk.state.lock());
         // A real store probes its disk, so it finds a hang even while it has nothing to save.
-        let is_noticed = !state.unsynced.is_empty() || state.hung_since.is_some_and(|it| it.elapsed() > HUNG_AFTER);
+        let is_noticed = !state.unsynced.is_empty() || state.hung_since.is_some_and(|it| it.elapsed() > 2 * HUNG_AFTER);
         state.refused.is_some() || (is_noticed && (*disk.hung.borrow() || *disk.stalled.borrow()))
     }
 

@@ -200,13 +200,15 @@ async fn write_past_first_site(w: &World) -> Vec<(String, Bytes)> {
     let mut stored = Vec::new();
     // About one write in a thousand is hedged, and so does not leave that site out. Another key takes its place.
     let asked = || w.net().traffic(|_, to, name| *to == w.site_name(0) && name == "FastWrite").messages;
-    for key in all_keys(w, true).take(12) {
+    for key in all_keys(w, true).take(11) {
         let gateway = *w.replicas(&key).iter().find(|node| !w.site(0).contains(node)).unwrap();
         let (asked_before, body) = (asked(), write(w, gateway, &key).await);
         // A hedged request may leave in the instant of the answer.
         sleep(Duration::from_millis(1)).await;
         if asked() == asked_before {
             stored.push((key, body));
+        } else {
+            assert_eq!(read(w, gateway, &key).await, body);
         }
         if stored.len() == 10 {
             return stored;
