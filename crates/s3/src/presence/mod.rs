@@ -344,19 +344,26 @@ impl Presence {
         Some(*self.was_there.as_ref()?.lock()).filter(|since| since.get() > SILENT_AFTER)
     }
 
+    /// Whether the key was written while the request may have lain in a proxy's buffers. Ask before [`Commit::heed_bucket`],
+    /// or each change of a bucket would fail every slow upload to it.
+    pub(crate) fn is_overtaken_in_buffers(&self, commit: &Commit) -> bool {
+        // The client's own write just before must not count, and it gives up no request within a second.
+        let may_have_left = self.buffered().map(|since| since.get().min(LONGEST_BUFFERED) - ROUNDING);
+        may_have_left.is_some_and(|since| commit.unchanged_for < since) && self.meets_only_others(commit)
+    }
+
+    fn meets_only_others(&self, commit: &Commit) -> bool {
+        commit.is_plain || !self.may_be_own(commit.unchanged_for)
+    }
+
     fn is_overdue(&self, commit: &Commit) -> bool {
         let is_overtaken = |age: Age, limit| age.is_overtaken(limit, commit.unchanged_for, CLOCKS_DIFFER);
         let moved = *self.moved.lock();
-        let meets_only_others = commit.is_plain || !self.may_be_own(commit.unchanged_for);
+        let meets_only_others = self.meets_only_others(commit);
         // The keys of a batch that have passed tell nothing of the next.
         if (meets_only_others || self.sender.is_batch)
             && self.old_date.is_some_and(|date| is_overtaken(date, SILENT_AFTER))
         {
-            return true;
-        }
-        // The client's own write just before must not count, and it gives up no request within a second.
-        let may_have_left = self.buffered().map(|since| since.get().min(LONGEST_BUFFERED) - ROUNDING);
-        if meets_only_others && may_have_left.is_some_and(|since| commit.unchanged_for < since) {
             return true;
         }
         match self.silence() {

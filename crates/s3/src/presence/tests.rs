@@ -7,7 +7,8 @@ const fn seconds(count: u64) -> Duration {
 }
 
 fn is_overdue(presence: &Presence, unchanged_for: u64) -> bool {
-    presence.is_overdue(&Commit { unchanged_for: seconds(unchanged_for), is_plain: true, node_was_away: false })
+    let commit = Commit { unchanged_for: seconds(unchanged_for), is_plain: true, node_was_away: false };
+    presence.is_overtaken_in_buffers(&commit) || presence.is_overdue(&commit)
 }
 
 const DIRECT: Sender = Sender { manner: Manner::Spaces, is_batch: false, is_proxy: false, is_secure: false };
