@@ -51,7 +51,7 @@ pub(super) struct AuditFindings {
     /// Whether a missing block may have been left out since it is not wanted or not known yet.
     pub awaits_more: bool,
     pub has_open_mark: bool,
-    /// A stand-in could not ask about its [second copies](super::second_copies).
+    /// A stand-in could not ask about, or has no room for, its [second copies](super::second_copies).
     pub awaits_replica: bool,
     /// When there will be more to do even if nothing else happens.
     pub again_in: Option<Duration>,

@@ -71,7 +71,7 @@ pub(super) struct MissingBlock {
     /// Those of them that have not answered at all. The others have a disk that cannot tell.
     silent: usize,
     /// Whether one of those seemed to be up, so that no return of a node will call for another look.
-    was_call_lost: bool,
+    pub was_call_lost: bool,
 }
 
 impl MissingBlock {

@@ -22,7 +22,7 @@ use crate::{Blocks, calls::MAX_BATCH};
 const LOOKS_PER_DELAY: u32 = 3;
 const MIN_PAUSE: Duration = Duration::from_secs(1);
 /// In percent. The rest is for new blocks, whose quorums need the stand-in while the second replica is out.
-const MAX_FILL: u8 = 90;
+pub(super) const MAX_FILL: u8 = 90;
 
 struct Watch {
     /// The name at which the next batch begins.

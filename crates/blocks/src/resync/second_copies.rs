@@ -11,7 +11,7 @@ use std::{mem::take, ops::Range, sync::Arc, time::Duration};
 use cobble_model::{BlockRef, PartitionId, mutation::rule};
 use tokio::time::Instant;
 
-use super::{audit::AuditFindings, fetch::UNAVAILABLE_PAUSE};
+use super::{audit::AuditFindings, fetch::UNAVAILABLE_PAUSE, last_copies::MAX_FILL};
 use crate::{Blocks, calls::MAX_BATCH, store::duty::Duty};
 
 /// A reference is dated by its gateway, whose stamp clock may be this far ahead.
@@ -81,6 +81,11 @@ impl SecondCopies<'_> {
             return;
         }
         for short in blocks.find_sources(batch.iter()).await.into_iter().filter(|it| it.sources.len() < 2) {
+            // A node that has just started takes a silent one for up. And new blocks need the last of its room.
+            if short.was_call_lost || blocks.condition().fill >= MAX_FILL {
+                findings.awaits_replica = true;
+                return;
+            }
             (self.is_any_short, findings.deferred) = (true, findings.deferred - 1);
             blocks.count_missing(findings, short.block, false);
         }

@@ -3,7 +3,8 @@
 //! Its sources may be lost at any moment, and it keeps no [displaced](crate::replica::displaced) version aside. So it first takes
 //! the entries that displace none. Then it fetches the others again, from the same snapshot. Last, it drops what the source lacks.
 //!
-//! Invariant: until it has the snapshot's entry to which a version has moved, it holds that version where it was.
+//! Invariant: until it has the snapshot's entry to which a version has moved, it holds that version where it was. The pull that
+//! follows one which broke off gives that up, and takes the entries as they come.
 
 use std::collections::BTreeSet;
 

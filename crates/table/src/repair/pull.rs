@@ -241,12 +241,17 @@ impl Pull {
         if self.mode.is_undoing() && !self.damage.names.is_empty() {
             return Err(PullError::Overtaken);
         }
-        self.walk(&self.outline, claim, self.mode.has_leftovers() && rule("joiner_displaces_last")).await?;
+        // What is held back is fetched anew by each pull, so on a line that keeps breaking none would ever end.
+        let (unfinished, partition) = (&self.table.repair.unfinished, self.terms.partition_epoch.partition);
+        let has_broken_off = unfinished.lock().contains(&partition);
+        self.walk(&self.outline, claim, self.mode.has_leftovers() && !has_broken_off && rule("joiner_displaces_last"))
+            .await?;
         let mut held_back = std::mem::take(&mut self.leftovers.lock().held_back);
         if !held_back.is_empty() {
             held_back.sort_unstable_by_key(|&(span, _)| span);
             self.walk(&held_back, claim, false).await?;
         }
+        unfinished.lock().remove(&partition);
         self.drop_leftovers().await?;
         if self.is_incomplete.load(Relaxed) {
             return Err(Refusal::DiskFull.into());
@@ -358,7 +363,10 @@ impl Pull {
                 !self.damage.damaged_ranges.contains(&key.name) || !rule("untrusted_entries_are_not_pulled")
             });
             let taken = table.take_pulled(self.terms, self.mode, holds_back, entries).await;
-            has_held_back |= taken.as_ref().is_ok_and(|it| it.has_held_back);
+            if taken.as_ref().is_ok_and(|it| it.has_held_back) {
+                has_held_back = true;
+                table.repair.unfinished.lock().insert(partition_epoch.partition);
+            }
             match taken.and_then(Untaken::unless_full) {
                 // Other pages may have tombstones, which make room.
                 Err(PullError::Local(Refusal::DiskFull)) if rule("pull_goes_on_without_room") => {
