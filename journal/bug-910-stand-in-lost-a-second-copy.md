@@ -20,6 +20,15 @@ No message or record has changed.
 
 **Cost.** One lookup on each holder for each such block: about those of the last few hours, or more where the watermarks stand still. No site is called spare until that is done.
 
+## 911 and 912: what that fix broke
+
+A model found both on real nodes, as it tried to break the fix.
+
+- **911.** A stand-in that was 92% full restarted beside a replica with a dead data disk. It copied until it was full, and up to 18 of 20 uploads got 507. It now fetches none of these blocks above the 90% at which it stops fetching last copies.
+- **912.** A stand-in that started while a replica rebooted copied 10 to 29 MB for nothing, since it took that node's silence for a missing copy. A call that is lost now counts as a replica that is away.
+
+In both cases it goes on reporting that it may lack blocks, and looks again after a minute. The tests are in the slow `test_room_of_stand_ins.py`.
+
 ## A suspected loss that was none
 
 `an_accepted_loss_frees_no_block_whose_reference_it_took` ended with a block on no disk under `COBBLE_SEED_SHIFT=52003`, one of 300 shifts. The scenario stops the third replica, uploads, erases the rows of the other two, and

@@ -36,3 +36,9 @@ Renewing the client's silence only in that way was weighed. It would also refuse
 **Cost.** Through a proxy, an upload of over 3 s pays a read, where one of over 10 s did before. Of slow uploads that race for one key, the later ones get 503. A unit test had asserted that such an upload passes, and now asserts that of a direct or a very large one.
 
 **Tests.** `test_uploads_in_a_proxys_buffers.py`, and that unit test.
+
+## 957: what that fix broke
+
+A model found on real nodes that a slow upload of a new key got 503 if its bucket's record changed meanwhile. Amid a move the AWS CLI was refused 17 times for one file of 80 MB.
+For a bucket that has moved, was made by 0.4 or has a used name, any change of the record counts as a change of each key. The new rule now looks at the key alone.
+So it misses a deletion that a move leaves behind while the upload lies in the buffers, which known issue 530 names. The test is `test_changed_buckets_behind_proxies.py`.
