@@ -43,3 +43,17 @@ No request failed, and no answer was wrong. The CPU has risen by a tenth, and th
 | Bytes between sites for a request | 3,048, 3,083, 2,970 | 2,977, 3,048, 2,957 |
 
 The method was the same, and no request failed. The tenth more CPU did not show again, though nothing was done about it. The runs of 0.4 spread by 8%, so a few percent may remain. The fixes of 877 to 879 came later, and were not timed.
+
+## The release's code, at 730464af
+
+| About 1,535 requests a second | 0.4 | 730464af |
+|---|---|---|
+| Small GET, median and p99, ms | 68, 68, 69; 241, 241, 242 | 69; 241, 241, 242 |
+| Small PUT, the same | 71, 71, 72; 244, 246, 246 | 72; 244, 245, 245 |
+| Large PUT, median, ms | 100, 95, 103 | 100, 100, 102 |
+| The nodes' CPU for a request, µs | 1,318, 1,243, 1,461 | 1,364, 1,457, 1,606 |
+| A node's memory, MiB | 99, 98, 98 | 106, 105, 106 |
+| Bytes between sites for a request | 3,029, 2,986, 2,981 | 3,011, 3,019, 3,052 |
+
+The method was the same. No request failed, and no answer was wrong. The CPU was higher in each pair, by 3, 17 and 10%, and the runs of 0.4 spread by 18%. The machine's host was busy during the last run.
+Three of the four timings on this page show more CPU, so some rise is likely. It was not traced to a fix.

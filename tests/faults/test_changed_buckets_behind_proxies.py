@@ -1,4 +1,4 @@
-"""A lone client on a line of 20 Mbit/s uploads a new key through the guide's proxy, while its bucket's record changes."""
+"""A lone client on 20 Mbit/s uploads a new key through the guide's proxy, while its bucket's record changes."""
 
 import os
 import threading

@@ -1,4 +1,4 @@
-"""A loss is accepted while the survivor joins with an old folder, and has archived versions that are newer than their heads."""
+"""A loss is accepted while the survivor joins, and has archived versions that are newer than their heads."""
 
 import shutil
 import time
