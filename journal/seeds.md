@@ -102,3 +102,11 @@ No limit has changed. One failure was the system's: [bug 901](bug-900-901-waits-
 | `that_shortcut_finds_an_outage…` | 1 of 30 | Comparisons that the trap had held were out of date, so the two whole replicas looked for gaps as well | They are lost, not held |
 | `a_move_ends_although_disks_hold…` | 1 shift seen | In all 32 draws the disk let the last copies in at once, so the rule was never needed | That run stays. A second, with less room, needs the rule |
 | `that_holds_for_longer_than_fast_writes_are_remembered` | 1 of 100 | A write was hedged to the replica that was to be left out, and its confirmation arrived first. The read took a second trip | Another key takes the place of a hedged one, at most twice |
+
+## The last runs before release 0.5
+
+- The shift 64101 of 95b86133 failed one scenario of `locks`, whose staging was at fault. [Bug 932](bug-932-rows-that-come-at-once.md) still fails one under about 1 shift in 20. Ten clean shifts have **not** been shown.
+- Of 200 new random runs with `--absence` at 730464af, the seed 660193 failed. All clocks had jumped, and a join token for ten minutes was refused at once. By its log that is known issue 790.
+- `test_a_failing_disk_gives_no_wrong_answer_and_is_mended[2]` failed once in the gate, on a crowded machine, and passed 12 runs of 12 afterwards. It is **untraced**. After faults on all three disks, one folder counted as a copy,
+  all three nodes were recovering, and `doctor` asked for an operator. The logs did not show two nodes that had lost rows, which alone would excuse that. No wrong answer was given.
+- In the same gate, a PUT of `test_a_request_that_was_given_up_undoes_no_write_that_is_under_way_when_it_wakes` got no answer in time. That too passed 12 of 12, and is untraced.
