@@ -106,7 +106,7 @@ No limit has changed. One failure was the system's: [bug 901](bug-900-901-waits-
 ## The last runs before release 0.5
 
 - The shift 64101 of 95b86133 failed one scenario of `locks`, whose staging was at fault. [Bug 932](bug-932-rows-that-come-at-once.md) still fails one under about 1 shift in 20. Ten clean shifts have **not** been shown.
-- Of 200 new random runs with `--absence` at 730464af, the seed 660193 failed. All clocks had jumped, and a join token for ten minutes was refused at once. By its log that is known issue 790.
+- Of 200 new random runs with `--absence` at 730464af, the seed 660193 failed. All clocks had jumped, and a join token for ten minutes was refused at once. By its log that is known issue 790. 200 each with `--deaths` and `--versions` passed.
 - `test_a_failing_disk_gives_no_wrong_answer_and_is_mended[2]` failed once in the gate, on a crowded machine, and passed 12 runs of 12 afterwards. It is **untraced**. After faults on all three disks, one folder counted as a copy,
   all three nodes were recovering, and `doctor` asked for an operator. The logs did not show two nodes that had lost rows, which alone would excuse that. No wrong answer was given.
 - In the same gate, a PUT of `test_a_request_that_was_given_up_undoes_no_write_that_is_under_way_when_it_wakes` got no answer in time. That too passed 12 of 12, and is untraced.
