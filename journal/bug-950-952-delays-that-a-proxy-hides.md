@@ -40,5 +40,7 @@ Renewing the client's silence only in that way was weighed. It would also refuse
 ## 957: what that fix broke
 
 A model found on real nodes that a slow upload of a new key got 503 if its bucket's record changed meanwhile. Amid a move the AWS CLI was refused 17 times for one file of 80 MB.
-For a bucket that has moved, was made by 0.4 or has a used name, any change of the record counts as a change of each key. The new rule now looks at the key alone.
-So it misses a deletion that a move leaves behind while the upload lies in the buffers, which known issue 530 names. The test is `test_changed_buckets_behind_proxies.py`.
+For a bucket that has moved, was made by 0.4 or has a used name, any change of the record counts as a change of each key.
+
+**A fix was undone, and 957 is open.** It had the new rule look at the key alone. A model then lost an acknowledged PUT in three runs of three: the bucket began to move, and its new shard knew nothing of that write.
+A refusal is the lesser harm. `test_changed_buckets_behind_proxies.py` is marked, and `test_moves_amid_a_proxys_buffers.py` shows the loss with that fix. Its staging fails now and then, for an untraced reason.

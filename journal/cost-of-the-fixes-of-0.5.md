@@ -46,6 +46,8 @@ The method was the same, and no request failed. The tenth more CPU did not show 
 
 ## The release's code, at 730464af
 
+Only the fix of 957, for requests through a proxy, was undone afterwards.
+
 | About 1,535 requests a second | 0.4 | 730464af |
 |---|---|---|
 | Small GET, median and p99, ms | 68, 68, 69; 241, 241, 242 | 69; 241, 241, 242 |

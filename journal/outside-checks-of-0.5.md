@@ -2,7 +2,7 @@
 
 **In 74 runs and 2,608,121 requests, no acknowledged write was lost, and no read or listing was found wrong. There were 158 other breaches, of which four show a new bug.**
 
-A model that wrote none of the fixes ran [the outside checker](outside-checks-of-the-fixes.md#an-independent-checker) on a plain build of 730464af, which has the code of 0.5.0. No rule, limit or load was changed, and no run was repeated.
+A model that wrote none of the fixes ran [the outside checker](outside-checks-of-the-fixes.md#an-independent-checker) on a plain build of 730464af, which has the code of 0.5.0 and a fix of bug 957, since undone, that only requests through a proxy meet. No rule, limit or load was changed, and no run was repeated.
 
 ## The method
 

@@ -6,7 +6,7 @@ import time
 from contextlib import closing
 
 import pytest
-from harness import eventually, need, slow
+from harness import eventually, known_issue, need, slow
 from proxies import proxy_to
 from steps import MB, move, run
 from test_last_look import connect, status_of, wire
@@ -25,7 +25,14 @@ def limit_line_to(port):
 
 
 @slow
-@pytest.mark.parametrize("case", ["grant", "move", "control_no_change", "control_no_proxy"])
+@pytest.mark.parametrize(
+    "case",
+    [
+        *(pytest.param(it, marks=known_issue(957, "it got .503")) for it in ("grant", "move")),
+        "control_no_change",
+        "control_no_proxy",
+    ],
+)
 def test_a_new_key_is_stored_although_its_bucket_changes_meanwhile(new_cluster, monkeypatch, case):
     """The bucket was made by 0.4, or moves."""
     new = os.environ["COBBLE"]

@@ -184,11 +184,11 @@ impl Pending {
             let objects = &self.context.objects;
             let node_was_away = self.presence.silent_since().is_some_and(|since| objects.was_away_since(since));
             let mut commit = Commit { unchanged_for, is_plain, node_was_away };
-            if self.presence.is_overtaken_in_buffers(&commit) {
-                return Err(Withdrawn::Overdue.into());
-            }
             for name in self.grounds.lock().iter().flat_map(|grounds| grounds.rights.keys()) {
                 commit.heed_bucket(objects.known_past_of(name));
+            }
+            if self.presence.is_overtaken_in_buffers(&commit) {
+                return Err(Withdrawn::Overdue.into());
             }
             self.presence.dispel_doubt(commit).await?;
         }

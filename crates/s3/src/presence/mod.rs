@@ -344,8 +344,8 @@ impl Presence {
         Some(*self.was_there.as_ref()?.lock()).filter(|since| since.get() > SILENT_AFTER)
     }
 
-    /// Whether the key was written while the request may have lain in a proxy's buffers. Ask before [`Commit::heed_bucket`],
-    /// or each change of a bucket would fail every slow upload to it.
+    /// Whether the key was written while the request may have lain in a proxy's buffers. Ask after [`Commit::heed_bucket`],
+    /// since a move's new shards may not have that write yet.
     pub(crate) fn is_overtaken_in_buffers(&self, commit: &Commit) -> bool {
         // The client's own write just before must not count, and it gives up no request within a second.
         let may_have_left = self.buffered().map(|since| since.get().min(LONGEST_BUFFERED) - ROUNDING);
