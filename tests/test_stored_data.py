@@ -77,7 +77,9 @@ def unpacked(cluster, name):
                 node.kill()
 
 
-@pytest.mark.parametrize("name", ["0.2.0-by-way-of-0.4.0", "6f2fd36-by-way-of-0.4.0", "0.3.0-by-way-of-0.4.0", "0.4.0"])
+@pytest.mark.parametrize(
+    "name", ["0.2.0-by-way-of-0.4.0", "6f2fd36-by-way-of-0.4.0", "0.3.0-by-way-of-0.4.0", "0.4.0", "0.5.0"]
+)
 def test_folders_that_an_earlier_program_wrote_open_whole(new_cluster, name):
     with unpacked(cluster := new_cluster(), name) as stored:
         check(cluster, stored, are_unpacked=True)
