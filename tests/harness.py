@@ -15,10 +15,12 @@ import uuid
 from pathlib import Path
 
 import boto3
+import pytest
 from botocore.config import Config
 
 ROOT = Path(__file__).resolve().parent.parent
-COBBLE = Path(os.environ.get("COBBLE", ROOT / os.environ.get("CARGO_TARGET_DIR", "target") / "release/cobble"))
+TARGET = ROOT / os.environ.get("CARGO_TARGET_DIR", "target")
+COBBLE = Path(os.environ.get("COBBLE", TARGET / "release/cobble"))
 ZONES = ("lyon", "gent", "porto")
 # Only a hang should run into this, even on two busy cores.
 PATIENCE = 120
@@ -42,6 +44,13 @@ def run(*command, check=True, **options):
 
 def cobble(*arguments, **options):
     return run(COBBLE, *arguments, **options)
+
+
+def conda_program(name):
+    """The path of a program from conda-forge.txt. Skips the test if it is not installed."""
+    if not (program := TARGET / "conda/bin" / name).exists():
+        pytest.skip(f"{name} is missing: install micromamba, and run `./run test clients`")
+    return program
 
 
 def http(url, token=None, method="GET", body=None):
@@ -112,6 +121,7 @@ def client_environment(url, key):
         "AWS_DEFAULT_REGION": "us-east-1",
         "AWS_ENDPOINT_URL": url,
         "AWS_MAX_ATTEMPTS": "1",
+        "AWS_EC2_METADATA_DISABLED": "true",
         "AWS_CONFIG_FILE": os.devnull,
         "AWS_SHARED_CREDENTIALS_FILE": os.devnull,
         "RCLONE_CONFIG": os.devnull,

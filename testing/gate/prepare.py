@@ -13,7 +13,7 @@ from runner import COMPUTING, LOGS, ROOT, TARGET, Shell, Stage
 CARGO_FLAGS = ("--release", "--ignore-rust-version", "--locked")
 ALL_TESTS = (*CARGO_FLAGS, "--workspace", "--config", ".config/quick-build.toml")
 NEXTEST, DENY = "0.9.143", "0.22.3"
-VENV = TARGET / "venv"
+VENV, CONDA = TARGET / "venv", TARGET / "conda"
 NPM_PROJECTS = ("page", "tests/javascript", "tests/provider")
 # With these nextest needs no cargo, and so does not wait for the lints' lock on target/.
 BUILT_TESTS = ("--binaries-metadata", LOGS / "binaries.json", "--cargo-metadata", LOGS / "cargo.json")
@@ -47,6 +47,21 @@ def install_clients(shell: Shell) -> None:
         lock, mark = ROOT / project / "package-lock.json", ROOT / project / "node_modules/installed.json"
         if not is_copy(mark, lock) and shell.run("npm", "ci", cwd=ROOT / project):
             shutil.copy(lock, mark)
+    install_conda_programs(shell)
+
+
+def install_conda_programs(shell: Shell) -> None:
+    """Debian 12 has no micromamba. Without it, the tests that need these programs are skipped."""
+    wanted, mark = ROOT / "tests/conda-forge.txt", CONDA / "installed.txt"
+    if is_copy(mark, wanted):
+        return
+    if not shutil.which("micromamba"):
+        shell.notes.append("micromamba is not installed, so the programs in tests/conda-forge.txt are NOT tested")
+        return
+    shutil.rmtree(CONDA, ignore_errors=True)
+    channel = ("--override-channels", "--channel", "conda-forge")
+    if shell.run("micromamba", "create", "--yes", "--quiet", "--prefix", CONDA, *channel, "--file", wanted):
+        shutil.copy(wanted, mark)
 
 
 def last_release() -> str:
