@@ -8,7 +8,6 @@ import pytest
 from harness import STRANGER, eventually, need, slow, with_control
 from injector import findings
 from steps import enable_versioning, move, put, run, stage, version_of
-from test_mounts import mount  # noqa: F401
 
 
 def boot(nodes):

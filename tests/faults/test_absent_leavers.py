@@ -6,7 +6,7 @@ from harness import eventually, need, slow, with_control
 from injector import findings
 from layouts import join
 from losses import id_of
-from test_removed_nodes import holders_of, remove_and_move_the_entries, replace_disks, thin_lines
+from operators import holders_of, remove_and_move_the_entries, replace_disks, thin_lines
 
 
 @slow

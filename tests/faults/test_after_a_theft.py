@@ -8,11 +8,11 @@ import subprocess
 import time
 from pathlib import Path
 from types import SimpleNamespace
-from xml.etree import ElementTree
 
 import pytest
 from absences import id_of
 from blake3 import blake3
+from buckets import versions_and_markers
 from harness import eventually, known_issue, need, slow, with_control
 from iam_calls import call, key_in
 from locks import default_of
@@ -20,14 +20,6 @@ from passkeys import Passkey, allow_passkeys, encoded, invited_member, token_in
 from steps import FOUR_SITES, done, texts
 
 GUIDE = Path(__file__).parents[2] / "docs" / "members.md"
-
-
-def versions_and_markers(node, bucket):
-    """The kind, key and id of each version and marker."""
-    root = ElementTree.fromstring(done(node.s3("GET", f"/{bucket}?versions")).body)
-    need(root.findtext("{*}IsTruncated") == "false", "one page of versions")
-    found = ((item.tag.split("}")[-1], item.findtext("{*}Key"), item.findtext("{*}VersionId")) for item in root)
-    return [item for item in found if item[1]]
 
 
 @slow

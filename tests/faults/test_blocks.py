@@ -6,6 +6,7 @@ import subprocess
 import time
 
 import pytest
+from folders import spoil
 from harness import eventually, need, with_control
 
 
@@ -40,16 +41,6 @@ def findings(node):
     command = [os.environ["COBBLE"], "doctor", "--json", "--dir", node.dir]
     found = json.loads(subprocess.run(command, capture_output=True, text=True).stdout or "[]")
     return [finding["name"].split(":")[0] for finding in found]
-
-
-def spoil(node, path, offset, fault):
-    if fault == "bad_sector":
-        return node.make_unreadable(path, offset - offset % 4096, 4096)
-    with path.open("r+b") as file:
-        file.seek(offset)
-        byte = file.read(1)[0]
-        file.seek(offset)
-        file.write(bytes([byte ^ 1]))
 
 
 @pytest.mark.parametrize("fault", ["bad_sector", "flipped_bit"])

@@ -5,60 +5,23 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from botocore.auth import S3SigV4QueryAuth
-from botocore.awsrequest import AWSRequest
+from broken_lines import (
+    STORIES,
+    arrive_late,
+    break_lines,
+    check_that_nothing_is_undone,
+    drop,
+    given_up,
+    move_to_the_end,
+    presigned,
+    write_later,
+)
+from failed_writes import held
 from harness import Node, each, eventually, known_issue, need, slow, with_control
 from layouts import join
 from machine import Machine
+from raw_requests import connect, frozen, status_of, wire
 from steps import FAR_APART, FOUR_SITES, answered, done, enable_versioning, entries, kill, move, outcome, run, stage
-from test_failed_writes_and_clocks import held
-from test_last_look import connect, frozen, status_of, wire
-
-STORIES = {  # What is given up, what is acknowledged afterwards, and what the key must then hold.
-    "/photos/put_put": (("PUT", b"given up"), ("PUT", b"later"), b"later"),
-    "/photos/block_put": (("PUT", b"given up" * 3000), ("PUT", b"later"), b"later"),
-    "/photos/delete_put": (("DELETE", b""), ("PUT", b"later"), b"later"),
-    "/photos/put_delete": (("PUT", b"given up"), ("DELETE", b""), 404),
-}
-
-
-def drop(table, rules):
-    run("nft", f"table ip {table} {{ chain cut {{ type filter hook input priority 0; {rules} }}; }}")
-
-
-def break_lines(connections):
-    """What these clients have sent still arrives. The ends of their connections do not, and they hear nothing more."""
-    ports = "{" + ", ".join(str(connection.getsockname()[1]) for connection in connections) + "}"
-    drop("lines", f"tcp sport {ports} tcp flags fin drop; tcp dport {ports} drop;")
-
-
-def arrive_late(lines, requests):
-    break_lines(lines)
-    for line, request in zip(lines, requests, strict=True):
-        line.sendall(request)
-        line.close()
-
-
-def presigned(node, method, path, body):
-    request = AWSRequest(method, f"http://127.0.0.1:{node.port}{path}")
-    S3SigV4QueryAuth(node.cluster.key, "s3", "us-east-1", 3600).add_auth(request)
-    fields = f"Host: 127.0.0.1:{node.port}\r\nContent-Length: {len(body)}"
-    return f"{method} /{request.url.split('/', 3)[3]} HTTP/1.1\r\n{fields}\r\n\r\n".encode() + body
-
-
-def given_up(node, sign=wire):
-    return [sign(node, method, path, body) for path, ((method, body), _, _) in STORIES.items()]
-
-
-def write_later(node):
-    each(lambda path: done(answered(lambda: node.s3(STORIES[path][1][0], path, STORIES[path][1][1]))), STORIES)
-
-
-def check_that_nothing_is_undone(node):
-    def undone():
-        return [path for path, (_, _, right) in STORIES.items() if held(node, path) != right]
-
-    assert not eventually(undone, 6), f"acknowledged writes were undone: {undone()}"
 
 
 def check_late_requests(node, other, seconds, meanwhile=lambda: None, sign=wire, lines=None):
@@ -75,11 +38,6 @@ def check_late_requests(node, other, seconds, meanwhile=lambda: None, sign=wire,
     assert status == 200 or (status == 503 and time.monotonic() > began + 28), f"a client that waits got {status}"
     check_that_nothing_is_undone(other)
     assert held(other, "/photos/waits") == (b"waited" if status == 200 else 404)
-
-
-def move_to_the_end(node, shards, bucket="photos"):
-    need(eventually(lambda: move(node, shards, bucket), 20), "a move to begin")
-    need(eventually(lambda: stage(node, bucket) is None, 80), "the move to end")
 
 
 @pytest.mark.parametrize("sign", [wire, presigned], ids=["signed", "presigned"])

@@ -2,31 +2,18 @@
 
 import json
 import os
-import shutil
 import subprocess
 import time
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 
 from harness import eventually, need, slow, with_control
-from selenium import webdriver
+from homes import Home, aws
+from memory_limits import restart_with_memory
 from steps import done, run, timed
-from test_nodes_of_2_gb import restart_with_memory
-from test_thin_lines import Home, aws
-from test_visitors import give_certificate
+from visitors import chromium, give_certificate
 
 DOWNLOAD = "fetch(arguments[0]).then(reply => reply.body.pipeTo(new WritableStream()))"
 ASK_FOR_A_PAGE = "fetch('/about.html').then(reply => window.about = reply.status)"
-
-
-@contextmanager
-def chromium():
-    options = webdriver.ChromeOptions()
-    options.binary_location = need(shutil.which("chromium"), "Chromium")
-    flags = "headless disable-gpu disable-quic no-sandbox no-proxy-server ignore-certificate-errors"
-    for flag in (*flags.split(), "host-resolver-rules=MAP *.test 127.0.0.1, MAP * ~NOTFOUND"):
-        options.add_argument(f"--{flag}")
-    with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as driver:
-        yield driver
 
 
 @slow

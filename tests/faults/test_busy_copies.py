@@ -1,8 +1,8 @@
 """A copy onto itself while others write its key."""
 
 from harness import known_issue, slow, with_control
+from processes import repeatedly
 from steps import put
-from test_ends_of_rights import repeatedly
 
 
 @slow

@@ -8,7 +8,7 @@ from contextlib import ExitStack, suppress
 
 from harness import each, need, slow, with_control
 from steps import MB
-from test_visitors import shared_film
+from visitors import shared_film
 
 BYTES_A_SECOND = 32_000
 

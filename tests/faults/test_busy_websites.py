@@ -8,9 +8,9 @@ from contextlib import ExitStack, suppress
 
 import pytest
 from harness import each, need, slow
+from memory_limits import restart_with_memory
 from steps import MB
-from test_nodes_of_2_gb import restart_with_memory
-from test_visitors import shared_film
+from visitors import shared_film
 
 
 def broken_downloads(lyon, is_public, at_once, bytes_a_second, buffer=None, after=1.5):

@@ -6,11 +6,11 @@ import time
 from contextlib import closing
 
 import pytest
+from cuts import new_key
 from harness import eventually, known_issue, need, slow
 from proxies import proxy_to
+from raw_requests import connect, status_of, wire
 from steps import MB, move, run
-from test_last_look import connect, status_of, wire
-from test_partial_cuts import new_key
 
 
 def limit_line_to(port):

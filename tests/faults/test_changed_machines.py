@@ -1,12 +1,12 @@
 """Nodes that start among new peers, or on a disk without inodes."""
 
 from absences import row_of
+from folders import fill_up, on_a_disk_with_few_inodes
 from harness import eventually, need, slow, with_control
 from injector import hold_the_same
 from layouts import apply_and_wait, join
 from losses import id_of
 from steps import FOUR_SITES
-from test_inodes import fill_up, on_a_disk_with_few_inodes
 
 
 def token_of(node):

@@ -7,10 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from absences import await_stand_ins, kill_and_await_stand_ins, row_of
-from losses import id_of
+from broken_lines import move_to_the_end
 from harness import each, eventually, need, slow, with_control
 from layouts import apply_and_wait, await_absence, join
-from test_broken_lines import move_to_the_end
+from losses import id_of
 from steps import FOUR_SITES, add_setting, failures, kill
 
 QUICK_STAND_INS = 'stand_in_after = "5s"'

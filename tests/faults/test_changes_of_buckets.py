@@ -16,9 +16,9 @@ from harness import STRANGER, each, eventually, finish, need, slow, with_control
 from kept_connections import Link
 from layouts import join
 from locks import WITH_LOCK, default_of
+from operators import Question
 from small_machines import NEAR, limit_uplinks, small_cluster  # noqa: F401
 from steps import FAR_APART, FOUR_SITES, MB, answered, done, kill, texts, timed
-from test_forced_deletions import Question
 
 
 @slow

@@ -3,9 +3,9 @@
 import time
 
 import pytest
+from boto import client
 from harness import eventually, need, with_control
 from steps import move, stage
-from test_tools import client
 
 
 @with_control

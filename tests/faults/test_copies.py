@@ -1,32 +1,17 @@
 """Folders that are put back from a copy, or only moved."""
 
 import shutil
-import subprocess
 import time
 
 import pytest
+from folders import copy, only_what_differs
 from harness import Node, each, eventually, known_issue, need, slow, with_control
 from losses import accept_loss, move_folder
-
-
-def copy(source, destination):
-    subprocess.run(["cp", "-a", f"{source}/.", destination], check=True)
 
 
 def into_a_new_folder(backup, folder):
     shutil.rmtree(folder)
     copy(backup, folder)
-
-
-def only_what_differs(backup, folder):
-    """As `rsync -a --delete --inplace` would: no file that stays gets a new inode, and equal ones are not touched."""
-    for path in folder.rglob("*"):
-        if path.is_file() and not (backup / path.relative_to(folder)).exists():
-            path.unlink()
-    for path in filter(lambda path: path.is_file(), backup.rglob("*")):
-        target = folder / path.relative_to(backup)
-        if not target.exists() or target.read_bytes() != path.read_bytes():
-            shutil.copy2(path, target)
 
 
 @pytest.mark.parametrize("restore", [into_a_new_folder, only_what_differs, None], ids=["new", "in_place", "control"])

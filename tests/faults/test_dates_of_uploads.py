@@ -6,8 +6,8 @@ from contextlib import closing
 
 from harness import each
 from machine import restarted_on_a_machine
+from raw_requests import upload_of
 from steps import done
-from test_last_look import upload_of
 
 
 def test_a_cache_gets_no_304_for_an_upload_in_parts_while_stamps_lead_by_under_a_second(new_cluster):

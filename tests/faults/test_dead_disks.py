@@ -7,18 +7,13 @@ import shutil
 import subprocess
 import time
 
+from folders import packed, show_a_generation
 from harness import Node, eventually, need, slow, with_control
 from injector import Disk as InjectedDisk
 from injector import findings, hold_the_same
 from steps import FOUR_SITES, add_setting, kill, run
-from test_restores import show_a_generation
 
 EXT4_IOC_SHUTDOWN = 0x8004587D
-
-
-def packed(folder):
-    """The bytes of blocks in a folder."""
-    return sum(pack.stat().st_blocks * 512 for pack in folder.glob("*.pack"))
 
 
 def give_data_disk(node, folder):

@@ -6,8 +6,8 @@ import time
 import pytest
 from harness import STRANGER, eventually, need, slow, with_control
 from iam_calls import call, fields
+from names import output_of
 from steps import PUBLIC, cut_off, done
-from test_the_name import named_cluster, output_of  # noqa: F401
 
 
 @slow
@@ -60,7 +60,7 @@ def test_a_domain_in_a_nodes_file_works_or_is_refused(lyon, domain):
     assert read in (None, (200, b"a photo")), f"the node starts, and a bucket's host name gets {read}"
 
 
-def test_the_name_server_copies_the_dnssec_bit_of_a_query(named_cluster):  # noqa: F811
+def test_the_name_server_copies_the_dnssec_bit_of_a_query(named_cluster):
     """RFC 3225, section 3. It holds for a zone that is not signed, too."""
     lyon = named_cluster().nodes[0]
     reply = output_of("dig", "+norecurse", "+dnssec", f"@{lyon.address}", "example.org", "SOA")
@@ -71,7 +71,7 @@ def test_the_name_server_copies_the_dnssec_bit_of_a_query(named_cluster):  # noq
 
 
 @slow
-def test_the_name_server_does_not_fail_for_a_site_that_never_was(named_cluster):  # noqa: F811
+def test_the_name_server_does_not_fail_for_a_site_that_never_was(named_cluster):
     """A SERVFAIL has the resolver ask every other name server, and count each as broken."""
     lyon = named_cluster().nodes[0]
     need(eventually(lambda: lyon.look_up("s3.example.org")[1], 30), "addresses")

@@ -4,13 +4,13 @@ import time
 from email.utils import formatdate
 
 import botocore.auth
+from boto import client
 from botocore.awsrequest import AWSRequest
+from clocks import set_clients_clock
 from harness import STRANGER, eventually, known_issue, need, slow, with_control
 from iam_calls import call, key_in
 from machine import Machine, restarted_on_a_machine
 from steps import answered, kill
-from test_skipped_time import set_clients_clock
-from test_tools import client
 
 
 @known_issue(751, "hours ahead")

@@ -10,8 +10,7 @@ from pathlib import Path
 
 from harness import need, slow, with_control
 from steps import PUBLIC, done, run
-from test_the_name import named_cluster  # noqa: F401
-from test_visitors import give_certificate
+from visitors import give_certificate
 
 SITE, PHOTOS, SIZE = "photos.web.test", 8, 450_000
 
@@ -39,7 +38,7 @@ def by_curl(address, chain):
 
 @slow
 @with_control
-def test_a_slow_visitor_whose_connection_was_handed_on_gets_whole_photos(named_cluster, control):  # noqa: F811
+def test_a_slow_visitor_whose_connection_was_handed_on_gets_whole_photos(named_cluster, control):
     """His line has 256 kbit/s, and needs 2 minutes. In the control his connection stays where it arrived."""
     first, _, _, second = named_cluster(zones=("lyon", "gent", "porto", "lyon")).nodes
     chain = give_certificate(first)

@@ -6,8 +6,8 @@ import time
 from contextlib import suppress
 
 from harness import need, with_control
-from steps import done
-from test_visitors import PUBLIC, give_certificate
+from steps import PUBLIC, done
+from visitors import give_certificate
 
 DATA, HEADERS, SETTINGS, PING, WINDOW_UPDATE = 0, 1, 4, 6, 8
 SIZE = 900_000

@@ -2,40 +2,18 @@
 
 import json
 import re
-import threading
 import time
-from collections import Counter
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pytest
 from harness import eventually, need, slow, with_control
 from iam_calls import call, key_in
+from processes import repeatedly
 from steps import MB, done, put
 
 NO_SUCH_ID = "00" * 5
 LONG_RULE = f"<AllowedOrigin>https://{'a' * 19_000}.example</AllowedOrigin><AllowedMethod>GET</AllowedMethod>"
 LONG_RULES = f"<CORSConfiguration><CORSRule>{LONG_RULE}</CORSRule></CORSConfiguration>".encode()
 DAY = 24 * 3600
-
-
-@contextmanager
-def repeatedly(requests, pause):
-    """Each request has a thread, which sends it again and again. Counts the statuses."""
-    stop, statuses = threading.Event(), Counter()
-
-    def repeat(request):
-        while not stop.is_set():
-            statuses[request().status] += 1
-            stop.wait(pause)
-
-    with ThreadPoolExecutor(len(requests)) as pool:
-        try:
-            for request in requests:
-                pool.submit(repeat, request)
-            yield statuses
-        finally:
-            stop.set()
 
 
 def tries_until(request, status, most=12):

@@ -5,7 +5,7 @@ import time
 
 from harness import eventually, need, with_control
 from steps import MB, done, kill, put
-from test_late_requests import PORTO_IS_FAR, Upload, held
+from uploads import PORTO_IS_FAR, Upload, held
 
 
 def test_a_completion_that_full_disks_refused_stores_its_object_once_there_is_room(new_cluster):

@@ -1,17 +1,12 @@
 """A write that has failed undoes no later one, however wrong the clocks are."""
 
 import time
-from collections import Counter
 
 import pytest
+from failed_writes import undone, undone_after_the_return_of
 from harness import each, eventually, finish, need, slow
 from machine import Machine, restarted_on_a_machine
 from steps import FOUR_SITES, answered, cut_off, done, kill
-
-
-def held(node, path):
-    status, body = answered(lambda: node.s3("GET", path))
-    return body if status == 200 else status
 
 
 def write_again(node, paths):
@@ -23,19 +18,6 @@ def write_again(node, paths):
 
     each(write, paths, threads=50)
     return wanted
-
-
-def undone(node, wanted):
-    """Counts the keys that hold something else, by what they should hold and what they do."""
-    found = each(lambda path: held(node, path), wanted)
-    return dict(Counter((right, got) for right, got in zip(wanted.values(), found) if right != got))
-
-
-def undone_after_the_return_of(node, other, wanted):
-    """A read through the node that was away meets its own replica, and spreads what that holds."""
-    need(eventually(lambda: node.s3("GET", "/photos/none").status == 404, 30), "the node to return")
-    undone(node, wanted)
-    return undone(other, wanted)
 
 
 def test_a_write_that_had_failed_undoes_no_later_one_where_two_of_four_clocks_have_drifted(new_cluster):

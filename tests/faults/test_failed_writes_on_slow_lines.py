@@ -7,10 +7,10 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+from failed_writes import undone_after_the_return_of
 from harness import Node, each, eventually, known_issue, need, slow, with_control
 from machine import restarted_on_a_machine
 from steps import MB, cut_off, done, kill, put, run
-from test_failed_writes_and_clocks import undone_after_the_return_of
 
 
 def restart_behind_a_full_downlink(node, milliseconds):

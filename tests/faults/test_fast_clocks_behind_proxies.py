@@ -4,11 +4,17 @@ import time
 from functools import partial
 
 import pytest
+from broken_lines import (
+    STORIES,
+    arrive_late,
+    check_requests_that_come_late,
+    check_that_nothing_is_undone,
+    given_up,
+    write_later,
+)
 from harness import known_issue, need, slow, with_control
 from proxies import proxy_to
-from test_broken_lines import STORIES, arrive_late, check_that_nothing_is_undone, given_up, write_later
-from test_http_proxies import check_requests_that_come_late
-from test_last_look import status_of, wire
+from raw_requests import status_of, wire
 
 
 @slow

@@ -4,29 +4,12 @@ import json
 import os
 import subprocess
 import time
+
 import pytest
-from harness import each, eventually, known_issue, need, slow, with_control
+from harness import eventually, known_issue, need, slow, with_control
 from injector import findings, hold_the_same
+from operators import Question
 from steps import answered, done, kill, put
-
-
-class Question:
-    """A command on a terminal, which has come as far as its question."""
-
-    def __init__(self, node, *words):
-        self.terminal, self.input = os.openpty()
-        command = [os.environ["COBBLE"], *words, "--dir", node.dir]
-        self.process = subprocess.Popen(command, stdin=self.input, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-        self.asked = ""
-        while "[y/N]" not in self.asked:
-            self.asked += need(self.process.stdout.read1(), f"a question, and got {self.asked}").decode()
-
-    def agree(self):
-        """Says yes to this question, and no to any other. Returns what the command says afterwards."""
-        os.write(self.terminal, b"y\nn\nn\n")
-        said = self.process.communicate(timeout=90)[0].decode()
-        each(os.close, [self.terminal, self.input])
-        return said
 
 
 def held(node, path, **options):

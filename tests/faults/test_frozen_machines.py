@@ -4,8 +4,8 @@ import time
 
 from harness import eventually, finish, known_issue, need, slow, with_control
 from machine import restarted_on_a_machine
-from test_returning import paused, until_done
-from test_revocations import cut_off
+from processes import paused, until_done
+from steps import cut_off
 
 
 @slow

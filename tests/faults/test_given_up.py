@@ -11,9 +11,9 @@ import pytest
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from harness import each, eventually, need, slow
+from names import nft
+from raw_requests import connect, frozen, status_of, wire
 from steps import answered, done, run
-from test_last_look import connect, frozen, status_of, wire
-from test_the_name import named_cluster, nft  # noqa: F401
 
 PATIENCE = 11  # A client that gives up sooner is not covered.
 WAYS = ["signed", "expecting", "presigned", "browser", "delete", "clock_ahead", "kept"]
@@ -107,7 +107,7 @@ def test_the_same_holds_over_tls(new_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("is_frozen", [False, True], ids=["held_back", "frozen"])
-def test_the_same_holds_for_connections_that_are_handed_on_within_a_site(named_cluster, is_frozen):  # noqa: F811
+def test_the_same_holds_for_connections_that_are_handed_on_within_a_site(named_cluster, is_frozen):
     """They all arrive at the first node, which gives every other one to the second."""
     first, gent, _, second = named_cluster(zones=("lyon", "gent", "porto", "lyon")).nodes
     ways, staying, handed_on = ["presigned", "delete", "kept"], [], []

@@ -5,12 +5,12 @@ import os
 import time
 
 import pytest
+from broken_lines import break_lines
+from cuts import thin_downlink
 from harness import eventually, need, slow, with_control
 from proxies import proxy_to
+from raw_requests import connect, status_of, wire
 from steps import MB, answered, done, enable_versioning, run, set_versioning, texts
-from test_broken_lines import break_lines
-from test_last_look import connect, status_of, wire
-from test_spare_sites_beside_a_backlog import thin_downlink
 
 
 def give_up(line, request, seconds=6):

@@ -10,10 +10,9 @@ from harness import each, eventually, need, slow
 from injector import findings
 from kept_connections import Link
 from layouts import join
+from processes import assert_bounded, exit_code, growth
 from small_machines import set_disk, small_cluster  # noqa: F401
 from steps import FOUR_SITES, kill
-from test_hung_disks import exit_code
-from test_slow_disks import assert_bounded, growth
 
 
 def hung_disks(node):

@@ -4,26 +4,16 @@ import re
 import time
 
 import pytest
+from broken_lines import (
+    arrive_late,
+    check_requests_that_come_late,
+    presigned,
+)
+from failed_writes import held
 from harness import eventually, known_issue, need, slow, with_control
 from proxies import proxy_to
+from raw_requests import status_of, wire
 from steps import done, enable_versioning
-from test_broken_lines import STORIES, arrive_late, check_that_nothing_is_undone, given_up, presigned, write_later
-from test_failed_writes_and_clocks import held
-from test_last_look import status_of, wire
-
-
-def check_requests_that_come_late(node, kind, seconds, sign=wire):
-    other = node.cluster.nodes[1]
-    with proxy_to(node, kind) as connect:
-        with connect() as line:
-            line.sendall(wire(node, "GET", "/photos/none"))
-            need(status_of(line) == 404, "a read through the proxy")
-        time.sleep(5)
-        lines, requests = [connect() for _ in STORIES], given_up(node, sign)
-        time.sleep(seconds)
-        write_later(other)
-        arrive_late(lines, requests)
-        check_that_nothing_is_undone(other)
 
 
 @pytest.mark.parametrize(

@@ -13,6 +13,7 @@ from absences import id_of, row_of
 from data_disks import QUICK_COLLECTION, BadDisk, packed
 from harness import eventually, need, slow, with_control
 from injector import hold_the_same
+from processes import exit_code
 from steps import FOUR_SITES, add_setting, doctors_findings, entries, kill, run
 
 
@@ -204,15 +205,6 @@ def test_a_frozen_file_system_is_a_hung_disk(new_cluster):
         assert hold_the_same(cluster.nodes)
         kill(gent)
         assert eventually(lambda: not porto.wrong_reads(objects), 30)
-
-
-def exit_code(node, seconds, *args):
-    """None if the command had to be interrupted."""
-    command = [os.environ["COBBLE"], *map(str, args), "--dir", node.dir]
-    try:
-        return subprocess.run(command, stdin=subprocess.DEVNULL, capture_output=True, timeout=seconds).returncode
-    except subprocess.TimeoutExpired:
-        return None
 
 
 @slow

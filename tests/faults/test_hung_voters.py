@@ -7,11 +7,11 @@ from collections import Counter
 
 import pytest
 from absences import row_of
+from cuts import new_key, rank_as_voter
 from data_disks import BadDisk
 from harness import each, eventually, need, slow, with_control
 from machine import restarted_on_a_machine
 from steps import FOUR_SITES, MB, kill, run
-from test_partial_cuts import new_key, rank_as_voter
 
 
 @slow

@@ -2,41 +2,12 @@
 
 import os
 import shutil
-import subprocess
 import time
-from contextlib import contextmanager, suppress
 
+from folders import fill_up, on_a_disk_with_few_inodes
 from harness import each, eventually, need, slow, with_control
 from injector import findings
-from steps import failures, kill, run
-
-
-@contextmanager
-def on_a_disk_with_few_inodes(node):
-    node.stop()
-    node.dir.rename(folder := node.cluster.root / "folder")
-    node.dir.mkdir()
-    run("mkfs.ext4", "-q", "-N", 2000, "-d", folder, image := node.cluster.root / "image", "3G")
-    run("mount", "-o", "loop", image, node.dir)
-    try:
-        node.dir.chmod(0o700)
-        node.start()
-        need(eventually(node.cluster.is_whole, 60), f"{node.zone} to count on its new disk")
-        yield
-    finally:
-        kill(node)
-        subprocess.run(["umount", node.dir])
-
-
-def fill_up(folder, with_bytes):
-    """As another program on that disk would."""
-    with suppress(OSError):
-        while not with_bytes:
-            (folder / os.urandom(8).hex()).touch()
-    for size in (1 << 28, 1 << 24, 1 << 20) if with_bytes else ():
-        with suppress(OSError), (folder / os.urandom(8).hex()).open("wb") as file:
-            for step in range(1000):
-                os.posix_fallocate(file.fileno(), step * size, size)
+from steps import failures, run
 
 
 @slow

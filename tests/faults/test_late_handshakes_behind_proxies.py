@@ -4,11 +4,11 @@ import time
 from functools import partial
 
 import pytest
+from broken_lines import STORIES, break_lines, check_that_nothing_is_undone, drop, given_up, presigned, write_later
 from harness import known_issue, slow
 from proxies import proxy_to
+from raw_requests import connect, wire
 from steps import run
-from test_broken_lines import STORIES, break_lines, check_that_nothing_is_undone, drop, given_up, presigned, write_later
-from test_last_look import connect, wire
 
 
 @slow

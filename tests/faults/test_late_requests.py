@@ -15,6 +15,7 @@ from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from harness import each, eventually, finish, need, with_control
 from steps import MB, add_setting, done, kill, put, settle_versioning, versions
+from uploads import PORTO_IS_FAR, Upload, held
 
 # What a tool sends twice, what it sends next, and what the key must then hold.
 STORIES = {
@@ -22,7 +23,6 @@ STORIES = {
     "put_then_delete": (("PUT", b"first"), ("DELETE", b""), (404, b"")),
     "delete_then_put": (("DELETE", b""), ("PUT", b"second"), (200, b"second")),
 }
-PORTO_IS_FAR = (0, 0, 300)  # Round trips of 300 ms from porto, and none between the others.
 LATER_WRITES = {"PUT": (b"newer", (200, b"newer")), "DELETE": (b"", (404, b""))}  # The body, and what then is held.
 
 
@@ -41,11 +41,6 @@ def unplugged(node):
     subprocess.run(["nft", f"table inet line {{ chain cut {{ {rules} }}; }}"], check=True)
     yield
     subprocess.run(["nft", "delete table inet line"], check=True)
-
-
-def held(node, path):
-    status, body = node.s3("GET", path)
-    return status, body[:20] if status == 200 else b""
 
 
 @pytest.mark.parametrize("away", [frozen, unplugged])
@@ -128,23 +123,6 @@ def test_completing_twice_gives_the_same_answer_though_the_key_was_written_betwe
     need(control or lyon.s3("PUT", "/photos/film", b"newer").status == 200, "a later PUT")
     assert (second := complete(lyon)) == first, f"the second completion got {second}"
     assert lyon.s3("GET", "/photos/film").body == (b"uploaded" if control else b"newer")
-
-
-class Upload:
-    """An upload of one part, which is ready to be completed."""
-
-    def __init__(self, node, path):
-        upload = re.search(rb"<UploadId>(.*?)<", done(node.s3("POST", f"{path}?uploads")).body)[1].decode()
-        self.path = f"{path}?uploadId={upload}"
-        done(node.s3("PUT", f"{self.path}&partNumber=1", b"uploaded"))
-        self.etag = re.search(rb"<ETag>.*?</ETag>", done(node.s3("GET", self.path)).body)[0]
-
-    def complete(self, node):
-        part = b"<Part><PartNumber>1</PartNumber>%s</Part>" % self.etag
-        return node.s3("POST", self.path, b"<CompleteMultipartUpload>%s</CompleteMultipartUpload>" % part)
-
-    def abort(self, node):
-        return node.s3("DELETE", self.path)
 
 
 @with_control

@@ -5,6 +5,7 @@ import re
 import time
 
 import botocore.auth
+from buckets import expiry_after
 from harness import each, eventually, need, with_control
 from machine import Machine
 from steps import doctors_findings, done, kill, put, texts
@@ -32,11 +33,6 @@ def test_a_lifecycle_rule_deletes_nothing_more_once_it_is_removed(new_cluster, c
     time.sleep(30)
 
     assert count() == left, f"{left} objects were left 5 s after the rule's removal, and {count()} are now"
-
-
-def expiry_after(days):
-    rule = f"<Rule><Filter/><Status>Enabled</Status><Expiration><Days>{days}</Days></Expiration></Rule>"
-    return f"<LifecycleConfiguration>{rule}</LifecycleConfiguration>".encode()
 
 
 @with_control

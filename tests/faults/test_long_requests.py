@@ -4,9 +4,9 @@ import os
 import subprocess
 from pathlib import Path
 
+from cuts import thin_downlink
 from harness import eventually, finish, need, slow
 from steps import MB
-from test_spare_sites_beside_a_backlog import thin_downlink
 
 COPY = """
 const { S3Client, CopyObjectCommand } = require("@aws-sdk/client-s3");

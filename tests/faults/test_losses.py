@@ -7,10 +7,10 @@ import time
 from itertools import product
 
 import pytest
-from harness import Node, each, eventually, finish, known_issue, need, slow, with_control
+from folders import spoil
+from harness import Node, each, eventually, finish, need, slow, with_control
 from injector import hold_the_same
 from steps import MB, add_setting, done, enable_versioning, move, stage, version_of
-from test_blocks import spoil
 
 
 @with_control

@@ -1,28 +1,12 @@
 """A disk that is not mounted is never made anew somewhere else, and one that comes late is taken up again."""
 
 import shutil
-import subprocess
-from contextlib import ExitStack
 
 import pytest
+from folders import packed
 from harness import eventually, known_issue, need, slow
 from injector import findings, hold_the_same
 from steps import kill, run
-from test_dead_disks import packed
-
-
-@pytest.fixture
-def mount(new_cluster):
-    """Mounts a folder, which stands for a disk. It needs `new_cluster` so as to unmount before that deletes."""
-    with ExitStack() as cleanup:
-
-        def mount(disk, point):
-            disk.mkdir(0o700, exist_ok=True)
-            point.mkdir(0o700, exist_ok=True)
-            run("mount", "--bind", disk, point)
-            cleanup.callback(subprocess.run, ["umount", "--lazy", "--quiet", point])
-
-        yield mount
 
 
 def give_meta_a_disk(node, mount, leaves_it_beneath=False):

@@ -7,13 +7,13 @@ from collections import Counter
 
 import pytest
 from absences import kill_and_await_stand_ins
+from cuts import apart
 from harness import each, eventually, known_issue, need, slow, with_control
 from kept_connections import Link
 from layouts import join
 from losses import remove, try_to_accept
+from processes import paused
 from steps import FAR_APART, FOUR_SITES, kill
-from test_partial_cuts import apart
-from test_returning import paused
 
 
 def version(node):

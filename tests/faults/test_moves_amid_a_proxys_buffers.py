@@ -3,12 +3,11 @@
 import os
 import time
 
+from broken_lines import break_lines, unsent
 from harness import eventually, need, slow, with_control
 from proxies import proxy_to
+from raw_requests import wire
 from steps import MB, answered, done, move, run, stage
-from test_broken_lines import break_lines
-from test_last_look import wire
-from test_uploads_in_a_proxys_buffers import unsent
 
 
 @slow

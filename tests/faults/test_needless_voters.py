@@ -4,11 +4,11 @@ import os
 
 import pytest
 from absences import kill_and_await_stand_ins, row_of
+from cuts import settings_fail
 from harness import eventually, need, slow, with_control
 from layouts import await_absence, join, stand_ins_after
 from losses import id_of
 from steps import FOUR_SITES, kill
-from test_second_failures import settings_fail
 
 
 @slow

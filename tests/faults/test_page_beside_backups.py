@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import eventually, finish, slow
+from homes import MIB, Home
 from steps import timed
-from test_browsers_on_thin_lines import chromium
-from test_thin_lines import MIB, Home
+from visitors import chromium
 
 
 def back_up(node, bucket, key, over, statuses):

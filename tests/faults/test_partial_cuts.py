@@ -1,61 +1,12 @@
 """Revoked keys, where a cut goes through a site or two partial cuts meet."""
 
-import json
-import subprocess
 import time
 from collections import Counter
 from contextlib import contextmanager
 
 import pytest
-from absences import id_of
-from blake3 import blake3
-from botocore.credentials import Credentials
-from harness import each, eventually, need, slow, with_control
-
-ROUTER = "198.51.100.1"
-
-
-def nft(name, hook, rules):
-    subprocess.run(
-        ["nft", f"table ip {name} {{ chain it {{ type filter hook {hook} priority 0; {rules} }}; }}"], check=True
-    )
-
-
-def ports(nodes):
-    return "{" + ",".join(str(node.port + 2) for node in nodes) + "}"
-
-
-@contextmanager
-def apart(*pairs):
-    """No packet passes between the two groups of each pair. Clients still reach them all."""
-    ways = [way for these, those in pairs for way in ((these, those), (those, these))]
-    nft("apart", "input", "".join(f"udp sport {ports(a)} udp dport {ports(b)} drop;" for a, b in ways))
-    yield
-    subprocess.run(["nft", "delete table ip apart"], check=True)
-
-
-def put_behind_routers(*nodes):
-    """Others see them at an address that is not their own, so they are nobody's relay."""
-    subprocess.run(["ip", "address", "add", f"{ROUTER}/32", "dev", "lo"], check=True)
-    nft(
-        "routers",
-        "output",
-        f"ip daddr {ROUTER} ip daddr set 127.0.0.1; udp sport {ports(nodes)} ip saddr set {ROUTER};",
-    )
-    for node in nodes:
-        node.restart()
-    hidden = lambda: sum("via:" in str(row["addresses"]) for row in nodes[0].status()["nodes"])
-    need(eventually(lambda: hidden() == len(nodes), 60), "the nodes to notice their routers")
-
-
-def new_key(node, *args):
-    made = json.loads(need(node.cli("key", "create", *args, "--json"), "a key"))
-    return Credentials(made["access_key_id"], made["secret_access_key"])
-
-
-def rank_as_voter(node):
-    """As in `Voters::choose`: of two nodes in a new site, the higher one votes."""
-    return int.from_bytes(blake3(bytes.fromhex(id_of(node))).digest()[:8], "little")
+from cuts import apart, new_key, put_behind_routers, rank_as_voter
+from harness import each, need, slow, with_control
 
 
 @contextmanager

@@ -5,8 +5,8 @@ import time
 from collections import Counter
 
 import pytest
+from cuts import apart, new_key, put_behind_routers, rank_as_voter
 from harness import each, eventually, known_issue, need, slow
-from test_partial_cuts import apart, new_key, put_behind_routers, rank_as_voter
 
 
 @slow

@@ -7,8 +7,8 @@ import time
 from harness import need, slow, with_control
 from layouts import await_absence, join
 from losses import id_of, remove
+from operators import Question
 from steps import kill
-from test_forced_deletions import Question
 
 
 @slow

@@ -4,12 +4,12 @@ import time
 from collections import Counter
 
 import pytest
+from broken_lines import STORIES, arrive_late, check_that_nothing_is_undone, given_up, presigned, write_later
+from failed_writes import held
 from harness import each, eventually, known_issue, need, slow, with_control
 from proxies import proxy_to
+from raw_requests import connect, frozen, status_of, wire
 from steps import done, enable_versioning
-from test_broken_lines import STORIES, arrive_late, check_that_nothing_is_undone, given_up, presigned, write_later
-from test_failed_writes_and_clocks import held
-from test_last_look import connect, frozen, status_of, wire
 
 
 @pytest.fixture

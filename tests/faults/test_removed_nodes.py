@@ -1,50 +1,15 @@
 """The blocks of a node that has been removed."""
 
 import time
-from contextlib import contextmanager
 
 import pytest
 from absences import await_stand_ins, row_of
-from losses import id_of
 from harness import eventually, need, slow, with_control
 from injector import hold_the_same
-from losses import accept_loss
 from layouts import join
-from steps import FOUR_SITES, add_setting, kill, run
-
-
-def holders_of(body, nodes):
-    return [
-        node.zone
-        for node in nodes
-        if any(body[1000:1032] in pack.read_bytes() for pack in (node.dir / "blocks").glob("*.pack"))
-    ]
-
-
-@contextmanager
-def thin_lines(nodes):
-    settings = {node: (node.dir / "cobble.toml").read_text() for node in nodes}
-    for node in nodes:
-        add_setting(node, "site_receive_mbit = 1")
-    yield
-    for node in nodes:
-        (node.dir / "cobble.toml").write_text(settings[node])
-
-
-def remove_and_move_the_entries(node, operator, new):
-    time.sleep(6)
-    need(operator.cli("layout", "remove", id_of(node)), "the removal")
-    need(eventually(lambda: operator.cli("layout", "apply", "--yes"), 30), "a new layout")
-    need(eventually(lambda: all("photo" in it.cli("inspect", "entries") for it in new), 60), "the entries to move")
-    time.sleep(20)
-
-
-def replace_disks(*nodes):
-    kill(*nodes)
-    for node in nodes:
-        node.wipe("meta", "blocks")
-        node.start()
-    time.sleep(10)
+from losses import accept_loss, id_of
+from operators import holders_of, remove_and_move_the_entries, replace_disks, thin_lines
+from steps import FOUR_SITES, kill, run
 
 
 def check_that_all_is_read(node, objects):

@@ -4,8 +4,8 @@ import os
 import subprocess
 
 from harness import eventually, known_issue, need, slow, with_control
+from homes import MIB, Home
 from steps import done, run
-from test_thin_lines import MIB, Home
 
 
 @slow

@@ -10,12 +10,12 @@ import time
 from collections import Counter
 
 import pytest
+from folders import copy, only_what_differs, show_a_generation
 from harness import each, eventually, known_issue, need, slow, with_control
 from injector import Disk as InjectedDisk
 from injector import hold_the_same
 from power import SECTOR
 from steps import add_setting, delete_in_batches, entries, kill
-from test_copies import copy, only_what_differs
 
 
 def restore_in_place(backup, folder):
@@ -135,13 +135,6 @@ def test_a_wrong_number_of_partitions_in_the_settings_gives_no_wrong_answer(new_
         if (read := lyon.s3("GET", "/new/cat")) != (200, b"meow"):
             wrong.append(f"at lyon another member takes a bucket that was made at porto, and its object gets {read.status}")
     assert not wrong, f"{wrong}; status says: {porto.headline()}"
-
-
-def show_a_generation(node):
-    """Returns the file in which the node's machine shows its generation id."""
-    (file := node.dir.with_suffix(".generation")).write_bytes(os.urandom(16))
-    add_setting(node, f'generation_file = "{file}"')
-    return file
 
 
 @pytest.mark.parametrize("sign", ["file", "event"])

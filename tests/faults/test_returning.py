@@ -1,31 +1,16 @@
 """Rights that are taken away while a node is paused or cut off, and commands for all accounts on a node that is behind."""
 
 import json
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import pytest
 from harness import STRANGER, Node, each, eventually, finish, need, slow
-from steps import FAR_APART, FOUR_SITES
-from test_revocations import cut_off
+from processes import paused, until_done
+from steps import FAR_APART, FOUR_SITES, cut_off
 
 OPEN_TO_ALL = json.dumps({"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": "*"}}).encode()
-
-
-@contextmanager
-def paused(node):
-    node.process.send_signal(signal.SIGSTOP)
-    try:
-        yield
-    finally:
-        node.process.send_signal(signal.SIGCONT)
-
-
-def until_done(node, *request):
-    need(eventually(lambda: node.s3(*request).status in (200, 204), 60), request[:2])
 
 
 @pytest.mark.parametrize("away", [paused, cut_off])

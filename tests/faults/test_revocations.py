@@ -13,7 +13,8 @@ import botocore.auth
 import pytest
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
-from harness import STRANGER, Node, each, eventually, finish, known_issue, need, with_control
+from buckets import new_key
+from harness import STRANGER, Node, each, eventually, finish, need, with_control
 from machine import Machine
 from steps import EVENLY_APART, FAR_APART, PUBLIC, cut_off, done, iam, kill, timed
 
@@ -64,11 +65,6 @@ def test_a_strangers_lookups_do_not_keep_a_bucket_from_being_closed(new_cluster,
         is_closed, seconds = timed(close)
         read = lyon.s3("GET", path, key=STRANGER).status
     assert is_closed and seconds < 10 and read == 403, f"after {seconds} s closed: {is_closed}; stranger's GET: {read}"
-
-
-def new_key(node, *args):
-    made = node.cli("key", "create", *args, "--json")
-    return made and Credentials(json.loads(made)["access_key_id"], json.loads(made)["secret_access_key"])
 
 
 @with_control

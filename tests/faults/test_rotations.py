@@ -3,12 +3,12 @@
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+
 from harness import each, need, slow, with_control
 from iam_calls import call, key_in
 from passkeys import Passkey, allow_passkeys, invited_member
-from test_ends_of_rights import repeatedly
+from processes import repeatedly
 from steps import cut_off, done
-
 
 NO_SUCH_ID = "00" * 5
 

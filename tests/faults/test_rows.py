@@ -1,13 +1,13 @@
 """Rows on disks that rot, die or cannot be read."""
 
-import signal
 import shutil
+import signal
 import time
 
 import pytest
+from folders import spoil
 from harness import each, eventually, need, with_control
 from injector import findings, hold_the_same
-from test_blocks import spoil
 
 
 @with_control

@@ -4,10 +4,11 @@ import time
 
 import pytest
 from absences import id_of, kill_and_await_stand_ins
+from cuts import settings_fail
 from harness import Node, each, eventually, need, slow, with_control
 from injector import Disk
 from layouts import await_absence, stand_ins_after
-from steps import cut_off, kill, move, outcome, stage
+from steps import cut_off, kill, move, stage
 
 
 def stood_in(asked, node_id):
@@ -17,17 +18,6 @@ def stood_in(asked, node_id):
 
 def has_stand_ins(asked, node_id):
     return stood_in(asked, node_id) > 0 and asked.status()["moving_partitions"] == 0
-
-
-def settings_fail(node, name):
-    """What these requests get that is no success."""
-    tags = b"<Tagging><TagSet><Tag><Key>a</Key><Value>b</Value></Tag></TagSet></Tagging>"
-    replies = {
-        "CreateBucket": node.s3("PUT", f"/{name}"),
-        "PutBucketAcl": node.s3("PUT", "/photos?acl", headers={"x-amz-acl": "private"}),
-        "PutBucketTagging": node.s3("PUT", "/photos?tagging", tags),
-    }
-    return {request: outcome(reply) for request, reply in replies.items() if reply.status not in (200, 204)}
 
 
 @slow

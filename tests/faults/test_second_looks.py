@@ -16,7 +16,6 @@ from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 from harness import Node, each, eventually, finish, need, with_control
 from steps import EVENLY_APART, PUBLIC, outcome, texts, timed
-from test_the_name import named_cluster  # noqa: F401
 
 COSTLY = {"Effect": "Deny", "Principal": "*", "Action": "s3:*", "Resource": "*",
           "Condition": {"StringLike": {"aws:Referer": "*" + "a" * 508 + "b"}}}

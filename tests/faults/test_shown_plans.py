@@ -4,10 +4,10 @@ import json
 import time
 
 from harness import need, with_control
-from losses import id_of
 from layouts import join
+from losses import id_of
+from operators import Question
 from steps import FOUR_SITES
-from test_forced_deletions import Question
 
 
 @with_control

@@ -4,10 +4,10 @@ import re
 import time
 
 from harness import eventually, need, slow, with_control
+from homes import Home
 from iam_calls import call, fields
 from steps import texts
-from test_browsers_on_thin_lines import chromium
-from test_thin_lines import Home
+from visitors import chromium
 
 
 @slow

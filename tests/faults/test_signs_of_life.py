@@ -9,9 +9,9 @@ from types import SimpleNamespace
 import proxies
 import pytest
 from harness import each, eventually, finish, need, slow, with_control
+from homes import MIB, Home, aws, boto3
 from small_machines import limit_uplinks, small_cluster  # noqa: F401
 from steps import answered, done, enable_versioning, kill, texts, timed
-from test_thin_lines import MIB, Home, aws, boto3
 
 SCRIPT = """const [how, handler] = process.argv.slice(1), { S3 } = require("@aws-sdk/client-s3");
 const { FetchHttpHandler } = require("@smithy/fetch-http-handler");

@@ -1,23 +1,18 @@
 """Sites were off, or their clocks are ahead. `cobble confirm-time` counts no time that has not passed."""
 
-import datetime
 import os
 import time
+
 import botocore.auth
 import pytest
+from buckets import expiry_after
+from clocks import set_clients_clock
 from harness import eventually, known_issue, need, slow, with_control
 from locks import WITH_LOCK, default_of, version_ids
-from test_lifecycle import expiry_after
 from machine import Machine
 from steps import answered, doctors_findings, done, kill, put, texts
 
-
 DAY = 24 * 3600
-REAL_NOW = botocore.auth.get_current_datetime
-
-
-def set_clients_clock(monkeypatch, shift):
-    monkeypatch.setattr(botocore.auth, "get_current_datetime", lambda: REAL_NOW() + datetime.timedelta(seconds=shift))
 
 
 def blackout(cluster, machines, shifts):

@@ -7,8 +7,8 @@ import botocore.auth
 import botocore.session
 from botocore.config import Config
 from harness import known_issue, need, slow, with_control
+from memory_limits import answer
 from proxies import proxy_to
-from test_nodes_of_2_gb import answer
 
 
 def fill_a_new_bucket(lyon, monkeypatch, control, is_made_again):

@@ -4,9 +4,9 @@ import hashlib
 import os
 import time
 
+from cuts import thin_downlink
 from harness import each, eventually, finish, need, slow, with_control
 from steps import MB, done, enable_versioning, texts
-from test_spare_sites_beside_a_backlog import thin_downlink
 
 
 @slow

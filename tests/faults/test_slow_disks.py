@@ -1,39 +1,16 @@
 """A node whose disk of `meta/` is slow or hangs, under load."""
 
 import time
-from contextlib import suppress
 
 from checked_load import Load, fill, make_buckets, summary, wrong_answers
 from harness import eventually, need, slow, with_control
 from layouts import join
+from processes import assert_bounded, growth
 from small_machines import HANGS, NEAR, set_disk, small_cluster  # noqa: F401
 from steps import FOUR_SITES, kill
 
 HUNG = {"meta": (HANGS,) * 3, "blocks": (HANGS,) * 3}
 SYNCS_HANG = {"meta": (0, 0, HANGS), "blocks": (0, 0, HANGS)}
-CEILING_MIB = 1024  # The guide plans half of the limit for a node without clients, its caches included.
-
-
-def memory(node):
-    """The MiB that it holds besides the page cache, or None once it has ended."""
-    with suppress(OSError, TypeError):
-        return node.memory_mib("RssAnon") if node.process.poll() is None else None
-
-
-def growth(node, seconds):
-    """Its MiB every 5 s, until the time is up or it has ended."""
-    seen, deadline = [memory(node)], time.monotonic() + seconds
-    while seen[-1] and time.monotonic() < deadline:
-        time.sleep(5)
-        seen.append(memory(node))
-    return seen
-
-
-def assert_bounded(node, seen):
-    assert seen[-1], (
-        f"{node.zone} ended with {node.process.returncode} after {5 * len(seen) - 5} s. Its MiB every 5 s: {seen[:-1]}"
-    )
-    assert max(seen) < CEILING_MIB, f"{node.zone}'s MiB every 5 s: {seen}"
 
 
 @slow

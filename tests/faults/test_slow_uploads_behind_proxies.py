@@ -7,9 +7,9 @@ from contextlib import closing
 import pytest
 from harness import eventually, known_issue, need, slow
 from proxies import proxy_to
+from raw_requests import connect, status_of, wire
 from small_machines import limit_uplinks
 from steps import MB, done, kill
-from test_last_look import connect, status_of, wire
 
 
 @slow

@@ -2,19 +2,10 @@
 
 import time
 
+from cuts import thin_downlink
 from harness import each, eventually, finish, need, slow, with_control
 from layouts import await_absence
-from steps import MB, enable_versioning, failures, kill, run
-
-
-def thin_downlink(node):
-    for command in (
-        "qdisc add dev lo root handle 1: htb",
-        "class add dev lo parent 1: classid 1:2 htb rate 10gbit",
-        "qdisc add dev lo parent 1:2 tbf rate 8mbit burst 70k latency 100ms",
-        f"filter add dev lo parent 1: protocol ip u32 match ip dport {node.port + 2} 0xffff flowid 1:2",
-    ):
-        run("tc", *command.split())
+from steps import MB, enable_versioning, failures, kill
 
 
 def within_a_minute(node, method, path):

@@ -8,7 +8,7 @@ from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
 from harness import STRANGER, with_control
 from steps import MB, done
-from test_visitors import shared_film
+from visitors import shared_film
 
 
 @with_control

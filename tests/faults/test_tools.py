@@ -9,31 +9,10 @@ from email.utils import formatdate
 from pathlib import Path
 from urllib.parse import parse_qsl, urlencode, urlsplit
 
-import boto3
 import pytest
-from botocore.config import Config
-from botocore.exceptions import ClientError
+from boto import client, status
 from harness import STRANGER, each, eventually, need, slow, with_control
 from steps import EVENLY_APART, set_versioning
-
-
-def client(node, service="s3", key=None):
-    access, secret = key or (node.cluster.key.access_key, node.cluster.key.secret_key)
-    return boto3.client(
-        service,
-        "us-east-1",
-        endpoint_url=f"http://127.0.0.1:{node.port}",
-        aws_access_key_id=access,
-        aws_secret_access_key=secret,
-        config=Config(retries={"total_max_attempts": 1}),
-    )
-
-
-def status(call, **parameters):
-    try:
-        return call(Bucket="photos", **parameters)["ResponseMetadata"]["HTTPStatusCode"]
-    except ClientError as error:
-        return error.response["ResponseMetadata"]["HTTPStatusCode"]
 
 
 @with_control

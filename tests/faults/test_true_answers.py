@@ -5,9 +5,9 @@ import time
 from email.utils import parsedate_to_datetime
 
 import pytest
+from boto import client, status
 from harness import eventually, need
 from machine import restarted_on_a_machine
-from test_tools import client, status
 
 # These have the same MD5.
 FIRST = b"TEXTCOLLBYfGiJUETHQ4hAcKSMd5zYpgqf1YRDhkmxHkhPWptrkoyz28wnI9V0aHeAuaKnak"

@@ -1,7 +1,7 @@
 """Lifecycle rules that are put without an id."""
 
 from harness import need, with_control
-from test_nodes_of_2_gb import answer, client
+from memory_limits import answer, client
 
 
 @with_control

@@ -1,21 +1,14 @@
 """An upload that is given up while it lies in the buffers of the guide's proxy."""
 
-import fcntl
 import os
-import struct
-import termios
 import time
 
 import pytest
+from broken_lines import break_lines, unsent
 from harness import eventually, need, slow, with_control
 from proxies import proxy_to
+from raw_requests import wire
 from steps import MB, answered, done, run
-from test_broken_lines import break_lines
-from test_last_look import wire
-
-
-def unsent(line):
-    return struct.unpack("i", fcntl.ioctl(line, termios.TIOCOUTQ, bytes(4)))[0]
 
 
 @slow

@@ -5,9 +5,9 @@ from contextlib import ExitStack
 
 import pytest
 from absences import row_of
+from cuts import apart
 from harness import Node, eventually, need, slow, with_control
 from steps import run
-from test_partial_cuts import apart
 
 
 @with_control

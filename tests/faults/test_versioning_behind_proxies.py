@@ -5,8 +5,8 @@ from contextlib import closing
 
 from harness import known_issue, slow, with_control
 from proxies import proxy_to
+from raw_requests import connect, status_of, wire
 from steps import cut_off, done
-from test_last_look import connect, status_of, wire
 
 ENABLED = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
 

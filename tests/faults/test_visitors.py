@@ -12,7 +12,8 @@ from contextlib import ExitStack, suppress
 from botocore.credentials import Credentials
 from harness import STRANGER, need, slow, with_control
 from iam_calls import call, fields, key_in, presigned
-from steps import MB, PUBLIC, done, run
+from steps import MB, PUBLIC, done
+from visitors import give_certificate, shared_film
 
 
 def stall_downloads(held, node, path):
@@ -28,13 +29,6 @@ def stall_downloads(held, node, path):
         if connection.recv(12) != b"HTTP/1.1 200":
             break
     return number
-
-
-def shared_film(node, bucket, key, is_public=False):
-    """The path by which a visitor downloads it: through a shared link, or as a public object."""
-    done(node.s3("PUT", f"/{bucket}/film", bytes(8 * MB), PUBLIC if is_public else {}, key))
-    link = key_in(call(node, key, "CreateLink", Bucket=bucket, Path="film", Seconds=3600))
-    return f"/{bucket}/film" if is_public else presigned(node, link, f"/{bucket}/film")
 
 
 @with_control
@@ -107,16 +101,6 @@ def test_a_shared_link_does_not_show_the_name_of_its_account(lyon, control):
     need(fields(listing, "Key") == ["may/1.pdf"], "the folder's listing")
     shown = {"ListObjects": fields(listing, "DisplayName"), "ListBuckets": fields(buckets, "DisplayName")}
     assert name not in str(shown), f"the visitor is shown {shown}"
-
-
-def give_certificate(node):
-    chain, key = node.dir.with_suffix(".crt"), node.dir.with_suffix(".key")
-    new_key = ["-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:prime256v1", "-nodes", "-keyout", key]
-    names = "subjectAltName=IP:127.0.0.1,DNS:*.web.test"
-    run("openssl", "req", "-x509", *new_key, "-out", chain, "-subj", "/CN=node", "-addext", names)
-    with (node.dir / "cobble.toml").open("a") as settings:
-        print(f'\n[[s3.certificates]]\nchain = "{chain}"\nkey = "{key}"', file=settings)
-    return chain
 
 
 BYTES_A_SECOND = 45_000

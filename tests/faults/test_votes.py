@@ -6,8 +6,8 @@ import pytest
 from absences import kill_and_await_stand_ins
 from harness import each, eventually, need, slow
 from layouts import await_absence
+from processes import until_done
 from steps import FOUR_SITES, kill
-from test_returning import until_done
 
 
 @slow

@@ -1,8 +1,8 @@
 """States that last until an operator acts, in which every node that runs is well and yet a site cannot be spared."""
 
+from cuts import cut_between
 from harness import Node, eventually, need
 from steps import PUBLIC, doctors_findings, kill
-from test_windows import cut_between
 
 
 def can_be_lost(node):

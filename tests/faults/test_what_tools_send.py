@@ -10,11 +10,11 @@ from urllib.parse import unquote
 
 from botocore.auth import S3SigV4QueryAuth
 from botocore.awsrequest import AWSRequest
+from buckets import versions_and_markers
 from harness import STRANGER, eventually, finish, need, slow, with_control
 from locks import WITH_LOCK
 from packages import needs_program
 from steps import done
-from test_after_a_theft import versions_and_markers
 
 RETENTION = "<Mode>GOVERNANCE</Mode><RetainUntilDate>2099-01-01T00:00:00Z</RetainUntilDate>"
 

@@ -1,23 +1,11 @@
 """Moments in which a node cannot know that a client has left, that a key was revoked, or that a node was expelled."""
 
 import time
-from contextlib import contextmanager
 
+from buckets import new_key
+from cuts import cut_between
 from harness import each, eventually, need, slow, with_control
-from steps import FOUR_SITES, done, run
-from test_revocations import new_key
-
-
-@contextmanager
-def cut_between(*pairs):
-    """No packet passes directly between the two nodes of each pair."""
-    ways = [(one.port + 2, other.port + 2) for pair in pairs for one, other in (pair, pair[::-1])]
-    rules = "".join(f"udp sport {source} udp dport {target} drop; " for source, target in ways)
-    run("nft", f"table inet pairs {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}")
-    try:
-        yield
-    finally:
-        run("nft", "delete table inet pairs")
+from steps import FOUR_SITES, done
 
 
 @slow
