@@ -3,7 +3,7 @@
 ## The problem
 
 An outside check of 6bdc213 locked every member out of a node with 260 idle connections, took 2.4 GiB with twenty unsigned
-bodies, and sent 21 MB to other sites with one unsigned LIST. They are now `tests/faults/test_strangers.py`.
+bodies, and sent 21 MB to other sites with one unsigned LIST. They are now `tests/faults/clients/test_strangers.py`.
 
 The node already shared its room fairly, but among the wrong parties. An unsigned request counted for the bucket that it
 named, so each made-up name was a new member. Its weight was the length that it claimed. Bodies were parsed before rights

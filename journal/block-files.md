@@ -65,7 +65,7 @@ line, one run. This is the block store alone, without the references.
   disk, hours for 4 TB, during which others steer around the node.
 - **An error is not absence.** The first rebuild took a pack that it could not read for an empty one, and deleted it without
   a word. Now such a pack is kept and tried again, the blocks that it may hold are fetched from other sites meanwhile, and
-  `doctor` names the disk (`tests/faults/test_blocks.py`).
+  `doctor` names the disk (`tests/faults/disks/test_blocks.py`).
 - A pack's apparent size stays until its last block goes. `du` tells the truth and `ls -l` does not, and a backup of
   `blocks/` should keep holes. On a file system that cannot punch holes, space returns a pack (64 MiB) at a time.
 - A block takes whole pages, 2 kB of waste on average, as a file would.

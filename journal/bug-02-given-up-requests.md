@@ -69,5 +69,5 @@ and a browser took those bytes, on port 80, for a whole answer.
 
 ## Tests
 
-`tests/faults/test_last_look.py`, the scenarios in `last_look.rs`, and the unit tests of `presence.rs`.
+`tests/faults/late_writes/test_last_look.py`, the scenarios in `last_look.rs`, and the unit tests of `presence.rs`.
 `test_an_attempt_that_timed_out_at_a_site_that_was_away_undoes_no_later_write` and `test_an_upload_that_was_given_up_on_a_slow_line_does_not_replace_a_later_one` first showed it.

@@ -66,4 +66,4 @@ read. A receipt takes about 200 bytes, and a completion needs a quorum of the re
 ## Tests
 
 `testing/proofs/src/completions.rs` is the model, with four broken variants; it leaves out lineages and moves. `testing/sim/tests/scenarios/uploads/` cuts a gateway's power at every half trip of a completion, in all three kinds of
-bucket, and races completions with each other and with aborts. `tests/faults/test_late_requests.py` has the cases that first showed it.
+bucket, and races completions with each other and with aborts. `tests/faults/late_writes/test_late_requests.py` has the cases that first showed it.

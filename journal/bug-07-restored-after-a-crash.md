@@ -35,5 +35,5 @@ A receipt that ZFS has made again fails that too, so **a busy node on ZFS is a c
 We looked for a way to tell the two apart. A replay leaves both of a file's times equal, and `rsync -a` does not; but `rsync --inplace -c` does. A second receipt with a chosen time of modification would catch that one,
 for one more sync in each commit, and was not built. All this is from reading how ZFS replays its log. `on_zfs_a_backup_from_just_before_a_power_cut_is_noticed_and_a_crash_is_not` stages the files, and nothing ran on ZFS.
 
-**The tests.** `test_a_nightly_backup_that_is_restored_after_a_crash_brings_nothing_back`, `tests/faults/test_restores.py` for other tools and endings, and
+**The tests.** `test_a_nightly_backup_that_is_restored_after_a_crash_brings_nothing_back`, `tests/faults/restores/test_restores.py` for other tools and endings, and
 `rows_that_are_put_back_by_one_commit_are_noticed_and_a_crash_is_not`. `test_every_acknowledged_write_survives_power_cuts_at_all_sites` fails if a real power cut looks like a restore.

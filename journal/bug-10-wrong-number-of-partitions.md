@@ -11,4 +11,4 @@ whose `meta/` or `blocks/` holds anything but `lost+found`.
 
 **The cost.** None for a node with the right number.
 
-**The tests.** `test_a_wrong_number_of_partitions_in_the_settings_gives_no_wrong_answer`, and `tests/faults/test_settings.py`.
+**The tests.** `test_a_wrong_number_of_partitions_in_the_settings_gives_no_wrong_answer`, and `tests/faults/operators/test_settings.py`.

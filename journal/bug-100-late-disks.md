@@ -40,4 +40,4 @@ After a loss each node reads its rows once, which is 10 million at full size. We
 
 **A revived upload in parts** was neither deleted nor named if its date was [ambiguous](bug-82-date-of-an-upload.md), since the deletion was on condition of that date. The condition is now the moment of its commit, and a version that is not deleted after all claims its blocks, and so is named.
 
-**The tests.** `versions/late_disks.rs` and the last two of `versions/lost_blocks.rs` in the simulator, and `tests/faults/test_late_disks.py`.
+**The tests.** `versions/late_disks.rs` and the last two of `versions/lost_blocks.rs` in the simulator, and `tests/faults/losses/test_late_disks.py`.

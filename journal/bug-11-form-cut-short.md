@@ -14,4 +14,4 @@ A file that holds a whole, well-formed field with the very same boundary cannot 
 **The cost.** Fields after the file count toward the limit of 64 KiB. Text after the last boundary, which MIME allows and no
 browser sends, is refused.
 
-**The tests.** `test_a_forms_file_is_stored_whole_or_refused` in `tests/faults/test_forms.py`, and the unit tests of `form_parts.rs`.
+**The tests.** `test_a_forms_file_is_stored_whole_or_refused` in `tests/faults/clients/test_forms.py`, and the unit tests of `form_parts.rs`.

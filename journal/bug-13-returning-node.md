@@ -43,5 +43,5 @@ which release 0.2 can do without.
 
 A request that fails because its key cannot be looked up is still logged under its operation, if that is a change or a common read.
 
-**Tests.** The model `testing/proofs/src/catching_up.rs`, the scenarios of `returning.rs`, and `tests/faults/test_returning.py`.
-For a site that only others reach: `a_site_that_is_reached_only_through_others_obeys_no_revoked_key`, and its slow twin in `tests/faults/test_windows.py`.
+**Tests.** The model `testing/proofs/src/catching_up.rs`, the scenarios of `returning.rs`, and `tests/faults/rights/test_returning.py`.
+For a site that only others reach: `a_site_that_is_reached_only_through_others_obeys_no_revoked_key`, and its slow twin in `tests/faults/rights/test_windows.py`.

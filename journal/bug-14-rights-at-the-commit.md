@@ -29,4 +29,4 @@ What is left is the time from the look to the replicas, and the round trip in wh
 
 ## Tests
 
-`test_an_upload_does_not_outlast_its_right`, `test_nobody_gives_himself_a_right_back_while_it_is_taken_away` and `test_an_upload_outlasts_its_presigned_url` in `tests/faults/test_last_look.py`. `test_a_request_that_was_held_back_does_not_outlast_its_key` first showed it.
+`test_an_upload_does_not_outlast_its_right`, `test_nobody_gives_himself_a_right_back_while_it_is_taken_away` and `test_an_upload_outlasts_its_presigned_url` in `tests/faults/late_writes/test_last_look.py`. `test_a_request_that_was_held_back_does_not_outlast_its_key` first showed it.

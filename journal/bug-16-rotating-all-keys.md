@@ -12,4 +12,4 @@ Making an account now succeeds only once a majority of the sites has heard of it
 
 **What it costs.** Two round trips more for each of those commands, by the code. `key rotate --all` needs a majority of the sites.
 
-**Tests.** `test_a_node_that_knows_no_account_yet_does_not_claim_to_have_rotated_all_keys` in `tests/faults/test_returning.py`, and the scenario `catching_up_on_demand_brings_every_account_or_fails`.
+**Tests.** `test_a_node_that_knows_no_account_yet_does_not_claim_to_have_rotated_all_keys` in `tests/faults/rights/test_returning.py`, and the scenario `catching_up_on_demand_brings_every_account_or_fails`.

@@ -37,4 +37,4 @@ failures may be the machine's, and the waits are an upper bound, and [three runs
 
 **The tests.** `test_damage_to_the_last_write_before_a_power_cut_gives_no_stale_read`, and `disk/src/rows/tests/receipts.rs`.
 `test_the_power_cuts_show_a_missing_sync` shows that the test of real power cuts can fail. It used to pass without the sync of the `.values` files: the kernel is advised to write those at once, and the next
-flush of any file saved them. It now also runs on a kernel that ignores advice (`tests/faults/lazy.c`).
+flush of any file saved them. It now also runs on a kernel that ignores advice (`tests/faults/support/lazy.c`).

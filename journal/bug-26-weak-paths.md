@@ -19,4 +19,4 @@ That is 3 kB for each node, twice a minute at most. `test_status_tries_full_pack
 
 **What is left.** Nodes are tried only from the one that asks. Requests are not steered around such a line.
 
-**The tests.** `test_status_names_a_site_that_gets_no_full_packets_in_either_direction` and its slow twin, `tests/faults/test_weak_spots.py`, and unit tests beside the code.
+**The tests.** `test_status_names_a_site_that_gets_no_full_packets_in_either_direction` and its slow twin, `tests/faults/operators/test_weak_spots.py`, and unit tests beside the code.

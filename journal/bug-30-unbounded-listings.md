@@ -22,7 +22,7 @@ That was mended for s3cmd alone. Since then [no listing has empty pages](dead-ru
 **The cost.** Passing over short deleted keys takes about four times as many trips, also for DeleteBucket and lifecycle rules. Long live keys take a trip or two more. A client must follow the marker of an empty page, as it must with S3's delete markers.
 Whoever may list a bucket can see the names of some deleted keys. Pages end early only once an upgrade from 0.2 has ended, since an old node could not go on from them.
 
-**Tests.** The scenarios in `short_pages.rs`. `tests/test_short_pages.py` lists across empty pages with the AWS CLI, boto3, rclone, restic and s3cmd, in each version of the call. The four that showed it are in `tests/faults/test_listings.py`.
+**Tests.** The scenarios in `short_pages.rs`. `tests/test_short_pages.py` lists across empty pages with the AWS CLI, boto3, rclone, restic and s3cmd, in each version of the call. The four that showed it are in `tests/faults/buckets/test_listings.py`.
 
 **A stranger could not get past an empty page.** An AI tester found that, and `test_a_stranger_pays_for_the_delete_markers_that_a_listing_passes_over` failed. Each further round was charged beforehand, and his debt for the last one had it refused,
-with no marker to go on from. The rounds are now owed, as a whole listing was before. An empty page would have made his s3cmd delete its own copies. `tests/faults/test_public_listings.py` shows it too.
+with no marker to go on from. The rounds are now owed, as a whole listing was before. An empty page would have made his s3cmd delete its own copies. `tests/faults/buckets/test_public_listings.py` shows it too.

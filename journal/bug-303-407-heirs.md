@@ -39,4 +39,4 @@ Every holder must run, or be removed. The command lasts until the heirs have gat
 
 ## Tests
 
-The model `proofs/src/heirs.rs`, the scenarios of `accepted_losses.rs`, and `tests/faults/test_accepted_losses.py`.
+The model `proofs/src/heirs.rs`, the scenarios of `accepted_losses.rs`, and `tests/faults/losses/test_accepted_losses.py`.

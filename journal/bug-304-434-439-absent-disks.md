@@ -30,7 +30,7 @@
 
 The first version counted an absent disk's refusals as errors of that disk, so `doctor` would have named it for a day after its return.
 
-**Tests.** `tests/faults/test_mounts.py`, and `of_two_copies_on_one_node_one_is_freed_only_if_they_are_equal`.
+**Tests.** `tests/faults/disks/test_mounts.py`, and `of_two_copies_on_one_node_one_is_freed_only_if_they_are_equal`.
 
 **Cost.** Two `stat` calls for each commit. A node with several disks lists their indexes once more after each start. Whoever gives up a disk and keeps its empty folder deletes the note, as the error says.
 

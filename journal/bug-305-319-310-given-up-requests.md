@@ -81,7 +81,7 @@ A request that is merely slow, or has no date, must be served if nothing is newe
 
 ## Tests
 
-`tests/faults/test_broken_lines.py`, `test_proxies.py` and `test_failed_writes_on_slow_lines.py`; the scenario `a_probe_adds_no_trip_between_sites`; the unit tests of `presence`.
+`tests/faults/late_writes/test_broken_lines.py`, `test_proxies.py` and `test_failed_writes_on_slow_lines.py`; the scenario `a_probe_adds_no_trip_between_sites`; the unit tests of `presence`.
 `testing/proofs/src/given_up.rs` has moves, buckets that are made again, jumps, lagging gateways and a proxy. It finds each failure of the old rule, and shows that each remaining window is real.
 
 The checker that had found the 80 lost writes was run again with new seeds, once in each of the three scenarios that had shown them and in four others. It found no write undone.

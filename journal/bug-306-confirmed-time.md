@@ -35,7 +35,7 @@ If a blackout under 0.4 left the clocks behind, and a later one was noted before
 Now a node that has had its trial of this release says so whenever it notes a blackout.
 So the first confirmation of an upgraded cluster leaves all that is stored late, by the length that it confirms. Doing that only where the calendar lags at the switch would miss clocks that are still behind then.
 
-**Tests.** `tests/faults/test_skipped_time.py`, which also demands that the command succeeds and that the lock ends. The property test `nothing_counts_as_older_than_it_is` is the model of the rule. The scenario is `confirming_the_right_time_expires_only_what_is_older_than_the_blackout`.
+**Tests.** `tests/faults/clocks/test_skipped_time.py`, which also demands that the command succeeds and that the lock ends. The property test `nothing_counts_as_older_than_it_is` is the model of the rule. The scenario is `confirming_the_right_time_expires_only_what_is_older_than_the_blackout`.
 
 ## What must remain
 

@@ -30,4 +30,4 @@ Its part in format 7 [went with that format](dropping-0.3.md). That one node spo
 
 ## Tests
 
-The scenario `nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line`, which fails without the rule; the two slow tests with a full downlink in `tests/faults/test_failed_writes_on_slow_lines.py`; and the unit tests of `stamps`.
+The scenario `nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line`, which fails without the rule; the two slow tests with a full downlink in `tests/faults/late_writes/test_failed_writes_on_slow_lines.py`; and the unit tests of `stamps`.

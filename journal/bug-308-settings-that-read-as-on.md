@@ -12,4 +12,4 @@ Noting "sealed" in the record was the other option. It needs a new format, and a
 
 **The cost.** A node's first GetBucketVersioning or GetObjectLockConfiguration after a change takes one more trip, or two and more under a default. It needs a quorum of every shard, and can get 503. Requests for objects are untouched.
 
-**Tests.** `tests/faults/test_failed_settings.py`.
+**Tests.** `tests/faults/buckets/test_failed_settings.py`.

@@ -15,4 +15,4 @@ The second count is now also made if somebody else has just suspended the bucket
 
 **The cost.** A deletion is also refused if objects were deleted, the bucket moved or a late copy arrived while the question was open. The operator runs it again. Ctrl-C no longer stops a change that has reached the node.
 
-**Tests.** `tests/faults/test_forced_deletions.py`. The other member's bucket there is exactly as large as the one shown.
+**Tests.** `tests/faults/buckets/test_forced_deletions.py`. The other member's bucket there is exactly as large as the one shown.

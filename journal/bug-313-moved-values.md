@@ -15,4 +15,4 @@ What is left in those files has no row at all, and so no name: nothing could res
 
 **The cost.** Such an opening reads the newer files of values once, if some row names a missing file.
 
-**Tests.** `tests/faults/test_lost_tables.py`, and `a_moved_value_is_found_if_its_head_agrees_and_outlasts_the_release_of_orphans`.
+**Tests.** `tests/faults/disks/test_lost_tables.py`, and `a_moved_value_is_found_if_its_head_agrees_and_outlasts_the_release_of_orphans`.

@@ -17,5 +17,5 @@ That last row became [bug 520](bug-520-three-restored-folders.md), whose fix rep
 
 **The cost.** Two folders that are moved at once, or two sites on ZFS that lose power together, stop their shared partitions until one command is run.
 
-**Tests.** `two_restored_folders_do_not_vouch_for_each_other`, `three_folders_that_are_moved_at_once_need_no_command`, and `tests/faults/test_copies.py`.
+**Tests.** `two_restored_folders_do_not_vouch_for_each_other`, `three_folders_that_are_moved_at_once_need_no_command`, and `tests/faults/restores/test_copies.py`.
 Two older tests demanded that two moved folders need no command, which contradicts this one. They now give the command, and assert what they did before.

@@ -26,6 +26,6 @@ Its first form failed two of 859 scenarios, both for what a refilling node held 
 | A partition that the node has left | Its layout | Yes. The layout may be days old, but harm takes two dead disks |
 
 **Tests.** `a_node_that_gets_its_places_back_while_it_catches_up_keeps_the_writes_for_which_it_votes` fails without the two rules.
-The first two of `tests/faults/test_returns.py` are the cases that showed it, by chance.
+The first two of `tests/faults/layout/test_returns.py` are the cases that showed it, by chance.
 
 **Cost.** None.

@@ -14,6 +14,6 @@ Doubting only after a restart would have missed a node that is expelled while it
 With every move now leaving strays, a second move would also have kept a full node from its room. So the owners are asked at any time, and a stand-in that does without old blocks need not have them.
 Only the proof by references waits for the end of a move.
 
-**Tests.** The last two scenarios of `blocks/strays.rs`, and `tests/faults/test_removed_nodes.py`.
+**Tests.** The last two scenarios of `blocks/strays.rs`, and `tests/faults/layout/test_removed_nodes.py`.
 
 **Cost.** Three lookups for each block that a node gives up. A leaver keeps a partition's blocks while one of its owners is away.

@@ -23,7 +23,7 @@ A node that had lost only its key never showed its token.
 | Trust a contact that knows one of this node's members | Two machines of the trial may both have been used again |
 | Drop all contacts once there is a layout | An old backup needs them, if the nodes that its store knows have gone |
 
-**Tests.** `tests/faults/test_used_folders.py`. Its eight cases for this cause fail on 0.4.0. No model in `testing/proofs` covers the vetting.
+**Tests.** `tests/faults/restores/test_used_folders.py`. Its eight cases for this cause fail on 0.4.0. No model in `testing/proofs` covers the vetting.
 
 **Cost.** One new call, which needs no switch of the format. A node with an empty disk pays one more round trip before it pulls gossip.
 A node with a wrong number that loses its disk has to be given the right one, and says so.

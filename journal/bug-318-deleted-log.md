@@ -12,7 +12,7 @@ A file that has lost its name is copied from the open handle back to that name. 
 **What was rejected,** by reasoning. A new start loses the only copy. Sealing the log and compacting it needs room that a full disk lacks, and leaves out the files that are kept for a salvage.
 Sealing in the middle of a commit would also let compaction delete the log before the index names the commit's values.
 
-**Tests.** `tests/faults/test_deleted_files.py`, with a kill right after the uploads, a renamed log, and a full disk.
+**Tests.** `tests/faults/disks/test_deleted_files.py`, with a kill right after the uploads, a renamed log, and a full disk.
 
 **Cost.** Two `stat` calls for each commit, and two a second for each file of up to 64 MiB. Commits wait while a file is copied.
 
@@ -25,7 +25,7 @@ Only logs get one. `rsync` without `-H` copies both names, which would double a 
 The length alone would miss it, since the commit's own write makes the file long again. The store writes back the values that it still has in memory, which are the last 4 MB, and flushes the index (`disk/src/rows/clean_ups.rs`).
 If that was not all, it lists its values as lost and starts again, and the replica fetches them.
 
-**Tests.** `disk/src/rows/tests/clean_ups.rs`, and `tests/faults/test_deleted_files.py`.
+**Tests.** `disk/src/rows/tests/clean_ups.rs`, and `tests/faults/disks/test_deleted_files.py`.
 
 **Cost.** One read from the page cache for each commit, and one link for each log. A node that goes back to 0.4 keeps the room of its last logs until it is upgraded again.
 

@@ -11,7 +11,7 @@ writes, for write-backs, and for placing and adopting blocks. What a quorum is s
 A round that waits for more votes is one that the models already allow, so they are unchanged.
 
 **Tests.** `two_replicas_that_say_they_are_in_one_site_save_no_block_and_no_entry_alone` needs the rule `write_leaves_its_site`, once for blocks and once for entries.
-`tests/faults/test_carried_machines.py` shows it on real nodes.
+`tests/faults/layout/test_carried_machines.py` shows it on real nodes.
 
 **Cost.** Every round looks up its voters' sites, under a read lock. Until the layout is applied, partitions with two replicas in one site take no writes while their third is away.
 

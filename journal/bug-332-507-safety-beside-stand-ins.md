@@ -11,6 +11,6 @@ the stand-in has the whole history, and so has the other regular replica as far 
 
 Having the stand-in ask both others about each block would take some hundred megabytes and millions of lookups for a node of 4 TB. The count of missing entries is no proof, since it can be zero before any comparison.
 
-**Tests.** `beside_a_stand_in_and_a_replica_that_is_behind_the_third_site_is_needed`, and `tests/faults/test_safety_beside_stand_ins.py`.
+**Tests.** `beside_a_stand_in_and_a_replica_that_is_behind_the_third_site_is_needed`, and `tests/faults/operators/test_safety_beside_stand_ins.py`.
 
 **Cost.** After stand-ins have joined, `status` says that a site can be lost one round of repair and one audit later.

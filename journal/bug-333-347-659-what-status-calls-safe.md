@@ -17,7 +17,7 @@ A lost quorum also hid blocks at risk from the headline. It now says both. Hung 
 - Keeping only the relay in use would let two removed relays be called spare in turn.
 - Warning of every removed node that is off would raise an alarm for each dead node that was replaced.
 
-**Tests.** `tests/faults/test_spare_sites.py`, `test_absent_leavers.py`, the simulator's `blocks/safety.rs`, and unit tests beside the code.
+**Tests.** `tests/faults/operators/test_spare_sites.py`, `test_absent_leavers.py`, the simulator's `blocks/safety.rs`, and unit tests beside the code.
 
 **Cost.** One more call to each site in a survey. While surveys go on, each site sends each other one echo in 30 s: by arithmetic 12 kB/s among 12 sites. So a path that has just turned narrow shows up to 30 s late.
 A node of 0.4 tries no paths. A full node that lacks blocks now makes its partners needed, however few partitions it has.

@@ -6,4 +6,4 @@ The gateway put the checksum into its copy of the upload. A completion that need
 
 A completion now keeps the object's attributes apart from the upload (`objects/src/uploads/completion.rs`). The answer shows the checksum of the stored receipt, which may be a rival's. It costs nothing.
 
-The test is `tests/faults/test_checksums.py`.
+The test is `tests/faults/buckets/test_checksums.py`.

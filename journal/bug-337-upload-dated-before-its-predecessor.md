@@ -11,4 +11,4 @@ We did not date an object by the one that it replaces, which would pass a wrong 
 
 **What it costs.** Completions and versions can be dated up to a second ahead, as PUTs already were.
 
-**The test** is `tests/faults/test_dates_of_uploads.py`.
+**The test** is `tests/faults/clocks/test_dates_of_uploads.py`.

@@ -8,7 +8,7 @@
 
 **What was rejected,** by reasoning. The kernel's log tells of a new id under any hypervisor, but the service would need `CAP_SYSLOG`. Reading the file for each message leaves the virtual machine each time, so that stays with `generation_file`.
 
-**Test.** `tests/faults/test_virtual_machines.py`, which runs the unit's command and the node as an ordinary user.
+**Test.** `tests/faults/restores/test_virtual_machines.py`, which runs the unit's command and the node as an ordinary user.
 
 **Cost.** Under QEMU, one thread and ten small reads a second.
 

@@ -15,4 +15,4 @@ A second model broke the first fix. Ditto marks in short rows still joined them,
 
 **The cost.** Whoever saves plain CSV on Windows must add `--encoding`, as the error says.
 
-**Tests.** `tests/faults/test_members_lists.py`, and those in `roster.rs`. The list in `tests/test_page_sign_in.py` is in Windows-1252, and now names that.
+**Tests.** `tests/faults/operators/test_members_lists.py`, and those in `roster.rs`. The list in `tests/test_page_sign_in.py` is in Windows-1252, and now names that.

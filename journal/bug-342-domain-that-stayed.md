@@ -11,4 +11,4 @@ The list of a bucket's domains was as stale, which a model saw by reading (bug 7
 
 **The cost.** One more trip for each removal. An operator's second removal of a host succeeds, where it got 404.
 
-**Tests.** `a_domain_is_listed_by_a_node_that_has_not_heard_of_it`, `a_domain_is_removed_through_a_node_that_has_not_heard_of_it`, and `tests/faults/test_domains.py`.
+**Tests.** `a_domain_is_listed_by_a_node_that_has_not_heard_of_it`, `a_domain_is_removed_through_a_node_that_has_not_heard_of_it`, and `tests/faults/clients/test_domains.py`.

@@ -6,4 +6,4 @@
 
 **A removed node that had died before any layout was named for ever.** `status` hid only retired nodes, and this one never becomes one. It now also hides a silent node that is neither in the layout nor wanted in the next (`admin/src/health/mod.rs`).
 
-**Tests.** `tests/faults/test_false_alarms.py`. Neither fix costs anything.
+**Tests.** `tests/faults/operators/test_false_alarms.py`. Neither fix costs anything.

@@ -15,6 +15,6 @@ A model found it, by trying on real nodes what [bug 6](bug-06-null-version.md) h
 | Begin the key again | Versions would be shown twice |
 | End pages between keys | A key may have more versions than a page holds. And ordinary pages would be short, which no client has been tried with |
 
-**Tests.** `a_listing_shows_one_null_version_if_it_is_replaced_before_its_page` and the first of `tests/faults/test_pages_of_versions.py` are marked.
+**Tests.** `a_listing_shows_one_null_version_if_it_is_replaced_before_its_page` and the first of `tests/faults/buckets/test_pages_of_versions.py` are marked.
 Both judges excuse a missing `null` version only if a page ended at its key, and a write may have replaced it during the listing.
 The simulator's judge at first took any earlier failed write for one. It now leaves out those that were seen before the listing, or under a number, and failed markers.

@@ -19,4 +19,4 @@ Counting only buckets that grant the signer something, or that are older than th
 
 **Cost:** the owner of the bucket `backup` is refused at `backup.example.net` until that name is in `s3_domains`. Each request under an unlisted name looks up a few buckets in memory.
 
-The tests are in `tests/faults/test_host_names.py`.
+The tests are in `tests/faults/clients/test_host_names.py`.

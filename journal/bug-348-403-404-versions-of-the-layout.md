@@ -29,4 +29,4 @@
 The request had no content, and the node planned again. A plan now has an id, a digest of its nodes with their sites and capacities, and of the sites that fail together. The command and the dashboard send it,
 and the node compares it each time that it plans. Placements and epochs are left out, since they change while partitions move.
 
-**Tests.** `blocks/changes_beside_stand_ins.rs` in the simulator, and `tests/faults/test_changes_beside_stand_ins.py` and `test_shown_plans.py`.
+**Tests.** `blocks/changes_beside_stand_ins.rs` in the simulator, and `tests/faults/layout/test_changes_beside_stand_ins.py` and `test_shown_plans.py`.

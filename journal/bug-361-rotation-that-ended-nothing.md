@@ -8,4 +8,4 @@ A model found it on real nodes of 774372d.
 
 **The fix** (`objects/src/accounts/keys.rs`). An operator's edit always runs: each recognises its own result. The shortcut stays for members, whose edits change only keys, and whose key may end itself. `edit_web` compares the part that it edits. It costs nothing.
 
-**Tests.** The scenario `a_rotation_that_loses_its_first_round_still_ends_the_links` always fails without the fix. `tests/faults/test_rotations.py` is the case on real nodes.
+**Tests.** The scenario `a_rotation_that_loses_its_first_round_still_ends_the_links` always fails without the fix. `tests/faults/rights/test_rotations.py` is the case on real nodes.

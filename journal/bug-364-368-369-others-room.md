@@ -30,4 +30,4 @@ These options were weighed, and not built:
 
 Full keys of one account still share their rates. Each can delete the others, so holding them up gains a thief nothing, and an operator's revocation is charged to nobody.
 
-**Tests.** `tests/faults/test_ends_of_rights.py`, `tests/faults/test_visitors.py`, and the unit tests of `visitors.rs`.
+**Tests.** `tests/faults/rights/test_ends_of_rights.py`, `tests/faults/clients/test_visitors.py`, and the unit tests of `visitors.rs`.

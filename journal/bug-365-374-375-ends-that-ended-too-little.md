@@ -21,7 +21,7 @@ A sign-in is removed in the change that ends its maker. What a sign-in makes cou
 **What it costs.** A member who replaces a key must share her links again. `CreateLink` looks its bucket up. A link takes about 20 bytes more, out of the same 12 KiB.
 Links and sign-ins from before the switch have no noted maker, and end as they used to.
 
-**Tests.** `tests/faults/test_ways_in.py` tries 13 ways in against 18 endings, at every node. `test_ends_of_rights.py` has the first cases.
+**Tests.** `tests/faults/rights/test_ways_in.py` tries 13 ways in against 18 endings, at every node. `test_ends_of_rights.py` has the first cases.
 
 ## 374: a stolen disk and one old answer of a passkey
 

@@ -14,4 +14,4 @@ Models found these on `774372d`, in Chromium.
 **What it costs.** Members log in at the provider for each sign-in. If it sends no `auth_time`, a sign-in is ten minutes shorter, and makes keys only after an operator's link.
 A trade that got 503 may still make its key, which takes one of the account's 20 until it ends.
 
-**Tests.** `tests/test_page_sessions.py` and `tests/faults/test_unattended_tabs.py`.
+**Tests.** `tests/test_page_sessions.py` and `tests/faults/rights/test_unattended_tabs.py`.

@@ -44,5 +44,5 @@ By the code, unless a run is named:
 
 ## Tests
 
-The models `leases.rs` and `grantors.rs`, the scenarios of `grantors.rs`, and `tests/faults/test_partial_cuts.py`.
+The models `leases.rs` and `grantors.rs`, the scenarios of `grantors.rs`, and `tests/faults/rights/test_partial_cuts.py`.
 The two seeds pass, but show nothing any more: other changes had drawn their runs anew, and they passed before this fix too.

@@ -10,4 +10,4 @@ room and of sites that are away. A full disk does not count. The health check fa
 
 **What it costs.** One new call, which a voter of release 0.2 refuses. A restart of the node begins the three days anew.
 
-**The tests.** `a_node_whose_disk_has_hung_is_replaced_and_then_says_that_it_cannot_serve`, `a_disk_that_is_full_or_hangs_only_now_and_then_is_not_replaced`, and the two tests of a hung disk in `tests/faults/test_unattended.py`.
+**The tests.** `a_node_whose_disk_has_hung_is_replaced_and_then_says_that_it_cannot_serve`, `a_disk_that_is_full_or_hangs_only_now_and_then_is_not_replaced`, and the two tests of a hung disk in `tests/faults/operators/test_unattended.py`.

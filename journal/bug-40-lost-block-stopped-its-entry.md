@@ -8,7 +8,7 @@
 A new upload, a copy and a completion still need their bytes.
 
 A long list of blocks is itself in blocks. At first, if every holder lacked a page of it, the blocks that it named were let go. **That lost data, and is undone.** An AI tester booted the holders once without their disks of blocks, and overwrote the key
-meanwhile. The page came back with the disks, and its blocks were freed. `tests/faults/test_absent_disks.py` shows that, and is slow. Its twin is `a_list_of_blocks_that_is_missing_for_a_while_loses_none_of_them`.
+meanwhile. The page came back with the disks, and its blocks were freed. `tests/faults/disks/test_absent_disks.py` shows that, and is slow. Its twin is `a_list_of_blocks_that_is_missing_for_a_while_loses_none_of_them`.
 
 **The references now stand in for the list** (`blocks/src/claimed.rs`). Each names its upload, and the entry's stamp does too. So a quorum of every partition is asked for the blocks of that upload, and those are claimed again.
 References are ordered by hash, so each replica reads all of its own, as its hourly audit does. An index by upload would spare that, and cost every block a row for an event that should never happen.

@@ -11,4 +11,4 @@ Giving the votes back unasked is not safe: two voters that have forgotten could 
 
 **The cost.** None for requests.
 
-**Tests.** `an_empty_disk_refills_although_too_few_sites_are_left_to_give_its_vote_back`, and `tests/faults/test_lost_votes.py`. Both also change the layout afterwards.
+**Tests.** `an_empty_disk_refills_although_too_few_sites_are_left_to_give_its_vote_back`, and `tests/faults/layout/test_lost_votes.py`. Both also change the layout afterwards.

@@ -18,6 +18,6 @@ Reading only the names that it knows would miss a new account, which `rotate --a
 Announced sites have no register. Beside absent nodes they now also go to a quorum of the layout's voters, and the voter must have pulled from enough of those, under the latest layout. A proposer of 0.4 does not take that step.
 An expulsion is still heard only from nodes that answer, so one that only an absent node and an absent site have saved is not known until either returns.
 
-**Tests.** `keys_can_be_changed_after_a_power_cut_with_a_node_dead_and_a_site_away` and the two after it in `blocks/second_failures.rs`, the model `catching_up.rs`, and the first three of `tests/faults/test_second_failures.py`.
+**Tests.** `keys_can_be_changed_after_a_power_cut_with_a_node_dead_and_a_site_away` and the two after it in `blocks/second_failures.rs`, the model `catching_up.rs`, and the first three of `tests/faults/layout/test_second_failures.py`.
 
 **Cost.** Only in that state: each voter reads all registers once from two replicas. Every partition must have a quorum for it. Until the dead node has stand-ins, changes are refused as before.

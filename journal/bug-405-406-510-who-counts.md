@@ -43,6 +43,6 @@ Every node keeps the timers, so that a new voter has them too.
 
 **Cost.** One more poll for each version. A node of 0.4 does not answer it, and counts as before.
 
-**Tests.** `blocks/second_failures.rs` and `nor_does_a_node_that_refills_count_as_a_vote` in the simulator, `tests/faults/test_second_failures.py`, and `test_a_change_of_layout_takes_no_quorum_while_a_disk_refills`.
+**Tests.** `blocks/second_failures.rs` and `nor_does_a_node_that_refills_count_as_a_vote` in the simulator, `tests/faults/layout/test_second_failures.py`, and `test_a_change_of_layout_takes_no_quorum_while_a_disk_refills`.
 
 The day of the nightly-restart test of 406 went from 8 s to 20 s, since it still failed at 8 s with the fix. By reading, the restarts, the 4 s to miss a node and the 2.5 s to confirm that do not fit into 8 s.

@@ -22,4 +22,4 @@ A note beside the record cannot end it safely: an operator's `suspend` through a
 So `doctor` now names it (`cobble/src/commands/suspensions.rs`): a bucket or account that is suspended, and whose last act among the audit log's latest thousand is a deletion with no outcome.
 That costs `doctor` one read of the log, and it also names a deletion that is still counting. The dashboard and the alerts do not show it, since they would read the log at every look.
 
-**Tests.** `a_deletion_whose_node_stops_is_undone_before_its_confirmation_and_finished_after_it`, and `tests/faults/test_forced_deletions.py`.
+**Tests.** `a_deletion_whose_node_stops_is_undone_before_its_confirmation_and_finished_after_it`, and `tests/faults/buckets/test_forced_deletions.py`.

@@ -11,5 +11,5 @@ dynamic DNS provider is down. Addresses can change in the same power cut, so `se
 **What it costs.** The file is written again when a peer's address changes. Release 0.2 passes over the new field. A cluster that has such settings from 0.2, and whose homes all get new
 addresses in one power cut, still needs its `advertise` edited.
 
-**Tests.** In `tests/faults/test_the_name.py`: `test_a_cluster_that_follows_both_guides_comes_back_after_a_power_cut` first showed it, and now meets the refusal.
+**Tests.** In `tests/faults/clients/test_the_name.py`: `test_a_cluster_that_follows_both_guides_comes_back_after_a_power_cut` first showed it, and now meets the refusal.
 `test_a_cluster_comes_back_after_a_power_cut_while_its_nodes_names_do_not_resolve` needs the saved addresses.

@@ -13,7 +13,7 @@ Models found them on the package and on real nodes of 0.4.0.
 No time limit on a further disk was rejected, since a dead one would keep the node from starting. With `Type=notify`, systemd would end or sit out a long repair of the index.
 Retries in every command would make each slow to say that a node is stopped.
 
-**Tests.** `tests/faults/test_installing.py` types the guide's commands into Debian 12 under QEMU. The third case now runs under systemd, in `tests/test_package.py`: the former one only read the unit.
+**Tests.** `tests/faults/operators/test_installing.py` types the guide's commands into Debian 12 under QEMU. The third case now runs under systemd, in `tests/test_package.py`: the former one only read the unit.
 
 ## 410: further disks after a new system
 

@@ -27,4 +27,4 @@ A learner that knows its first two sources to be slow waits up to a second for t
 
 **What remains.** A refill needs both other replicas, so it still compares with the slow one and takes from it what was written meanwhile. A holder of a claim that sends nothing at all keeps it until its call fails.
 
-**Tests.** The scenarios of `slow_sources.rs`, and two cases in `tests/faults/test_catching_up.py`.
+**Tests.** The scenarios of `slow_sources.rs`, and two cases in `tests/faults/lines/test_catching_up.py`.

@@ -37,4 +37,4 @@ The returned node waited for the dead replica. That one could get no stand-in, s
 An absent node that has recovered now offers to stand in, and is chosen last. Where no site is left, one version gives it its place back, and makes its stand-in the dead node's.
 Both live owners stay replicas, so no quorum waits for the node. Handing the place back first would have made it vital while it entered.
 
-**Tests.** `blocks/returns.rs` and `with_four_sites_a_node_that_returns_after_another_has_died_makes_three_replicas_again` in the simulator, and `tests/faults/test_returns.py`.
+**Tests.** `blocks/returns.rs` and `with_four_sites_a_node_that_returns_after_another_has_died_makes_three_replicas_again` in the simulator, and `tests/faults/layout/test_returns.py`.

@@ -12,7 +12,7 @@ The gateway goes by that layout at once, and hands it to peers that ask. The rep
 A gateway may hold any agreed layout, since the replicas refuse a placement that is not theirs. So no step of a protocol changes.
 A layout that the node has decided itself stays unseen until it is saved: after `accept-loss` or a theft, that disk may be the only record of the decision.
 
-**Tests.** `hung_disks.rs` among the scenarios, and the first two of `tests/faults/test_slow_disks.py`.
+**Tests.** `hung_disks.rs` among the scenarios, and the first two of `tests/faults/disks/test_slow_disks.py`.
 
 **Cost.** One more lock each time a request looks up a placement.
 

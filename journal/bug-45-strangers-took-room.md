@@ -15,4 +15,4 @@ An AI tester showed that the first version also counted a household's ordinary v
 **The bounds that remain.** By arithmetic, on a node of 4 GiB it takes some 150 addresses to have new connections closed. Some 20 that each stall six large downloads of a public object still fill the strangers' room,
 since a node cannot tell them from slow visitors for two minutes. That takes none of the members' room, but a signed form is a stranger's until its signature has been read.
 
-**Tests.** The three in `tests/faults/test_neighbours.py` that speak of strangers and of a link, and `strangers_who_open_connections_fast_close_only_their_own`.
+**Tests.** The three in `tests/faults/clients/test_neighbours.py` that speak of strangers and of a link, and `strangers_who_open_connections_fast_close_only_their_own`.

@@ -8,4 +8,4 @@
 
 **What it costs.** A node that serves more than about a thousand ordinary policies, or 25 of the largest, parses some of them again.
 
-**Tests.** `test_a_stranger_cannot_fill_the_log` and `test_a_members_former_policies_do_not_stay_in_memory`, in `tests/faults/test_neighbours.py`.
+**Tests.** `test_a_stranger_cannot_fill_the_log` and `test_a_members_former_policies_do_not_stay_in_memory`, in `tests/faults/clients/test_neighbours.py`.

@@ -51,4 +51,4 @@ the end of a connection waits behind its unsent bytes. So that was undone.
 - A choked site is avoided later while the own line is slow too.
 - A client that did not send `Expect`, and of which nothing is read for over five minutes, gets a `100 Continue`.
 
-The tests are in `tests/faults/test_thin_lines.py`.
+The tests are in `tests/faults/lines/test_thin_lines.py`.

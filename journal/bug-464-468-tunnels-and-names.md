@@ -11,4 +11,4 @@ Models found these on real nodes of 774372d.
 
 **The cost.** A node with a malformed domain no longer starts. Over a narrow link, packets travel in two fragments.
 
-The tests are in `tests/faults/test_surroundings.py` and `test_domains.py`.
+The tests are in `tests/faults/operators/test_surroundings.py` and `test_domains.py`.

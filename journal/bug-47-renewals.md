@@ -9,5 +9,5 @@ A reading of `6f2fd36` found it. There were two ways.
 
 **What it costs.** A name server has no answer for TXT queries in the first seconds after its start.
 
-**Tests.** In `tests/faults/test_the_name.py`: the two slow ones that begin with `test_the_certificate_is_renewed`, and their twins `test_a_name_server_that_is_cut_off_vouches_for_no_proof` and
+**Tests.** In `tests/faults/clients/test_the_name.py`: the two slow ones that begin with `test_the_certificate_is_renewed`, and their twins `test_a_name_server_that_is_cut_off_vouches_for_no_proof` and
 `test_a_closed_account_is_replaced_when_a_renewal_is_asked_for`.

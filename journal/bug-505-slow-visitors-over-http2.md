@@ -9,4 +9,4 @@ A frame is a whole block, so that happens once each stream gets less than a bloc
 
 **The fix.** A visitor's body is cut into frames of 64 KiB, which [bug 368](bug-364-368-369-others-room.md) needed too. The socket's written bytes would not do, since they count answers to pings, by which a stalling client could stay.
 
-**Test.** `test_a_slow_visitor_who_keeps_reading_gets_a_whole_gallery` in `tests/faults/test_visitors.py`.
+**Test.** `test_a_slow_visitor_who_keeps_reading_gets_a_whole_gallery` in `tests/faults/clients/test_visitors.py`.

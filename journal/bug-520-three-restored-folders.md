@@ -24,7 +24,7 @@ The suspicion is kept in `meta/may-be-backup` until no partition waits. Otherwis
 | Note every commit, to excuse a move after a crash | Each commit would wait for a second disk |
 | Let three go on if no machine has a note | That is just what a restore onto new machines looks like |
 
-**Tests.** `three_restored_folders_do_not_vouch_for_each_other`, `two_restored_folders_wait_beside_a_moved_one`, the two scenarios of moves under load, and `tests/faults/test_copies.py`.
+**Tests.** `three_restored_folders_do_not_vouch_for_each_other`, `two_restored_folders_wait_beside_a_moved_one`, the two scenarios of moves under load, and `tests/faults/restores/test_copies.py`.
 `tests/test_stored_data.py` unpacks whole clusters from archives, which is this very case, and so now gives the command.
 
 **Cost.** Three folders that go to new machines at once need a command, and two that move within theirs no longer do. Each start and stop syncs a few small files, one of them outside the node's folder.

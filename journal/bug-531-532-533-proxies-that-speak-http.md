@@ -38,5 +38,5 @@ By reasoning it also widens known issue 530 from 3 s to 10 s for such writes, al
 
 ## Tests
 
-`tests/faults/test_http_proxies.py`, the last two tests of `test_proxies.py`, and the unit tests of `presence`.
+`tests/faults/late_writes/test_http_proxies.py`, the last two tests of `test_proxies.py`, and the unit tests of `presence`.
 `test_a_proxy_is_also_known_by_its_headers` had asked for a 503 on a key that nobody had written, which is bug 532. It now writes the key meanwhile.

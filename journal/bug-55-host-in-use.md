@@ -8,4 +8,4 @@
 
 **What it costs.** One or two lookups more for that command. Moving a domain takes `--remove` first.
 
-**Test.** `test_a_host_that_is_in_use_is_not_given_to_another_member`, in `tests/faults/test_neighbours.py`.
+**Test.** `test_a_host_that_is_in_use_is_not_given_to_another_member`, in `tests/faults/clients/test_neighbours.py`.

@@ -31,7 +31,7 @@ In about 2% of the random runs with moves, a late plain write still takes 4 to 7
 
 ## What the first fix broke
 
-An AI tester found three things in it. Each has a test in `tests/faults/test_contests.py`.
+An AI tester found three things in it. Each has a test in `tests/faults/full_disks/test_contests.py`.
 
 - **A PUT that was given up undid a later one,** just after a contest. Both were stamped just above a ballot that was ahead of the clock, and chance decided between them. With `If-Match` that was so before.
   Now a plain write waits until such a ballot's time has come, and asks again. After 1.5 s it goes on as a swap, whose promise every later write passes. So a plain write just after a contest can take that much longer.
@@ -48,4 +48,4 @@ An entry that has replaced a swap keeps that one's stamp, in 16 bytes. In format
 ## Tests
 
 The model (`testing/proofs/src/swaps.rs`) now has the bridged lineage, the third replica's answer, and a fast write with its confirmation and its traces. It catches four more rules. Its largest story is left out of the tests, and was run once. It leaves out two late writes at once, and restarts of replicas, which the model of fast writes has.
-`testing/sim/tests/scenarios/rivals.rs` stages each case under the judge. `tests/faults/test_rivals.py` has those that first showed it.
+`testing/sim/tests/scenarios/rivals.rs` stages each case under the judge. `tests/faults/buckets/test_rivals.py` has those that first showed it.

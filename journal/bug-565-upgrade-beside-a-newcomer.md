@@ -8,4 +8,4 @@
 
 **The fix.** The command, and the switch that comes by itself, also ask the nodes that have joined and are up. A silent or removed one holds nothing back, and `--force` passes over all of them. It costs one more poll.
 
-**Test.** `test_finishing_an_upgrade_shuts_out_no_node_that_answers` in `tests/faults/test_finished_upgrades.py`.
+**Test.** `test_finishing_an_upgrade_shuts_out_no_node_that_answers` in `tests/faults/upgrades/test_finished_upgrades.py`.

@@ -10,4 +10,4 @@ lost `&& !has_leavers()`. Porto says `filled` too: `blocks_complete` knows only 
 
 **The fix.** While a leaver waits, a replica beside a stand-in says that it is filled only once it has caught up. Before format 9 the stand-in fetches all blocks, as in 0.4. The leaver is dismissed a round of repair later.
 
-**Test.** `tests/faults/test_leaving_stand_ins.py`.
+**Test.** `tests/faults/layout/test_leaving_stand_ins.py`.

@@ -9,6 +9,6 @@
 **Fix.** It is awaited only where another replica says that it counts, since its vote completes no quorum otherwise (`table/src/recovery/returning.rs`).
 A cut can begin between a near replica's answer and a far one's, so two looks in a row must agree.
 
-**Tests.** `one_whose_own_line_drops_while_it_compares_keeps_its_entries_but_not_what_was_deleted`, and `tests/faults/test_cuts_amid_a_return.py`.
+**Tests.** `one_whose_own_line_drops_while_it_compares_keeps_its_entries_but_not_what_was_deleted`, and `tests/faults/layout/test_cuts_amid_a_return.py`.
 
 **Cost.** Where a quorum does wait for a node that cannot prune, it waits up to 5 s in place of 4.

@@ -11,4 +11,4 @@ Waiting in the window is also what makes it old enough to be probed. The dead cl
 
 **The cost.** The batches of a client whose acknowledgements take that long are bounded by admission alone.
 
-**Test.** `tests/faults/test_batches_on_broken_lines.py`.
+**Test.** `tests/faults/late_writes/test_batches_on_broken_lines.py`.

@@ -9,7 +9,7 @@ A model found it on real nodes of 3420cf1.
 **The fix** is that of [bug 520](bug-520-three-restored-folders.md). A node that has only lost power no longer counts the copies, so the order does not matter.
 The test used to move folders in place of ZFS. This release tells the two apart, so its nodes now set `doubt_every_start`, which takes ZFS's path. Nothing ran on real ZFS.
 
-**Test.** `tests/faults/test_copies_amid_an_upgrade.py`.
+**Test.** `tests/faults/upgrades/test_copies_amid_an_upgrade.py`.
 
 **What stays open.** Folders that are moved together after a crash wait for `confirm-folder`. We built the likeliest cure, and ran it on real nodes: each copy vouches for itself once both other replicas have answered.
 The marked test passed. But `test_folders_that_are_restored_at_once_lose_no_write_in_silence` failed for two folders and for three, with 404 for acknowledged uploads. A crash leaves no note of how far the rows had come,

@@ -9,4 +9,4 @@ A model found it on real nodes of 3420cf1.
 **The fix** (`cobble/src/last_run.rs`). A note does not outdate a record that 0.4 wrote, if that record's anchor is younger than the note.
 The time alone would trust a clock that was reset. The release alone would excuse a disk that was absent at the first start after the upgrade. It costs nothing.
 
-**Test.** `tests/faults/test_refills_after_going_back.py`.
+**Test.** `tests/faults/upgrades/test_refills_after_going_back.py`.

@@ -8,4 +8,4 @@ A model found it on real nodes of 3420cf1.
 
 **The fix** is that of [bug 520](bug-520-three-restored-folders.md): the moved folder goes on, and the two backups wait.
 
-**Test.** `tests/faults/test_backups_beside_a_moved_folder.py`.
+**Test.** `tests/faults/restores/test_backups_beside_a_moved_folder.py`.

@@ -13,6 +13,6 @@ A second model then laid the old folder on a mounted partition, where it had a t
 
 A bind mount of an absent disk's bare folder is still a mount point. So the note also says whether the mount had a device of its own.
 
-**Tests.** `tests/faults/test_folders_beneath_mounts.py`, and the last two of `tests/faults/test_mounts.py`.
+**Tests.** `tests/faults/disks/test_folders_beneath_mounts.py`, and the last two of `tests/faults/disks/test_mounts.py`.
 
 **Cost.** One small file on each disk.

@@ -15,6 +15,6 @@ While a copy finds no room, commits fail and `doctor` names the disk.
 
 **What was rejected,** by reasoning. Hard links to all tables would double the index in a copy, and keep dead tables after a return to 0.4. A compaction alone cannot read a table that RocksDB has not opened yet.
 
-**Tests.** `disk/src/rows/tests/clean_ups.rs`, `tests/faults/test_deleted_tables.py`, and `test_uploads_survive_when_a_running_nodes_index_is_cleaned_up`.
+**Tests.** `disk/src/rows/tests/clean_ups.rs`, `tests/faults/disks/test_deleted_tables.py`, and `test_uploads_survive_when_a_running_nodes_index_is_cleaned_up`.
 
 **Cost.** One `stat` for each commit, and one descriptor for each table. A merged table's room comes back up to a second later.

@@ -30,4 +30,4 @@ A body that is being waited for wakes its task once a second. Each look at a pee
 
 ## Tests
 
-The unit tests `a_freeze_of_this_node_costs_a_client_one_step_of_its_time` and `no_site_looks_away_to_a_task_that_wakes_before_the_tick`. `tests/faults/test_frozen_gateways.py` has real freezes, and marks what is open.
+The unit tests `a_freeze_of_this_node_costs_a_client_one_step_of_its_time` and `no_site_looks_away_to_a_task_that_wakes_before_the_tick`. `tests/faults/late_writes/test_frozen_gateways.py` has real freezes, and marks what is open.

@@ -13,6 +13,6 @@ So only a voter that has lost its vote may propose with half of the sites, and o
 For both halves to succeed, each proposer must have voted in the other's ballot before it lost its disk, and have lost its disk before it began its own. That is a circle in time.
 It assumes, as the rest of the protocol does, that a life which has ended does not come back.
 
-**Tests.** `only_one_half_of_four_sites_can_give_a_vote_back` in the model `agreement.rs`, `with_four_sites_a_dead_one_is_replaced_although_another_has_had_a_new_disk`, and `tests/faults/test_lost_votes.py`.
+**Tests.** `only_one_half_of_four_sites_can_give_a_vote_back` in the model `agreement.rs`, `with_four_sites_a_dead_one_is_replaced_although_another_has_had_a_new_disk`, and `tests/faults/layout/test_lost_votes.py`.
 
 **Cost.** None for requests. If half of the sites have lost all three of their voters, `doctor` still asks for `accept-loss`.

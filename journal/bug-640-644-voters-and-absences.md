@@ -18,7 +18,7 @@
 
 No voters are announced unless enough of the old ones answer to decide a layout. At first that check counted grantors, of which one half of four sites is a quorum. `status` counts announced voters, and names those that are silent.
 
-**Tests.** The last scenario of `grantors.rs`, the last two of `reappointing.rs`, `so_it_does_soon_after_an_upgrade_that_found_them_dead`, `a_silent_voter_is_counted_and_named_although_it_holds_nothing_or_is_only_proposed`, and `tests/faults/test_needless_voters.py`.
+**Tests.** The last scenario of `grantors.rs`, the last two of `reappointing.rs`, `so_it_does_soon_after_an_upgrade_that_found_them_dead`, `a_silent_voter_is_counted_and_named_although_it_holds_nothing_or_is_only_proposed`, and `tests/faults/layout/test_needless_voters.py`.
 
 ## 641: nodes that keep taking themselves to have slept
 
@@ -41,7 +41,7 @@ The fix of 406 caused it. Release 0.4 does not clear the saved timers of silence
 | **Drop them if the last run may not have kept them** | Chosen. The node's own gossiped record shows its last release, and a missing ballast shows that its disk was full |
 
 **Cost.** A dead node is replaced later if most sites' voters go back to 0.4, or restart with full disks.
-**Tests.** The scenarios of `saved_silences.rs`, and `tests/faults/test_saved_silences.py`.
+**Tests.** The scenarios of `saved_silences.rs`, and `tests/faults/layout/test_saved_silences.py`.
 
 ## Are the fixes of 373 and 402 safe together?
 

@@ -60,4 +60,4 @@ After such a pause or cut no node is caught up, so none gives a right or makes a
 Failures within about a minute of each other, or before the switch to format 9. `some_keys_can_be_revoked_if_a_voter_dies_while_another_of_three_sites_is_away` shows the first.
 And if all remaining nodes restart while some partitions lack a quorum, none can [catch up](bug-402-catching-up-beside-dead-nodes.md), as with 0.4.
 
-**Tests.** The scenarios of `reappointing.rs`, and `tests/faults/test_votes.py`. The model `leases.rs` now uses the product's quorums, with pairs and with five sites too.
+**Tests.** The scenarios of `reappointing.rs`, and `tests/faults/layout/test_votes.py`. The model `leases.rs` now uses the product's quorums, with pairs and with five sites too.

@@ -9,6 +9,6 @@
 **Fix.** An audit that begins before the replica has caught up beside a stand-in completes nothing (`blocks/src/resync/fetch.rs`).
 Clearing the mark whenever a block is missing would keep a leaver for as long as members upload.
 
-**Tests.** `a_stand_in_is_dismissed_only_once_a_late_replica_has_fetched_the_blocks_of_which_it_has_heard`, and `tests/faults/test_leaving_stand_ins.py`.
+**Tests.** `a_stand_in_is_dismissed_only_once_a_late_replica_has_fetched_the_blocks_of_which_it_has_heard`, and `tests/faults/layout/test_leaving_stand_ins.py`.
 
 **Cost.** The leaver stays until those blocks have been fetched.

@@ -15,4 +15,4 @@ For 657, such a request has the same bytes and dates as one that was given up be
 
 **The cost.** A member with a browser and tools gets two shares of a full line. A connection may hold up to 5 MiB more.
 
-The tests are `tests/faults/test_browsers_on_thin_lines.py`, with twins among the unit tests of `admission`, the last of `tests/test_page_publishing.py`, and the marked `test_slow_clocks_behind_proxies.py`.
+The tests are `tests/faults/lines/test_browsers_on_thin_lines.py`, with twins among the unit tests of `admission`, the last of `tests/test_page_publishing.py`, and the marked `test_slow_clocks_behind_proxies.py`.

@@ -11,4 +11,4 @@ So do those that were made before format 9. A second change of the bucket's sett
 
 **The cost.** A fourth form of the record, in format 9, which is up to 6 bytes longer.
 
-**Tests.** `tests/faults/test_slow_clocks_behind_proxies.py`, whose second test is marked.
+**Tests.** `tests/faults/late_writes/test_slow_clocks_behind_proxies.py`, whose second test is marked.

@@ -12,4 +12,4 @@ The model's prune compares everything, so it could not show this.
 
 **The cost.** Where it holds such entries, it reads the partition's index by time once.
 
-**Tests.** `a_node_that_is_put_back_into_the_layout_brings_no_failed_deletion_with_it`, and `tests/faults/test_old_tombstones.py`.
+**Tests.** `a_node_that_is_put_back_into_the_layout_brings_no_failed_deletion_with_it`, and `tests/faults/layout/test_old_tombstones.py`.

@@ -30,5 +30,5 @@ A failed PUT of a key that had no object may still appear as its `null` version.
 **A limit that went.** At first the request got 503 after 25 s of that work, which on real nodes was too little for 5,000 objects of 15 kB on 8 Mbit/s. It now goes on for as long as its client waits, with the signs of life of a long copy.
 A repeated request still goes on from where the last stopped. The members' page cannot see those signs, and repeats it every 40 s.
 
-**Tests.** `versions/by_quorum.rs`, `tests/faults/test_long_requests.py`, and `test_versioning_can_be_turned_on_while_one_site_is_away`. The model is `fences.rs`.
+**Tests.** `versions/by_quorum.rs`, `tests/faults/lines/test_long_requests.py`, and `test_versioning_can_be_turned_on_while_one_site_is_away`. The model is `fences.rs`.
 What stays open is marked in `before_format_9_versioning_begins_with_a_replica_away`.

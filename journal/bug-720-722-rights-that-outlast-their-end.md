@@ -47,7 +47,7 @@ So the only cure is a new protocol, and it was not built. The write was allowed 
 
 ## 720: a machine that is frozen with its clocks
 
-It wakes with leases that seem to have up to 3.5 s left, and nothing in it shows that time has passed. So only another node can stop it. The test is `tests/faults/test_frozen_machines.py`.
+It wakes with leases that seem to have up to 3.5 s left, and nothing in it shows that time has passed. So only another node can stop it. The test is `tests/faults/rights/test_frozen_machines.py`.
 
 The same model has its writes. A quorum that refuses old rights is not enough, since the third replica takes the write and a read spreads it. The last option above stops it, and so does a limit on a stamp's age of a few seconds.
 Neither stops a read, which carries no stamp, or a request that is answered from the gossip map alone. Those need a trip or a larger call for every request, so no fix was built.

@@ -11,4 +11,4 @@ Both are announced and handed over as when a site is removed. Moving only the ti
 
 **Cost.** A site that returns has no votes until it has all its places back.
 
-**Tests.** `any_site_can_go_away_once_others_stand_in_for_a_fourth_and_again_once_that_is_back`, and `tests/faults/test_votes.py`.
+**Tests.** `any_site_can_go_away_once_others_stand_in_for_a_fourth_and_again_once_that_is_back`, and `tests/faults/layout/test_votes.py`.

@@ -10,4 +10,4 @@ A model found these by reading the journal of release 0.4, where each was the re
 
 753 could be narrowed by keeping the dates of all objects that the key had during the upload. A plain PUT takes one trip, and so does not learn what it replaces.
 
-**Tests.** `tests/faults/test_doubtful_dates.py`, all marked.
+**Tests.** `tests/faults/clocks/test_doubtful_dates.py`, all marked.

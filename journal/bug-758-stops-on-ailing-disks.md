@@ -12,7 +12,7 @@ Comparing the commits after every stop was not chosen: rows that have lost commi
 
 **Cost.** None while disks are well. A node whose cache folder takes no writes still cannot note a stop, which is known issue 25.
 
-**Tests.** `a_stop_that_its_folder_could_not_count_outdates_the_rows_from_before_it`, and the slow `tests/faults/test_snapshots_of_ailing_disks.py`.
+**Tests.** `a_stop_that_its_folder_could_not_count_outdates_the_rows_from_before_it`, and the slow `tests/faults/restores/test_snapshots_of_ailing_disks.py`.
 
 **Bug 860,** which a second model found on real nodes: a disk that hung kept the stop from reaching its note, with the same wrong answers. A stop now begins by writing the rows' commits to the note in the cache folder, from memory.
-That costs one more synced file. The process still waits for its disk until that answers, or until it is killed. The test is the slow `tests/faults/test_snapshots_of_hung_disks.py`.
+That costs one more synced file. The process still waits for its disk until that answers, or until it is killed. The test is the slow `tests/faults/restores/test_snapshots_of_hung_disks.py`.

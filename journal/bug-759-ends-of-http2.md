@@ -8,4 +8,4 @@
 
 **Cost.** A client that never closes keeps its connection's places for two minutes more, unless they are needed, and can hold a stop up for 10 s.
 
-**Test.** `tests/faults/test_ends_of_http2.py`.
+**Test.** `tests/faults/clients/test_ends_of_http2.py`.

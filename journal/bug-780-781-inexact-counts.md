@@ -26,4 +26,4 @@ One gateway walks 1,000 entries a second for one quota on average. So a large bu
 
 **What is left.** A moving bucket may still reach twice its quota. The lower bound could be too high, and some counts made no walk, which became [bugs 840 and 841](bug-840-841-false-bounds.md).
 
-**Tests.** The first five scenarios of `counts.rs`, and `tests/faults/test_counts.py`.
+**Tests.** The first five scenarios of `counts.rs`, and `tests/faults/buckets/test_counts.py`.

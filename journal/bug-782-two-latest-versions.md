@@ -13,4 +13,4 @@ It also called `null` an old version when that was the current one, so a client 
 
 **The cost.** Bug 345 is open again, as in 0.4.
 
-**Tests.** `tests/faults/test_two_latest.py`, `tests/faults/test_stale_null_row.py` and `later_pages_show_no_replaced_null_version_and_all_others_in_order`.
+**Tests.** `tests/faults/buckets/test_two_latest.py`, `tests/faults/buckets/test_stale_null_row.py` and `later_pages_show_no_replaced_null_version_and_all_others_in_order`.

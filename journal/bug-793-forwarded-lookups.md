@@ -11,4 +11,4 @@ That lookup lies within its own in time, so no rule of the registers changes, an
 **The cost.** Call 248, which a node can do without, so it needs no format. Such a lookup takes a trip more. One that fails may take a trip longer to do so, and 2 s at most.
 The other node is picked at random among the sites in reach, so with several of those a request may need a retry. Changes of keys and buckets are not forwarded.
 
-**Tests.** `a_node_that_reaches_one_other_site_obeys_good_keys_and_no_revoked_one`, and `tests/faults/test_partial_cuts.py`.
+**Tests.** `a_node_that_reaches_one_other_site_obeys_good_keys_and_no_revoked_one`, and `tests/faults/rights/test_partial_cuts.py`.

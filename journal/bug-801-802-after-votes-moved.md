@@ -1,6 +1,6 @@
 # Bugs 801 and 802: what the fixes of 471, 640 and 723 left
 
-A model found these on real nodes, as it tried to break those fixes. The tests are in `tests/faults/test_moved_votes.py`.
+A model found these on real nodes, as it tried to break those fixes. The tests are in `tests/faults/layout/test_moved_votes.py`.
 
 **802, mended: 15 of 40 policies of 17 kB got 503 in a healthy cluster of three sites.** The fix of 471 let such a record spread only alone, as if there were twelve sites, and refused the rest after 20 s.
 A change now counts by the sites that it goes to, and waits for up to 55 s. With twelve sites they still go one at a time, which was not run with such large records.

@@ -16,4 +16,4 @@ A model found it on real nodes, also of release 0.4.
 
 **The cost.** Each slow request holds the others up for a second. Under versioning, claiming the blocks no longer runs beside the swap's first trip, only beside the read before it.
 
-**Tests.** `tests/faults/test_slow_completions.py`, and the last scenario of `uploads/races.rs`.
+**Tests.** `tests/faults/lines/test_slow_completions.py`, and the last scenario of `uploads/races.rs`.

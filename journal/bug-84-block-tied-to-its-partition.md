@@ -20,4 +20,4 @@ the entry again from the new places. One lock decides between a move and the ent
 **Later,** copies, completions and objects of one block got the same. They had failed if over 3 s passed between their claims and their entry, and the site was lost in them.
 Only a block whose entry has [left with it](../crates/blocks/src/write/one_trip.rs) cannot move, and all three of its replicas were fit at that moment.
 
-**Tests.** `blocks/long_uploads.rs` in the simulator, and `tests/faults/test_long_uploads.py`.
+**Tests.** `blocks/long_uploads.rs` in the simulator, and `tests/faults/full_disks/test_long_uploads.py`.

@@ -17,4 +17,4 @@ The page is loaded often, and a walk of 20,000 would take four seconds of her al
 
 **The cost.** A full bucket whose replicas differ is walked before a refusal. If it is large, uploads mostly get 503 in place of 403 until two replicas agree.
 
-**Tests.** In `counts.rs`, `deleting_makes_room_while_each_of_two_replicas_lacks_other_deletions` and the two of what a member is shown. `tests/faults/test_counts.py` has 840 on real nodes, and the commands.
+**Tests.** In `counts.rs`, `deleting_makes_room_while_each_of_two_replicas_lacks_other_deletions` and the two of what a member is shown. `tests/faults/buckets/test_counts.py` has 840 on real nodes, and the commands.

@@ -15,4 +15,4 @@ Two models found it on real nodes. Both of their cases are mended, and a narrowe
 **What stays open.** No other node takes over a pass that is in no register. So it is lost if its node stays down before the switch, or stops after it while the register has no quorum.
 A housekeeper could compare each bucket's record with its register, but would have to decode all buckets at every look. That was only reasoned.
 
-**Tests.** `first_passes.rs`, whose last test is marked, and `tests/faults/test_first_passes.py`.
+**Tests.** `first_passes.rs`, whose last test is marked, and `tests/faults/buckets/test_first_passes.py`.

@@ -21,4 +21,4 @@ The add-only key and the deletion store the key's entry again under a new stamp.
 **Cost.** Counted from the code: a change of tags takes three trips in place of four. For about an hour afterwards its key takes no fast writes, and a plain write at that very moment may have to be finished as a late one.
 It now counts as newer than a stalled upload, which gets 503 where it would have replaced the object. The add-only key's repetition takes three more trips, and the deletion of a missing `null` version two.
 
-**Tests.** `testing/sim/tests/scenarios/failed_writes.rs` and `tests/faults/test_failed_writes.py`. The scenarios that stage an edit's calls now ask for edits, and so do a third of the random runs.
+**Tests.** `testing/sim/tests/scenarios/failed_writes.rs` and `tests/faults/late_writes/test_failed_writes.py`. The scenarios that stage an edit's calls now ask for edits, and so do a third of the random runs.

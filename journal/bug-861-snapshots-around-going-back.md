@@ -24,4 +24,4 @@ Going back and forward leaves the file equal to the note, so it does not look li
 **What stays open** is 0.4's own part. It reads no note, so it serves the old data for as long as it runs. It writes none either, so nothing shows a rollback that undoes only its runs.
 The guide to going back says to delete `meta/lineage` first. The case `restarted_only_with_0_4` is marked.
 
-**Tests.** `a_run_of_release_0_4_hides_no_rollback_and_is_not_taken_for_one`, and the slow `tests/faults/test_snapshots_around_going_back.py`.
+**Tests.** `a_run_of_release_0_4_hides_no_rollback_and_is_not_taken_for_one`, and the slow `tests/faults/upgrades/test_snapshots_around_going_back.py`.

@@ -1,6 +1,6 @@
 # Bugs 865 to 867: what an operator was told around `accept-loss`
 
-[A model found these](bug-865-868-reports-of-losses.md) on real nodes. Their tests are in `tests/faults/test_reports_of_losses.py`, and for 865 and 867 also in the scenarios of `blocks/verdicts.rs`. No message or record has changed.
+[A model found these](bug-865-868-reports-of-losses.md) on real nodes. Their tests are in `tests/faults/losses/test_reports_of_losses.py`, and for 865 and 867 also in the scenarios of `blocks/verdicts.rs`. No message or record has changed.
 
 **865: "Data is safe" before lost blocks were counted.** A block whose references were lost is missed by nobody until the surviving entries have claimed it again. The verdict did not count that walk. And the new reference had
 today's date, so its block counted as on its way for 10 s more.

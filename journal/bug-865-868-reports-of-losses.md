@@ -1,7 +1,7 @@
 # Bugs 865 to 868: wrong reports after a loss, or amid an upgrade
 
 A model found these on real nodes, as it tried to break the fixes of 700 and 801. None loses data or gives a member a wrong answer. All are mended since: [865 to 867](bug-865-866-867-reports-after-a-loss.md) have a page of their own.
-The tests are in `tests/faults/test_reports_of_losses.py`.
+The tests are in `tests/faults/losses/test_reports_of_losses.py`.
 
 | | What showed | Cause | What to try |
 |---|---|---|---|

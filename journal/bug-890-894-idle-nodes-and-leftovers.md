@@ -15,7 +15,7 @@ Such a site also counted as a second fault for good, so that no other dead site 
 
 **Cost.** Two versions of the layout for each such absence. A node without a place whose `meta/` hangs still answers, and so kept its vote until [895](bug-895-hung-voters.md) was mended.
 
-**Tests.** The first two scenarios of `idle_nodes.rs`, and `tests/faults/test_idle_nodes.py`.
+**Tests.** The first two scenarios of `idle_nodes.rs`, and `tests/faults/disks/test_idle_nodes.py`.
 
 ## 891: sites that were announced without their voters
 
@@ -33,7 +33,7 @@ Such a site also counted as a second fault for good, so that no other dead site 
 
 **Fix.** It counts as a replica that did not answer. So the request waits for up to 10 s, and then does without the third replica, as it would have from the start.
 
-**Tests.** `a_bucket_is_given_versioning_although_its_partition_begins_to_move_just_then`, and `tests/faults/test_versioning_amid_changes.py`.
+**Tests.** `a_bucket_is_given_versioning_although_its_partition_begins_to_move_just_then`, and `tests/faults/buckets/test_versioning_amid_changes.py`.
 
 ## 893: a stand-in without a data disk
 
@@ -45,7 +45,7 @@ Such a site also counted as a second fault for good, so that no other dead site 
 
 **Cost.** Until its share falls, after `shrink_after`, it can still be chosen.
 
-**Tests.** The last scenario of `idle_nodes.rs`, and `tests/faults/test_idle_nodes.py`.
+**Tests.** The last scenario of `idle_nodes.rs`, and `tests/faults/disks/test_idle_nodes.py`.
 
 ## 894: saved timers beside `newest_format`
 
@@ -55,4 +55,4 @@ Such a site also counted as a second fault for good, so that no other dead site 
 
 **Fix.** It compares the release's number too. So the timers begin anew at every upgrade, which can delay a replacement.
 
-**Test.** The last of `tests/faults/test_saved_silences.py`. The simulator has only one release number.
+**Test.** The last of `tests/faults/layout/test_saved_silences.py`. The simulator has only one release number.

@@ -16,7 +16,7 @@ instead would have cost traffic in every healthy cluster.
 **Cost.** One new call, sent only in format 9. A hang, or a disk too full to save anything, can cost a version of the layout, with no move.
 The node cannot save that version, and goes on serving. A second failure within about a minute still meets the old voters, as after a death (640).
 
-**Tests.** `tests/faults/test_hung_voters.py`, `so_it_can_beside_one_whose_disk_hangs` in `idle_nodes.rs`, and in `reappointing.rs`
+**Tests.** `tests/faults/layout/test_hung_voters.py`, `so_it_can_beside_one_whose_disk_hangs` in `idle_nodes.rs`, and in `reappointing.rs`
 `so_they_can_before_a_voter_whose_disk_hangs_has_any` and the scenario after it.
 
 ## What held up the first attempt

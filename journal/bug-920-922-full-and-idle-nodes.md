@@ -27,4 +27,4 @@ Beside one such node, no other node's share followed its disks (922).
 
 **Cost.** Beside a node without a place, a proposal of other sites or voters takes one more round trip.
 
-**Tests.** Two each in `idle_nodes.rs` and `tests/faults/test_idle_nodes.py`.
+**Tests.** Two each in `idle_nodes.rs` and `tests/faults/disks/test_idle_nodes.py`.

@@ -8,4 +8,4 @@ It depends on the delays between the sites. None failed where versioning came fi
 **Cause,** by reading. The PUT must first renew the head. The deletion then takes two steps, of which the first lists the current version as removed. The PUT renews again, which takes it off that list, and so on.
 Each step ends its request's turn, so the two alternate until [the tenth probe](bug-930-tenth-probe.md) refuses them. That does not explain why the control escapes.
 
-**Test.** `tests/faults/test_last_versions.py`, marked.
+**Test.** `tests/faults/buckets/test_last_versions.py`, marked.

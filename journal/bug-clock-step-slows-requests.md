@@ -3,7 +3,7 @@
 ## The problem
 
 In a lab run of 24 nodes in 12 homes, at a twentieth of the peak, Lyon's clocks were set to +240 s, then −310 s, then +2 s, with 12 s for each. Every step raised the cluster's p99 from one trip to over three.
-`cobble-lab run tests/faults/clock-step.toml --scale 0.05 --load-only` shows it. The lab shifts no clock in slow motion.
+`cobble-lab run tests/faults/clocks/clock-step.toml --scale 0.05 --load-only` shows it. The lab shifts no clock in slow motion.
 
 | Small GET / PUT, p99 in trips | Before any step | +240 s | −310 s | +2 s | Later |
 |---|---|---|---|---|---|

@@ -9,4 +9,4 @@ completion's read and its swap. The completion got 200, and the key held the fai
 
 **What it costs.** A completion that meets a slightly earlier plain write takes another turn.
 
-**Test.** `test_an_upload_in_parts_is_not_lost_to_a_write_that_failed_before_it_began`, in `tests/faults/test_buried_swaps.py`.
+**Test.** `test_an_upload_in_parts_is_not_lost_to_a_write_that_failed_before_it_began`, in `tests/faults/late_writes/test_buried_swaps.py`.

@@ -13,4 +13,4 @@ does not tell. A completion that is refused for want of room, or by its last loo
 **The cost.** An upload whose gateway died or lost its quorum between those two steps, and whose key then gets a plain write, is left in doubt: each repetition gets 503, and the file has to be
 uploaded again. So is one that was made, if its gateway dies and its key is written while the bucket moves. That was known issue 3, and most of it has been [mended since](bug-56-57-58-rivals-for-one-key.md). The model has the new rule, but no property that needs it, since it has no clients.
 
-**The tests.** `tests/faults/test_failed_completions.py`, and `a_repetition_undoes_no_write_that_replaced_the_object`, which had accepted such a 200.
+**The tests.** `tests/faults/late_writes/test_failed_completions.py`, and `a_repetition_undoes_no_write_that_replaced_the_object`, which had accepted such a 200.

@@ -6,4 +6,4 @@
 
 **The fix.** It compares their names. Such a copy can now take up to 15 s, as the guide says.
 
-**Test.** `test_a_copy_onto_itself_begins_again`, in `tests/faults/test_tools.py`.
+**Test.** `test_a_copy_onto_itself_begins_again`, in `tests/faults/clients/test_tools.py`.

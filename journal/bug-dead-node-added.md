@@ -8,4 +8,4 @@
 
 **What it costs.** Such a change waits for the node or the site. So does the replacement of a dead node, which plans in the same way.
 
-**Test.** `tests/faults/test_gone_newcomers.py`.
+**Test.** `tests/faults/layout/test_gone_newcomers.py`.

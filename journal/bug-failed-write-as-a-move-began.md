@@ -6,4 +6,4 @@
 
 **The fix.** While the old set is open, nothing is sent to the new one before the seal has a quorum. That takes the same trip as the write's [intent](bug-failed-write-in-a-move.md).
 
-**Test.** `test_a_plain_write_is_not_undone_by_one_that_failed_as_a_move_began`, in `tests/faults/test_buried_swaps.py`.
+**Test.** `test_a_plain_write_is_not_undone_by_one_that_failed_as_a_move_began`, in `tests/faults/late_writes/test_buried_swaps.py`.

@@ -13,4 +13,4 @@ and no entry waits. Either the write shows, and the swap follows it in the new s
 **What it costs.** By the code: while a bucket drains and freezes, which takes about 12 s, each gateway's first plain write of a key takes a trip more. A swap reads one more key, in the same trip. If a write fails between
 its intent and its end, swaps of that key wait for the freeze. While a site is away they then get 503, until a plain write of the key succeeds. Format 7 gains the kind 21.
 
-**Test.** `test_a_write_in_a_moving_bucket_is_not_undone_by_one_that_failed_before`, in `tests/faults/test_buried_swaps.py`.
+**Test.** `test_a_write_in_a_moving_bucket_is_not_undone_by_one_that_failed_before`, in `tests/faults/late_writes/test_buried_swaps.py`.

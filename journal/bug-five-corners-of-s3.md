@@ -1,6 +1,6 @@
 # Five corners of S3
 
-An AI tester found them. No fix costs anything, and each has a test in `tests/faults/test_tools.py`.
+An AI tester found them. No fix costs anything, and each has a test in `tests/faults/clients/test_tools.py`.
 
 | How it showed | The cause | The fix |
 |---|---|---|

@@ -28,4 +28,4 @@ So a folder that release 0.3 wrote cannot be told from another cluster's. A node
 **What is left.** Strays count against the capacity until their partition is at rest, so two new nodes that are each full of the other's strays wait for each other.
 A disk that is mounted only after `accept-loss` has run [was a bug of its own](bug-100-late-disks.md). A node that is only stopped loses its disk to another that is given it, and says so when it starts.
 
-**The tests.** `blocks/strays.rs` in the simulator, `disk/tests/owners.rs`, and the first two of `tests/faults/test_dead_disks.py`.
+**The tests.** `blocks/strays.rs` in the simulator, `disk/tests/owners.rs`, and the first two of `tests/faults/disks/test_dead_disks.py`.

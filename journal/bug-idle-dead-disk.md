@@ -17,4 +17,4 @@ the disk is closed. Its blocks are then missing, so `status` says what is at ris
 
 **What is left.** A disk that hangs, and gives no error, shows only once a request waits for it. So does one that reads and no longer writes.
 
-**The tests.** The two `test_an_idle_node_notices…` of `tests/faults/test_dead_disks.py`.
+**The tests.** The two `test_an_idle_node_notices…` of `tests/faults/disks/test_dead_disks.py`.

@@ -6,4 +6,4 @@
 
 **The fix.** No signed value may hold `&` before the name of a signed parameter. A file name like that needs version 4.
 
-**Test.** `test_a_link_to_one_version_opens_no_other`, in `tests/faults/test_tools.py`.
+**Test.** `test_a_link_to_one_version_opens_no_other`, in `tests/faults/clients/test_tools.py`.

@@ -6,4 +6,4 @@
 
 **The fix.** So does GetObjectAttributes. It costs nothing.
 
-**Test.** `test_a_part_is_read_by_the_number_that_it_is_listed_with`, in `tests/faults/test_tools.py`.
+**Test.** `test_a_part_is_read_by_the_number_that_it_is_listed_with`, in `tests/faults/clients/test_tools.py`.

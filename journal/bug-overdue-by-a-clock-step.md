@@ -9,4 +9,4 @@ under way at a node whose clock was set ahead by 30 s or more. The bug came with
 
 **The cost.** A virtual machine that its host has frozen may count that time on neither clock. Setting its wall clock afterwards no longer makes its requests overdue. This was not tried.
 
-**The test.** `test_a_clock_that_is_set_ahead_makes_no_request_overdue`, in `tests/faults/test_last_look.py`.
+**The test.** `test_a_clock_that_is_set_ahead_makes_no_request_overdue`, in `tests/faults/late_writes/test_last_look.py`.

@@ -6,4 +6,4 @@
 
 **The fix.** It goes by the key's scope alone. That costs nothing, but a stolen key keeps this right for the overlap, like its others: give a stolen key none.
 
-**Test.** `tests/faults/test_overlap.py`.
+**Test.** `tests/faults/rights/test_overlap.py`.

@@ -10,4 +10,4 @@
 
 **The cost.** A repeated PUT reads the object that is there, which before only an upload in other parts did. Repeating an encrypted upload in parts needs the customer's key at its completion, and otherwise gets 403.
 
-**Tests.** `test_an_add_only_key_is_not_told_that_other_bytes_with_the_same_md5_are_stored`, in `tests/faults/test_true_answers.py`.
+**Tests.** `test_an_add_only_key_is_not_told_that_other_bytes_with_the_same_md5_are_stored`, in `tests/faults/clients/test_true_answers.py`.

@@ -9,4 +9,4 @@ old set and ended by a tombstone in the new one. So the compare-and-set succeede
 
 **What it costs.** One read beside that edit, and no trip more. A first completion lists no attempts yet, and does not pay it.
 
-**Test.** `test_a_repeated_completion_makes_no_second_version_while_its_bucket_moves`, in `tests/faults/test_buried_swaps.py`.
+**Test.** `test_a_repeated_completion_makes_no_second_version_while_its_bucket_moves`, in `tests/faults/late_writes/test_buried_swaps.py`.

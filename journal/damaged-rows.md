@@ -5,7 +5,7 @@
 A node that met one bad checksum used to move its whole store aside, and a scrub that found one bad row erased the
 partition. Each waited until both other replicas could refill it. Two nodes that were waiting for the same absent site
 then discarded their rows in the same instant, and two flipped bits became two lost replicas. EIO, which is how a real
-disk reports a bad sector, was not treated as damage at all. `tests/faults/test_rows.py` stages these cases.
+disk reports a bad sector, was not treated as damage at all. `tests/faults/disks/test_rows.py` stages these cases.
 
 The cure is protocol-aware recovery (Alagappan et al., FAST 2018): tell damage from absence, know what it touched,
 and mend just that from the replicas that have it.
@@ -67,7 +67,7 @@ takes a permanent reference to each block that it holds, and frees nothing until
 | Getting rows out of a damaged index | `RepairDB`; parsing its files ourselves; iterating from both sides | Iterating. `RepairDB` drops a whole file for one block and does not say which keys went, so it only supplies leftovers. In `tests/salvage.rs`, two bad blocks put under 300 of some 5,400 rows in doubt |
 | A last log record that fails its checksum | Damage; a torn write | Damage if the receipt (`rows/receipt.rs`) says that it was synced, and otherwise a torn write, or one power cut in two sites would need an operator. The receipt [is synced too](bug-24-damage-passed-for-a-torn-write.md) |
 | When a reference is released | A quorum of the object's replicas is done with the version; all three are | All three. Otherwise `accept-loss` brings back a version whose blocks are gone. The price: deleted objects keep their blocks while one of their replicas is away, as their tombstones do |
-| Where faults are injected | In the stores' code; at the system calls | At the system calls (`tests/faults/injector.c`). The engine was replaced while this was written, and the injector never knew |
+| Where faults are injected | In the stores' code; at the system calls | At the system calls (`tests/faults/support/injector.c`). The engine was replaced while this was written, and the injector never knew |
 
 ## What we got wrong
 
@@ -87,7 +87,7 @@ earlier state without a word. The log then shows a gap, or there are values and 
 ## The sweep
 
 Each trial is three real nodes, four clients that check every answer, and 24 bursts of faults in 12 s
-(`tests/faults/test_injector.py`). 480 trials ran on eca658a, 120 of each plan, on a machine that was overloaded throughout.
+(`tests/faults/disks/test_injector.py`). 480 trials ran on eca658a, 120 of each plan, on a machine that was overloaded throughout.
 
 | What struck | Times |
 |---|---|

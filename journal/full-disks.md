@@ -4,7 +4,7 @@
 
 Only blocks heeded `capacity` and the reserve. Small objects live in their entries, so they filled a 512 MiB disk under a
 capacity of 200 MB. A deletion is a write too: every DELETE then got 507, and a restarted node exited, because opening the
-store writes. Nothing short of a larger disk got the cluster out. `tests/faults/test_space.py` stages it on small file systems.
+store writes. Nothing short of a larger disk got the cluster out. `tests/faults/full_disks/test_space.py` stages it on small file systems.
 
 ## The choice
 

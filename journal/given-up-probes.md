@@ -62,5 +62,5 @@ each look also takes a round trip to the client, and gets 503 after 4 s without 
 
 ## Tests
 
-`tests/faults/test_given_up.py` has seven kinds of request, each with a client that waits, one whose line breaks and one whose FIN alone is lost: plain, over TLS and handed on.
+`tests/faults/late_writes/test_given_up.py` has seven kinds of request, each with a client that waits, one whose line breaks and one whose FIN alone is lost: plain, over TLS and handed on.
 The unit tests of `probe.rs` run the HTTP server with up to 60 probes before an answer.

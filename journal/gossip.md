@@ -1,7 +1,7 @@
 # What one member's buckets cost every node
 
 Every node keeps every bucket's record, so that a request pays no trip for it. Three things followed that we had not
-thought through. `tests/faults/test_gossip.py` reproduces the first two.
+thought through. `tests/faults/clients/test_gossip.py` reproduces the first two.
 
 1. A reply held whole leaves of the hash tree, and a member chooses bucket names, and so the leaf. Fifty buckets with large
    documents made one leaf larger than a message. No pull got past it: a returning site accepted a revoked key for good, an

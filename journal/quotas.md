@@ -3,7 +3,7 @@
 ## The problem
 
 A gateway had the replicas add up a bucket's heads when it wanted to know, and trusted the sum for a few seconds. We had
-called that "soft". `tests/faults/test_quotas.py` shows what it meant under a quota of 10 MB: thirty PUTs begun together
+called that "soft". `tests/faults/buckets/test_quotas.py` shows what it meant under a quota of 10 MB: thirty PUTs begun together
 stored 270 MB, PUTs with a wrong MD5 left 241 MiB that counted as nothing, and so did metadata and unfinished uploads.
 
 It was dear too. We had pictured one member sending many PUTs through one node. With 40,000 members and 120 nodes, nearly

@@ -20,7 +20,7 @@ Models listed the faults that the journal and the guides of release 0.4 admitted
 | A16 | Two objects of one key show the same second | No bug: HTTP's dates have whole seconds, and S3 does the same |
 | D23, T10 | An upload in parts gets 412 for its own date | Marked: [753](bug-751-752-753-what-dates-cannot-tell.md), with the assertion that had been loosened |
 | A14 | A form's file was cut short at a field with its boundary | Mended as [341](bug-341-343-372-462-467-470-what-tools-send.md) |
-| A15, D24 | A listing missed a replaced `null` version | Marked as [345](bug-345-null-version-between-pages.md), with a README row: `tests/faults/test_pages_of_versions.py` |
+| A15, D24 | A listing missed a replaced `null` version | Marked as [345](bug-345-null-version-between-pages.md), with a README row: `tests/faults/buckets/test_pages_of_versions.py` |
 | D27 | Quotas can be exceeded through many nodes | No bug: the guide promises a bound, which `test_quotas.py` checks in part. An exact quota needs a trip for each upload |
 | D28 | The audit log says `done` for a deletion that goes on, and can miss an urgent act | No bug: from then on the deletion cannot be undone, and a revocation must not wait for the log. The guide says both. An urgent act [now waits on its node's disk](bug-852-859-admitted-shortfalls.md) |
 | A24, D29, D30, D34 | A stolen node can do all, and its disk holds every secret | Marked: 71 |

@@ -20,7 +20,7 @@ None of these differs in speed, so they were argued and not timed.
 | **Compare the inode and the time of change of an empty file, which is made anew at each start and stop** | It also fires on a faithful copy and on `chown -R`. It cannot see a rollback below the file system |
 
 No program can set a time of change. The file is made anew so that a tool that skips equal files still has to restore the
-record that describes it. `tests/faults/test_copies.py` restores both into a new folder and in place.
+record that describes it. `tests/faults/restores/test_copies.py` restores both into a new folder and in place.
 
 ## What a copy does
 

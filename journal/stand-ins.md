@@ -64,7 +64,7 @@ did not finish in five minutes, so its need rests on the argument above. 270 ran
 `cobble-lab run dead-node --nodes 84 --scale 0.02`, on 10 shared cores, gives both sites that lose a node 9 or 10 nodes. Of 150,389 requests none failed at a connected site, none was wrong, and all replicas agreed at the end. `af9fc2a` failed 228 during
 the first cut alone. Each is one run. With 120 nodes at a tenth of the peak those cores were overloaded, and tens of thousands failed, so nothing is known of that size.
 
-**Wrong guesses.** All voters proposed at once in the first run, each with a whole layout, so now they take turns. And we had taken "hung" to cover a dead disk. One that answers with errors left its node up, and was never replaced at all (`tests/faults/test_stand_ins.py`).
+**Wrong guesses.** All voters proposed at once in the first run, each with a whole layout, so now they take turns. And we had taken "hung" to cover a dead disk. One that answers with errors left its node up, and was never replaced at all (`tests/faults/layout/test_stand_ins.py`).
 
 `cobble-sim run --deaths` has a node die, or be cut off, before each bout of faults. In a spell, requests must succeed promptly once it has stand-ins. In a storm it keeps returning and dying.
 

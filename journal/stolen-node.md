@@ -59,4 +59,4 @@ With 12 sites of 10 nodes, a majority is 70 commands and not 7. Until the other 
 replicas among them are out of reach: 36% if replicas are spread evenly. We accept that for something which should happen
 once in a cluster's life.
 
-The stories are in `testing/sim/tests/scenarios/theft.rs`, and `tests/faults/test_theft.py` runs two on real nodes.
+The stories are in `testing/sim/tests/scenarios/theft.rs`, and `tests/faults/rights/test_theft.py` runs two on real nodes.

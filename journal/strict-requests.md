@@ -4,7 +4,7 @@
 
 An outside check sent well-meant requests to 6bdc213, and lost data with 200s. A lifecycle prefix in CDATA expired a whole
 bucket, and so did `<Filter>tmp/</Filter>`. `PUT ?partNumber=1` and `PUT ?append` replaced the object, and `DELETE ?acl`
-deleted it. They are now `tests/faults/test_requests.py`.
+deleted it. They are now `tests/faults/clients/test_requests.py`.
 
 They have one cause. `s3s` is made to be lenient: it skips XML events that it does not know, and a request that matches no
 narrower operation falls through to the widest one. We had answered that with a list of features to refuse, which can only

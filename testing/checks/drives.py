@@ -12,7 +12,7 @@ import time
 from clients import Client
 from rig import SETTINGS, ZONES, Node, Rig, Stuck, wait_for
 
-# The `struct control` of tests/faults/injector.c, in words of 8 bytes.
+# The `struct control` of tests/faults/support/injector.c, in words of 8 bytes.
 FAULTS = ("read error", "write error", "sync error", "no space", "flipped write", "lost write", "torn write")
 CHANCE, STRUCK, BAD, MAX_BAD = 1, 9, 19, 64
 DISK, SECTOR, PAGE = 8 << 30, 512, 4096

@@ -72,7 +72,7 @@ def main():
     rounds = [list(ROUNDS[name]) for name in chosen if name in ROUNDS] + [[n for n in chosen if n not in ROUNDS]]
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[:CORES])
     options.out.mkdir(parents=True, exist_ok=True)
-    build = ["gcc", "-O2", "-shared", "-fPIC", "-o", options.out / "injector.so", ROOT / "tests/faults/injector.c"]
+    build = ["gcc", "-O2", "-shared", "-fPIC", "-o", options.out / "injector.so", ROOT / "tests/faults/support/injector.c"]
     subprocess.run(build, check=True)
     passed = []
     for names in rounds:

@@ -56,7 +56,7 @@ def slow_faults(shell: Shell) -> None:
     workers, first = ("--numprocesses", max(len(shell.cores) // 2, 1)), fresh_seed()
     previous = previous_binary() if previous_binary().exists() else ""
     shell.run("tests/faults/run", *workers, "-m", "slow", COBBLE_PREVIOUS=previous)
-    shell.run("tests/faults/run", *workers, "test_injector.py", COBBLE_SEEDS=f"{first}-{first + 15}")
+    shell.run("tests/faults/run", *workers, "disks/test_injector.py", COBBLE_SEEDS=f"{first}-{first + 15}")
     # pytest exits with 5 if no test is marked.
     shell.run("sh", "-c", '"$@" || [ $? = 5 ]', "sh", VENV / "bin/pytest", "tests", "-m", "slow")
 

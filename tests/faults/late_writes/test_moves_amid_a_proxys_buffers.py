@@ -1,0 +1,45 @@
+"""An upload is given up while it lies in the buffers of the guide's proxy, and its bucket then moves."""
+
+import os
+import time
+
+from support.broken_lines import break_lines, unsent
+from support.harness import eventually, need, slow, with_control
+from support.proxies import proxy_to
+from support.raw_requests import wire
+from support.steps import MB, answered, done, move, run, stage
+
+
+@slow
+@with_control
+def test_an_upload_that_was_given_up_undoes_no_later_put_amid_a_move(lyon, control):
+    """The proxy reaches the node at 1 Mbit/s. In the control the bucket does not move."""
+    gent = lyon.cluster.nodes[1]
+    run("ip", "link", "set", "lo", "mtu", 1500)
+    for command in (
+        "qdisc add dev lo root handle 1: htb",
+        "class add dev lo parent 1: classid 1:2 htb rate 10gbit quantum 1514",
+        "qdisc add dev lo parent 1:2 tbf rate 1mbit burst 4k latency 300ms",
+        f"filter add dev lo parent 1: protocol ip u32 match ip dport {lyon.port} 0xffff flowid 1:2",
+    ):
+        run("tc", *command.split())
+
+    def held():
+        return answered(lambda: gent.s3("GET", "/photos/film"))
+
+    with proxy_to(lyon, "guide") as proxy:
+        line = proxy()
+        line.sendall(wire(lyon, "PUT", "/photos/film", os.urandom(4 * MB)))
+        need(eventually(lambda: not unsent(line), 100), "the client to have sent all")
+        break_lines([line])
+        time.sleep(6)
+        line.close()
+        time.sleep(1)
+        need(held().status == 404, "the upload to be under way")
+        done(gent.s3("PUT", "/photos/film", b"later"))
+        acknowledged = time.monotonic()
+        if not control:
+            need(move(gent, 8), "a move")
+        need(held().body == b"later", "the later write to be read")
+        undone = eventually(lambda: len(held().body) == 4 * MB, 30)
+    assert not undone, f"undone after {time.monotonic() - acknowledged:.0f} s, at stage {stage(gent)}"

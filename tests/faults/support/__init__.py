@@ -1,0 +1,1 @@
+"""What the fault tests share. No test imports another test."""
