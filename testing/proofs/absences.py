@@ -1,4 +1,6 @@
-"""How long a node or a site should be silent before others stand in for it. `journal/stand-ins.md` has the results.
+"""How long a node or a site should be silent before others stand in for it.
+
+`journal/decisions/stand-ins.md` has the results.
 
 It draws years of reboots, nights, deaths and absent sites, and adds up the time in which some partition has no quorum.
 The rates are guesses that fit "a machine dies every few weeks, and some site is away most weeks". Times are in hours.

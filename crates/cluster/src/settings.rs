@@ -95,8 +95,8 @@ pub struct Tuning {
     /// Others are told that a read from this node's disk takes at least this long. They then divide the keys between
     /// the replicas' caches as for a spinning disk, which the lab needs while it warms them on a disk that it has sped
     /// up. With the keys divided, two or three reads in ten missed the caches, in place of four
-    /// (`journal/old-desktops.md`). What this setting alone gains was not measured. It is off, at zero, since a real disk
-    /// reports its own time. Turn it on only in the lab.
+    /// (`journal/decisions/old-desktops.md`). What this setting alone gains was not measured. It is off, at zero, since
+    /// a real disk reports its own time. Turn it on only in the lab.
     pub least_read_time: Duration,
     /// How long every node must have run a release before the cluster switches to its format.
     pub switch_format_after: Duration,

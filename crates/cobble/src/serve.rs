@@ -63,7 +63,7 @@ pub struct Serve {
     threads: Option<NonZeroUsize>,
     /// Also stop when standard input closes, so that the node cannot outlive the program that started it
     // It leaves no node behind when its parent is killed outright, a gain that was not measured. It is off since a service's
-    // input is closed from the start. Turn it on in a program that starts nodes. See `journal/operating.md`.
+    // input is closed from the start. Turn it on in a program that starts nodes. See `journal/decisions/operating.md`.
     #[arg(long)]
     supervised: bool,
 }

@@ -21,9 +21,9 @@ pub struct Settings {
     pub listen: SocketAddr,
     #[serde(default)]
     pub advertise: Vec<String>,
-    /// These two caps keep a part of the line for the household: see `journal/capping-downloads.md`, and
-    /// `journal/thin-lines.md` for how Cobble gives way without them. They are off since only the household knows its
-    /// line, and a cap slows downloads and repair. Set them if the household finds its internet slow.
+    /// These two caps keep a part of the line for the household: see `journal/decisions/capping-downloads.md`, and
+    /// `journal/decisions/thin-lines.md` for how Cobble gives way without them. They are off since only the household
+    /// knows its line, and a cap slows downloads and repair. Set them if the household finds its internet slow.
     #[serde(default)]
     pub site_send_mbit: Schedule,
     #[serde(default)]
@@ -39,16 +39,16 @@ pub struct Settings {
     pub smart_reports: Option<PathBuf>,
     /// With one, a virtual machine that is rolled back counts as a copy. It is off since some hypervisors change the id
     /// at every boot, and each power cut would then look like a rollback. Set it where only a rollback changes it. See
-    /// `journal/bug-25-rolled-back-image.md`.
+    /// `journal/bugs/bug-25-rolled-back-image.md`.
     pub generation_file: Option<PathBuf>,
     /// With it, the node hears both other replicas after every start, which exposes a disk that lies about its syncs or
     /// a machine that is rolled back whole. It is off since a restart with a site away then stops the partitions that the
-    /// two share. Set it on such a machine. See `journal/bug-72-lying-disk.md`.
+    /// two share. Set it on such a machine. See `journal/bugs/bug-72-lying-disk.md`.
     #[serde(default)]
     pub doubt_every_start: bool,
     /// With one, operators are told when something needs a person. How much sooner they then act was not measured. It is
     /// off since only they can name an address, and each of its looks costs 51 kB between sites. Set it in any cluster
-    /// that nobody watches. See `journal/operating.md`.
+    /// that nobody watches. See `journal/decisions/operating.md`.
     pub webhook: Option<String>,
     #[serde(default, deserialize_with = "cobble_cluster::delays::deserialize")]
     pub webhook_delay: Option<Duration>,

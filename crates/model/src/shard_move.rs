@@ -2,7 +2,7 @@
 //!
 //! The new set lies over the old: writes go to the new one, and a read takes the old one's entry only where the new one
 //! has none. Once the old set can no longer change, its entries are copied under a **base** stamp, which is below every
-//! member's write to the new set. `journal/moving-shards.md` has the whole argument.
+//! member's write to the new set. `journal/decisions/moving-shards.md` has the whole argument.
 //!
 //! Invariant: everybody who copies an entry sends the same bytes under the same stamp. So a copy may be made by any
 //! node, any number of times, and arrive at any time.

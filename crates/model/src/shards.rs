@@ -3,7 +3,7 @@
 //! Every partition lies in three sites, so the choice changes no promise. It decides how far a member's requests
 //! travel, and how evenly the sites share the work. Each shard in turn goes to the partition that costs least, where
 //! the cost is its distance from the bucket's home plus a price for each of its sites and nodes. A price rises with the
-//! shards that are there already. `journal/homes.md` shows how the weights were found.
+//! shards that are there already. `journal/decisions/homes.md` shows how the weights were found.
 
 use std::{collections::BTreeMap, time::Duration};
 

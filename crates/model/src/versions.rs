@@ -1,4 +1,4 @@
-//! The rules by which a key keeps its versions. `journal/versions.md` has the whole argument.
+//! The rules by which a key keeps its versions. `journal/decisions/versions.md` has the whole argument.
 //!
 //! The key's own entry, its **head**, holds the current version and a [`History`]. Each older version is an entry of
 //! the key's **archive**. Every change takes effect at a **step**: a compare-and-set of the head.

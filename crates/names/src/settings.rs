@@ -28,7 +28,7 @@ const MAX_VALUE: usize = 8 << 10;
 pub struct Settings {
     /// The DNS zone that is delegated to the cluster. With one, a single name leads members to a live site, and leaves a
     /// lost one within seconds. It is off since the zone must be bought and delegated, and the routers must forward
-    /// ports. Set it once they do. `journal/one-name.md` has the times.
+    /// ports. Set it once they do. `journal/decisions/one-name.md` has the times.
     pub domain: Option<String>,
     /// The hosts that its parent zone delegates it to.
     pub name_servers: Vec<String>,
@@ -41,15 +41,15 @@ pub struct Settings {
     pub tls_proxies: Vec<IpAddr>,
     /// Whether nodes listen on ports 80 and 443, and spread those connections over the site's nodes. What that gains
     /// was not measured. It is off since another program may need those ports, and a domain turns it on. Turn it on by
-    /// hand if your own DNS leads to the sites. See `journal/one-name.md`, "Behind the router".
+    /// hand if your own DNS leads to the sites. See `journal/decisions/one-name.md`, "Behind the router".
     pub public_ports: bool,
     /// Sends plain HTTP on the public ports to HTTPS, so that visitors end up encrypted. It gains no speed: from 150 ms
-    /// away a first request took 1,231 ms in place of 927 (`journal/one-name.md`). It is off since it needs a
+    /// away a first request took 1,231 ms in place of 927 (`journal/decisions/one-name.md`). It is off since it needs a
     /// certificate, and most S3 tools do not follow it. Turn it on once `certificate list` shows one.
     pub redirect_to_https: bool,
     /// With one, the cluster gets and renews its own certificates, which spares operators work that was not measured. It
     /// is off since it agrees to an authority's terms, and needs a name that leads here. Set it once that does. See
-    /// `journal/certificates.md`.
+    /// `journal/decisions/certificates.md`.
     pub acme_email: Option<String>,
     pub acme_directory: String,
     /// In PEM, for an authority whose own server has no public certificate.
@@ -89,7 +89,7 @@ pub struct ProviderSettings {
     /// In PEM, for one that has no public certificate.
     pub root: Option<String>,
     /// Gives everybody whom it knows an account, which spares operators the invitations. It is off since some providers
-    /// know the whole world. Turn it on if yours knows only members. See `journal/signing-in.md`.
+    /// know the whole world. Turn it on if yours knows only members. See `journal/decisions/signing-in.md`.
     pub signs_up: bool,
 }
 
@@ -102,7 +102,7 @@ pub struct SiteSettings {
     /// Who looks after it, in words for `doctor`.
     pub contact: Option<String>,
     /// With either, that person hears of a dead node or disk within 15 minutes. They are off since only operators can name
-    /// an address. Set one for every site. See `journal/contacts.md`.
+    /// an address. Set one for every site. See `journal/decisions/contacts.md`.
     pub email: Option<String>,
     pub ntfy: Option<String>,
 }

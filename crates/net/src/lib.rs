@@ -3,7 +3,7 @@
 //! A node has a hundred peers and calls each only a few times a second, so what a call costs is what its packets cost.
 //! A small call is therefore two packets and nothing else, and an idle peer needs next to none. Large messages follow
 //! the delay in the line's queue, so that they fill a lossy link and leave small calls their speed.
-//! `journal/transport.md` has the measurements against QUIC and TCP.
+//! `journal/decisions/transport.md` has the measurements against QUIC and TCP.
 //!
 //! | Module | Its idea |
 //! |---|---|

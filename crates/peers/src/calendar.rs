@@ -6,8 +6,8 @@
 //!
 //! It begins at the time on which most sites' clocks first agree. From then on only the machines' oscillators move it,
 //! while most sites hear each other. Nobody can tell a blackout from clocks that were set ahead, so the length of one
-//! counts only once an operator has [confirmed](Calendar::confirm) the time. `journal/bug-23-clocks-ahead.md` has the
-//! reasons.
+//! counts only once an operator has [confirmed](Calendar::confirm) the time. `journal/bugs/bug-23-clocks-ahead.md` has
+//! the reasons.
 
 use std::time::Duration;
 

@@ -2,7 +2,7 @@
 //!
 //! Three nodes in three sites are the **watchers**, and take turns by the cluster's time, since any of them may die or be
 //! kept from sending by its provider. What was sent is in the gossip map, and so is who is sending. So a message is repeated only if its sender
-//! dies, or is cut off, just as it has sent it. `journal/contacts.md` has the alternatives.
+//! dies, or is cut off, just as it has sent it. `journal/decisions/contacts.md` has the alternatives.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

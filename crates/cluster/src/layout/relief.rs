@@ -1,8 +1,8 @@
 //! Finding [stand-ins](cobble_model::layout::StandIn) for a node that has been silent for some minutes, and taking its
 //! places back when it returns.
 //!
-//! Both are ordinary moves, so a wrong guess costs only the entries that it copies. `journal/stand-ins.md` has the
-//! model behind the delays.
+//! Both are ordinary moves, so a wrong guess costs only the entries that it copies. `journal/decisions/stand-ins.md`
+//! has the model behind the delays.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

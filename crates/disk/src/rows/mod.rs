@@ -3,7 +3,7 @@
 //! A commit is one record in a [log], which is synced before the index takes the commit and lets any reader see it.
 //! RocksDB keeps no log of its own. For a large row the index holds only the value's place, so the index stays small
 //! enough for memory, and a value is one seek. In the background, [compaction] rewrites each log in the order of its
-//! keys, which is how repair reads. `journal/spinning-disks.md` has the reasons.
+//! keys, which is how repair reads. `journal/decisions/spinning-disks.md` has the reasons.
 
 mod cache;
 mod clean_ups;

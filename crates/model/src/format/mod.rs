@@ -1,7 +1,8 @@
 //! Formats: how the bytes that nodes send and store change from one release to the next.
 //!
 //! A release reads a range of formats. A cluster has one **format in force**, which only rises, and no node writes
-//! anything newer. `journal/upgrades.md` has the reasons, and `testing/formats/README.md` says how to change a format.
+//! anything newer. `journal/decisions/upgrades.md` has the reasons, and `testing/formats/README.md` says how to change
+//! a format.
 
 #[cfg(feature = "fixtures")]
 pub mod fixtures;

@@ -15,7 +15,7 @@ use super::assign::Share;
 use crate::{NodeId, PartitionId, Site};
 
 /// Three sites become e times rarer with each this much of their three round trips, in units of the mean round trip.
-/// Distant sites keep partitions in common, so that blocks can go around any site. See `journal/homes.md`.
+/// Distant sites keep partitions in common, so that blocks can go around any site. See `journal/decisions/homes.md`.
 const TEMPERATURE: f64 = 1.0;
 /// Differences within a building must count for nothing.
 pub(crate) const SHORTEST_UNIT: Duration = Duration::from_millis(20);

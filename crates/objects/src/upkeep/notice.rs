@@ -1,4 +1,4 @@
-//! Deleting by lifecycle rules only while they are in force. `journal/bug-05-removed-rule.md` has the argument.
+//! Deleting by lifecycle rules only while they are in force. `journal/bugs/bug-05-removed-rule.md` has the argument.
 //!
 //! A pass posts a **notice** of the keys that it may delete next, and reads the rules after that. Each deletion takes a
 //! [last look](cobble_cluster::requester) at the notice once its ballot is fixed. A change of the rules **recalls** every

@@ -2,7 +2,8 @@
 //!
 //! There a completion listed an **attempt** in the upload's entry. The attempt names one stamp of the key, its **base**, and
 //! could swap that and no other. Once the base is gone, only the key's lineage tells whether the attempt was made. Where that
-//! has gone too, the upload is **in doubt**, and can only be aborted. `journal/bug-03-uploads-once.md` has the argument.
+//! has gone too, the upload is **in doubt**, and can only be aborted. `journal/bugs/bug-03-uploads-once.md` has the
+//! argument.
 //!
 //! Invariant: all listed attempts have one base, and leave the list only on proof that they were not made.
 

@@ -6,7 +6,7 @@
 //! Most clocks can also jump at once, and nobody here can tell whether they broke or were corrected. So there is a
 //! second time, the **steady** one. It equals the median until that jumps. It then runs on by the monotonic clock for
 //! a day, and heartbeats carry it to nodes that restart. Meanwhile each use takes whichever of the two [`Times`] does
-//! less harm if it is the wrong one. `journal/wrong-clocks.md` has the cases.
+//! less harm if it is the wrong one. `journal/decisions/wrong-clocks.md` has the cases.
 //!
 //! What must outlast that day, or a restart of all sites, goes by the [calendar](crate::calendar).
 

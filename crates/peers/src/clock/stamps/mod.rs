@@ -13,7 +13,7 @@
 //!    the end of its reservation.
 //!
 //! No wall clock has to be right. The monotonic clocks must run at about the right speed, and one trip cannot do with
-//! less. `journal/stamp-clock.md` has the argument, and `cobble-proofs` a model.
+//! less. `journal/decisions/stamp-clock.md` has the argument, and `cobble-proofs` a model.
 
 mod nodes;
 

@@ -1,0 +1,26 @@
+# Runs
+
+Benchmarks, outside checks and reviews, each of the commit that it names.
+
+- [baseline.md](baseline.md): the commit that later versions are measured against
+- [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
+- [the-target.md](the-target.md): 120 old desktops behind home lines carry half the peak, and not the whole
+- [second-reading-of-format-8.md](second-reading-of-format-8.md): whether the tests that changed after release 0.3 are as strict as before
+- [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
+- [outside-checks-of-the-fixes.md](outside-checks-of-the-fixes.md): what the outside checks found once bugs 1 to 18 were mended
+- [outside-checks-of-format-8.md](outside-checks-of-format-8.md): what the outside checks found in format 8, a rule for failed writes, and the promises that nothing checks
+- [outside-checks-of-the-last-fixes.md](outside-checks-of-the-last-fixes.md): attacks on the last fixes of lost data and wrong answers
+- [outside-checks-of-0.5.md](outside-checks-of-0.5.md): every scenario of the second checker after the last fix of 0.5, and an hour's soak
+- [outside-checks-of-0.4.md](outside-checks-of-0.4.md): the features of release 0.4 under faults, checked from outside
+- [attempts-to-break-format-8.md](attempts-to-break-format-8.md): what broke and what held among the first fixes of disks, the S3 front and the admin API
+- [attempts-to-break-permits-and-sign-ins.md](attempts-to-break-permits-and-sign-ins.md): what broke and what held among completions by swaps, rebuilt references, fresh starts, priorities and sign-ins
+- [attempts-to-break-locks-and-stand-ins.md](attempts-to-break-locks-and-stand-ins.md): what broke and what held among object lock, rivals, bulk work, stand-ins and disks
+- [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
+- [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
+- [release-0.4.md](release-0.4.md): the runs of that release, against 0.3, the baseline and Garage
+- [costs-of-the-fixes.md](costs-of-the-fixes.md): what mending the worst bugs cost in waits and CPU
+- [promises-restored.md](promises-restored.md): what became of the promises that release 0.4 had weakened
+- [planted-bugs.md](planted-bugs.md): ten bugs put in on purpose, and which checks catch or miss each
+- [security-review.md](security-review.md): the transport and the signatures, read as an attacker would
+- [advisories.md](advisories.md): the locked libraries against published advisories
+- [cost-of-the-fixes-of-0.5.md](cost-of-the-fixes-of-0.5.md): what the fixes cost small requests
