@@ -24,7 +24,7 @@ the object was never deleted. So the claim holds of the general case, and we hav
 
 **The test** used to demand that no such object is left. That contradicts `test_late_disks.py`, which demands that one in the same state is kept. It now checks the third row.
 
-**Since 0.5 it is a [known issue](../../README.md#known-issues) again,** because an assumption mends nothing. `test_accept_loss_leaves_no_object_whose_bytes_were_freed` is back, and is expected to fail.
+**Since 0.5 it is a [known issue](../../docs/known-issues.md) again,** because an assumption mends nothing. `test_accept_loss_leaves_no_object_whose_bytes_were_freed` is back, and is expected to fail.
 
 **Deleting it once every known disk is mounted and lacks the block** was weighed again, and not built. Let the object never be deleted, and let its packs be lost before the three `meta/` are. Every disk is mounted and lacks the block, and the rows are the same.
 That rule would answer 404 for an acknowledged object, and a tool that syncs would then delete the member's last copy.

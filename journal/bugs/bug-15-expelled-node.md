@@ -48,7 +48,7 @@ Keys and admissions that an operator signs would limit the harm, but [no command
 | Three sites and no thief. One is away, and a node restarts | 12 | 0 |
 
 It stops the thief just as it stops everybody after any reboot with a site away, which must keep working. So it was not kept. Signed records were not built: his node's signature is good wherever the expulsion is unknown.
-This stays a [known issue](../../README.md#known-issues).
+This stays a [known issue](../../docs/known-issues.md).
 
 **Tests.** The scenarios of `expulsions.rs` and `most_sites.rs`, of which the last shows that a rotation ends the keys which he makes in this way. In `tests/faults/`: `test_an_expelled_node_cannot_come_back_through_a_site_that_was_away`,
 `test_half_of_the_sites_that_are_cut_off_with_a_stolen_node_obey_no_revoked_key` and `test_a_thief_makes_no_key_through_a_node_that_missed_his_expulsion`.

@@ -29,7 +29,7 @@ if it only follows starts, it misses a snapshot from the same run. That was not 
 **The tests.** `test_a_node_counts_as_a_copy_once_its_machine_has_a_new_generation` and `test_a_virtual_machine_that_is_rolled_back_brings_no_deleted_object_back`.
 `test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` had no id, and was a known issue. Release 0.4 listed that as an assumption, and its test showed what is promised: the node that remembers exposes the image.
 
-**Since 0.5 it is a [known issue](../../README.md#known-issues) again,** because an assumption mends nothing. `test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` is back, and is expected to fail.
+**Since 0.5 it is a [known issue](../../docs/known-issues.md) again,** because an assumption mends nothing. `test_a_disk_image_that_is_rolled_back_brings_no_deleted_object_back` is back, and is expected to fail.
 
 ## A note outside the disk
 

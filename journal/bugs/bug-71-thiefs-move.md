@@ -66,4 +66,4 @@ Seals are exempt, since a deleted bucket's is the greatest value. A forged one a
 
 **Tests.** The scenarios of `forgeries.rs`, and `no_watermark_passes_the_horizon`. `test_a_thiefs_move_does_not_erase_the_honest_copies_at_once` asked for what is not promised, and has gone.
 
-**Since 0.5 it is a [known issue](../../README.md#known-issues) again,** because an assumption mends nothing. `test_a_thiefs_move_does_not_erase_the_honest_copies_at_once` is back, and is expected to fail.
+**Since 0.5 it is a [known issue](../../docs/known-issues.md) again,** because an assumption mends nothing. `test_a_thiefs_move_does_not_erase_the_honest_copies_at_once` is back, and is expected to fail.

@@ -15,7 +15,7 @@ A reading of 6f2fd36 listed it, and `test_a_disk_that_lies_about_its_syncs_bring
 **What is noticed.** Any node that remembers porto's later position exposes it, as lyon does when it returns. A disk that has kept a [receipt](bug-24-damage-passed-for-a-torn-write.md) and lost its commit shows
 a gap by itself. The README of 0.4 listed an honest sync as an assumption, and its test had lyon return.
 
-**Since 0.5 it is a [known issue](../../README.md#known-issues) again,** because an assumption mends nothing. `test_a_disk_that_lies_about_its_syncs_brings_no_deleted_object_back` is back, and is expected to fail.
+**Since 0.5 it is a [known issue](../../docs/known-issues.md) again,** because an assumption mends nothing. `test_a_disk_that_lies_about_its_syncs_brings_no_deleted_object_back` is back, and is expected to fail.
 
 ## Waiting for both other replicas
 

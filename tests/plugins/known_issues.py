@@ -6,7 +6,7 @@ import pytest
 
 
 def pytest_configure(config: pytest.Config) -> None:
-    config.addinivalue_line("markers", "known_issue(number, failure): shows that known issue of the README")
+    config.addinivalue_line("markers", "known_issue(number, failure): shows that issue of docs/known-issues.md")
     config.addinivalue_line("markers", "slow: takes minutes, needs real root, or shows a known issue only by chance")
 
 

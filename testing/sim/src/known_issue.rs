@@ -46,7 +46,7 @@ pub fn known_issue_among<C>(shows: Shows, reason: &str, cases: impl IntoIterator
     let is_sought = shows != Shows::Rarely || std::env::var_os("COBBLE_LONG").is_some();
     match (0..if is_sought { shows.draws() } else { 1 }).find(is_shown) {
         Some(draw) => eprintln!("The known issue showed in draw {}.", draw + 1),
-        None => assert!(!is_sought, "it passes, so remove its mark and the README's known issue"),
+        None => assert!(!is_sought, "it passes, so remove its mark and its row in docs/known-issues.md"),
     }
 }
 
