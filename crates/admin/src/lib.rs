@@ -75,6 +75,9 @@ pub trait Machine: Send + Sync + 'static {
 
     /// How long a read of a small object that is not in memory has lately taken, with its time in the disk's queue.
     fn read_time(&self) -> Duration;
+
+    /// How many reads of small objects have missed the cache since the start.
+    fn cache_misses(&self) -> u64;
 }
 
 pub struct Admin {

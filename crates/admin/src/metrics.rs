@@ -23,12 +23,12 @@ use crate::{
 impl Admin {
     pub(crate) async fn all_metrics(self: Arc<Self>) -> String {
         let verdict = self.recent_verdict().await;
-        encoded(self.registered_metrics(), [LineMetrics::of(&self.cluster), Box::new(NodeMetrics(self, verdict))])
+        encoded(self.registered_metrics(), [LineMetrics::of(&self), Box::new(NodeMetrics(self, verdict))])
     }
 
     /// These need no survey, so looking puts nothing on the line.
     pub(crate) fn line_metrics(&self) -> String {
-        encoded(String::new(), [LineMetrics::of(&self.cluster)])
+        encoded(String::new(), [LineMetrics::of(self)])
     }
 }
 
@@ -39,11 +39,12 @@ fn encoded(mut metrics: String, collectors: impl IntoIterator<Item = Box<dyn Col
     metrics
 }
 
-struct LineMetrics(Arc<Cluster>);
+/// With the misses of the cache.
+struct LineMetrics(Arc<Cluster>, u64);
 
 impl LineMetrics {
-    fn of(cluster: &Arc<Cluster>) -> Box<dyn Collector> {
-        Box::new(Self(cluster.clone()))
+    fn of(admin: &Admin) -> Box<dyn Collector> {
+        Box::new(Self(admin.cluster.clone(), admin.machine.cache_misses()))
     }
 }
 
@@ -56,6 +57,11 @@ impl fmt::Debug for LineMetrics {
 impl Collector for LineMetrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let ((entries, blocks, age), mut gauges) = (self.0.late_copies(), Gauges(encoder));
+        gauges.one(
+            "cache_misses",
+            "Reads of small objects that have missed the cache since the start",
+            self.1 as f64,
+        )?;
         let late = [("entries", entries as f64), ("blocks", blocks as f64)];
         gauges.by("kind", "late_copies", "What has only two copies until this node has fetched it", late)?;
         gauges.one("late_copy_seconds", "How long the oldest of those has waited, at most", age.as_secs_f64())?;

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use cobble_model::{Format, NodeId, Site};
 
 use crate::{Contact, Generation, Token, TrustList};
@@ -39,6 +40,7 @@ impl Settings {
             quiet_after,
             row_scrub_interval,
             least_read_time,
+            gateway_cache: self.tuning.gateway_cache.0,
         }
     }
 
@@ -67,7 +69,7 @@ impl Origin {
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-/// Delays that trade promptness against work. No answer's correctness depends on any of them.
+/// Delays that trade promptness against work, and sizes that trade memory against it. No answer's correctness depends on any of them.
 #[serde_with::apply(Duration => #[serde(deserialize_with = "crate::delays::deserialize")])]
 #[derive(Clone, Debug, serde::Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -98,6 +100,16 @@ pub struct Tuning {
     /// (`journal/decisions/old-desktops.md`). What this setting alone gains was not measured. It is off, at zero, since
     /// a real disk reports its own time. Turn it on only in the lab.
     pub least_read_time: Duration,
+    /// The most memory in which a replica keeps small objects. It is unset, so that they get most of the memory that the
+    /// node plans for caches. A limit only adds seeks. Set one to make a small store miss as often as a full one, as the
+    /// lab does (`journal/decisions/cobblenet.md`).
+    pub value_cache: Option<ByteSize>,
+    /// The memory in which a node keeps the small objects that its own clients have read.
+    pub gateway_cache: ByteSize,
+    /// The least size of a log or a sorted file in `meta/`, up to the 64 MiB that they have in a full store. It is zero,
+    /// so that a small store takes little room. Raise it to make a small store sort its log as seldom as a full one, as
+    /// the lab does (`journal/decisions/cobblenet.md`).
+    pub least_file_size: ByteSize,
     /// How long every node must have run a release before the cluster switches to its format.
     pub switch_format_after: Duration,
     /// Makes this node behave as a release that reads no newer format, which holds the switch back.
@@ -125,6 +137,9 @@ impl Default for Tuning {
             row_scrub_interval: 7 * DAY,
             block_scrub_interval: 30 * DAY,
             least_read_time: Duration::ZERO,
+            value_cache: None,
+            gateway_cache: ByteSize::mib(32),
+            least_file_size: ByteSize(0),
             switch_format_after: DAY,
             newest_format: Format::NEWEST,
         }

@@ -9,7 +9,7 @@ use cobble_admin::{
     api::{BlockDisk, Disk, Drain, NewDisk},
 };
 use cobble_cluster::Cluster;
-use cobble_disk::{BlockDisks, Owner, Probe, Reserve, RocksStore, StagedBlocks, is_labelled};
+use cobble_disk::{BlockDisks, Owner, Probe, Reserve, RocksStore, Sizes, StagedBlocks, is_labelled};
 use cobble_host::{
     Batch, Host, RealRuntime, Rows, Scan, Store,
     disk::{LARGE_TABLE, LOST_TABLE},
@@ -74,10 +74,14 @@ impl RealMachine {
         if settings.doubt_every_start || matches!(lineage::recorded(&folder.meta()), Ok(None)) {
             reserve.release_all();
         }
-        let store =
-            RocksStore::open_with_caches(&folder.rows(), memory::for_caches(memory::limit())).with_context(|| {
-                format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
-            })?;
+        let sizes = Sizes {
+            caches: memory::for_caches(memory::limit()),
+            value_cache: settings.tuning.value_cache.map(|size| size.0),
+            least_file: settings.tuning.least_file_size.0,
+        };
+        let store = RocksStore::open_with(&folder.rows(), sizes).with_context(|| {
+            format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
+        })?;
         if store.was_put_back() {
             lineage::end(&folder.meta()).with_context(|| format!("cannot write to {}", folder.meta().display()))?;
         }
@@ -301,5 +305,9 @@ impl Machine for RealMachine {
 
     fn read_time(&self) -> Duration {
         self.store.read_time()
+    }
+
+    fn cache_misses(&self) -> u64 {
+        self.rows().cache_misses()
     }
 }

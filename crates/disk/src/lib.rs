@@ -16,6 +16,6 @@ pub use blocks::{BlockDisks, DiskState, Owner, is_labelled, is_one_disk};
 pub use mounts::MountNote;
 pub use probe::Probe;
 pub use reserve::Reserve;
-pub use rows::RocksStore;
+pub use rows::{RocksStore, Sizes};
 pub use staged::StagedBlocks;
 pub use watchdog::unless_it_hangs;

@@ -57,6 +57,8 @@ pub struct Settings {
     pub row_scrub_interval: Duration,
     /// Others are told that a read from this node's disk takes at least this long.
     pub least_read_time: Duration,
+    /// The bytes of the entries that this node keeps for its own clients' reads.
+    pub gateway_cache: u64,
 }
 
 pub struct Table {
@@ -112,7 +114,7 @@ impl Table {
             wrong_partitions: watch::Sender::default(),
             scrub_requests: ScrubRequests::default(),
             resyncing: Resyncing::default(),
-            coordinator: Coordinator::new(),
+            coordinator: Coordinator::new(settings.gateway_cache),
             repair: Repair::new(),
             joins: Joins::default(),
             peers,

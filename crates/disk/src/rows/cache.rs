@@ -7,7 +7,10 @@
 //! Values that were allocated one by one left gaps that no eviction closed. A miss is one seek whatever its size, so a
 //! small value stays for longer than a large one that is read as often. The policy is GreedyDual-Size, run as a clock.
 
-use std::collections::{HashMap, VecDeque};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -34,16 +37,30 @@ pub struct ValueCache {
     popular: Mutex<Clock>,
     /// In the order of their places, with their weight.
     recent: Mutex<(VecDeque<(Place, Bytes)>, u64)>,
+    /// The most that `popular` takes, however much memory there is.
+    limit: AtomicU64,
+    misses: AtomicU64,
 }
 
 impl ValueCache {
     pub fn new(bytes: u64) -> Self {
-        Self { popular: Mutex::new(Clock { capacity: bytes as usize, ..Clock::default() }), recent: <_>::default() }
+        let popular = Mutex::new(Clock { capacity: bytes as usize, ..Clock::default() });
+        Self { popular, recent: <_>::default(), limit: u64::MAX.into(), misses: 0.into() }
+    }
+
+    /// It takes effect with the next [`resize`](Self::resize).
+    pub fn limit_to(&self, bytes: u64) {
+        self.limit.store(bytes, Relaxed);
+    }
+
+    /// How many values members' reads have had to take from the disk.
+    pub fn misses(&self) -> u64 {
+        self.misses.load(Relaxed)
     }
 
     pub fn resize(&self, bytes: u64) {
         let mut clock = self.popular.lock();
-        clock.capacity = bytes as usize;
+        clock.capacity = bytes.min(self.limit.load(Relaxed)) as usize;
         while clock.size() > clock.capacity && clock.drop_a_segment() {}
     }
 
@@ -56,6 +73,7 @@ impl ValueCache {
     }
 
     pub fn was_read(&self, place: Place, value: &[u8]) {
+        self.misses.fetch_add(1, Relaxed);
         self.popular.lock().insert(place, value);
     }
 

@@ -192,6 +192,8 @@ pub struct Files {
     pub unsettled_log: AtomicU32,
     /// Files up to this one may hold values whose rows were lost. They stay until that damage is closed.
     pub kept_up_to: AtomicU32,
+    /// New files are at least this large, even in a small store.
+    pub least_target: AtomicU64,
 }
 
 impl Files {
@@ -230,6 +232,7 @@ impl Files {
             restored: restored.into(),
             unsettled_log: 0.into(),
             kept_up_to: 0.into(),
+            least_target: 0.into(),
         };
         found.into_iter().for_each(|file| drop(files.insert(file)));
         Ok(files)
@@ -301,7 +304,8 @@ impl Files {
     /// How large a new file should be.
     pub fn target_size(&self) -> u64 {
         let size = self.size();
-        (size / FILE_SHARE).max(size.min(USUAL_FILE)).clamp(SMALLEST_FILE, LARGEST_FILE).next_multiple_of(CHUNK as u64)
+        let wanted = (size / FILE_SHARE).max(size.min(USUAL_FILE)).max(self.least_target.load(Relaxed));
+        wanted.clamp(SMALLEST_FILE, LARGEST_FILE).next_multiple_of(CHUNK as u64)
     }
 
     /// Whether compaction must leave the file alone.

@@ -65,6 +65,17 @@ fn is_large(key: &[u8]) -> bool {
     matches!(key.first(), Some(&LARGE_TABLE | &STAGED_TABLE))
 }
 
+/// How much a store keeps in memory, and how large it makes its files. All are in bytes.
+#[derive(Clone, Copy, Default)]
+pub struct Sizes {
+    /// For all caches together. See [`RocksStore::set_cache_size`].
+    pub caches: u64,
+    /// The most of that which values may take.
+    pub value_cache: Option<u64>,
+    /// The least size of a new log or sorted file.
+    pub least_file: u64,
+}
+
 pub struct RocksStore {
     upkeep: Upkeep,
     engine: Arc<Engine>,
@@ -74,11 +85,11 @@ pub struct RocksStore {
 impl RocksStore {
     /// Opens the store in `dir`, which is made, readable by its owner alone, if it is not there.
     pub fn open(dir: &Path) -> Result<Self, DiskError> {
-        Self::open_with_caches(dir, 0)
+        Self::open_with(dir, Sizes::default())
     }
 
-    /// The store at once begins to read as much of its index into memory as `cache_size` allows.
-    pub fn open_with_caches(dir: &Path, cache_size: u64) -> Result<Self, DiskError> {
+    /// The store at once begins to read as much of its index into memory as its caches allow.
+    pub fn open_with(dir: &Path, sizes: Sizes) -> Result<Self, DiskError> {
         check_format(dir)?;
         let (ask, tasks) = tasks::channel();
         let engine = Arc::new(match Engine::open(dir, ask.clone()) {
@@ -86,7 +97,9 @@ impl RocksStore {
             Err(DiskError::Corrupt(_)) => Engine::open(dir, ask.clone())?,
             opened => opened?,
         });
-        engine.set_cache_size(cache_size);
+        engine.values.limit_to(sizes.value_cache.unwrap_or(u64::MAX));
+        engine.set_cache_size(sizes.caches);
+        engine.files.least_target.store(sizes.least_file, Relaxed);
         let upkeep = Upkeep::start(engine.clone(), ask, tasks).map_err(file_error)?;
         Ok(Self { upkeep, view: View::live(engine.clone()), engine })
     }
@@ -175,6 +188,11 @@ impl RocksStore {
     /// Lets the caches take this many bytes together.
     pub fn set_cache_size(&self, bytes: u64) {
         self.engine.set_cache_size(bytes);
+    }
+
+    /// How many values members' reads have had to take from the disk since the store was opened.
+    pub fn cache_misses(&self) -> u64 {
+        self.engine.values.misses()
     }
 
     /// Commits rows with the next commit that somebody else makes, or alone if none comes when a sync is due.

@@ -51,7 +51,6 @@ pub use self::{
     write::{Heard, Written},
 };
 
-const CACHE_BYTES: u64 = 32 << 20;
 const SHORT_BODY: usize = 256;
 
 pub(crate) struct Coordinator {
@@ -69,8 +68,8 @@ pub(crate) struct Coordinator {
 }
 
 impl Coordinator {
-    pub(crate) fn new() -> Self {
-        let settled = Cache::with_weighter((CACHE_BYTES / 4096) as usize, CACHE_BYTES, EntryBytes);
+    pub(crate) fn new(cache_bytes: u64) -> Self {
+        let settled = Cache::with_weighter((cache_bytes / 4096) as usize, cache_bytes, EntryBytes);
         Self {
             settled,
             acknowledged: Default::default(),

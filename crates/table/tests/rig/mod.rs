@@ -39,6 +39,7 @@ pub async fn open_table(rig: &Rig, id: NodeId, observer: Arc<dyn Observer>) -> (
         quiet_after: Some(Duration::from_secs(1)),
         row_scrub_interval: Duration::from_secs(3600),
         least_read_time: Duration::ZERO,
+        gateway_cache: 32 << 20,
     };
     let disks = host.clone();
     let table = Table::open(peers, host.store.clone(), settings, move || disks.room(1 << 40), observer, |_, _| None)
