@@ -15,6 +15,7 @@ use cobble_peers::{
     paxos::{Decision, Phase, Stop, require_promises},
     requester::{is_urgent, last_look},
 };
+use futures::future::BoxFuture;
 use tokio::sync::{Mutex, mpsc};
 
 use super::{
@@ -88,8 +89,23 @@ impl Table {
         self: &Arc<Self>,
         name: &[u8],
         known: Option<Known>,
-        change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
+        mut change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
     ) -> Result<Option<Changed>> {
+        self.agree_boxed(name, known, &mut change).await
+    }
+
+    /// Compiled once, in this crate, and not again for each caller.
+    #[inline(never)]
+    fn agree_boxed<'a>(
+        self: &'a Arc<Self>,
+        name: &'a [u8],
+        known: Option<Known>,
+        change: Edit<'a>,
+    ) -> BoxFuture<'a, Result<Option<Changed>>> {
+        Box::pin(self.agree(name, known, change))
+    }
+
+    async fn agree(self: &Arc<Self>, name: &[u8], known: Option<Known>, change: Edit<'_>) -> Result<Option<Changed>> {
         let name = &Bytes::copy_from_slice(name);
         let is_apart = is_urgent() && rule("urgent_changes_queue_apart");
         let queues = if is_apart { &self.coordinator.urgent_changes } else { &self.coordinator.changes };
@@ -118,9 +134,11 @@ impl Table {
     }
 }
 
+type Edit<'e> = &'e mut (dyn FnMut(Option<&Bytes>) -> Option<Bytes> + Send);
+
 /// One caller's change.
-struct Own<F> {
-    change: F,
+struct Own<'e> {
+    change: Edit<'e>,
     known: Option<Known>,
     /// The ballot in which it was last applied. Only that one's outcome agrees with what `change` has last seen.
     ballot: Ballot,
@@ -128,7 +146,7 @@ struct Own<F> {
     value: Result<Option<Bytes>>,
 }
 
-impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Own<F> {
+impl Own<'_> {
     /// The value that it must begin from, if the replicas have nothing as new.
     fn knows_better(&self, proposal: &Proposal) -> Option<&Known> {
         self.known.as_ref().filter(|known| Some(known.agreed.ballot.round) > proposal.base)
@@ -149,10 +167,7 @@ impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Own<F> {
 }
 
 /// Takes part in other changes' ballots, until one of those has ended.
-async fn ride<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send>(
-    own: &Mutex<Own<F>>,
-    mut messages: mpsc::UnboundedReceiver<Message>,
-) -> Option<Result<Agreed>> {
+async fn ride(own: &Mutex<Own<'_>>, mut messages: mpsc::UnboundedReceiver<Message>) -> Option<Result<Agreed>> {
     // Each try may cost a probe, of which a client takes only a few. One that is too far away waits for a ballot of its own.
     let mut tries_left = 2;
     loop {
@@ -177,21 +192,21 @@ async fn ride<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send>(
 }
 
 /// The ballots of one change, and of those that ride with it.
-struct Change<'a, F> {
+struct Change<'a, 'e> {
     table: &'a Arc<Table>,
     name: &'a Bytes,
     key: Key,
     ticket: Arc<Ticket>,
     riders: &'a Riders,
     id: u64,
-    own: &'a Mutex<Own<F>>,
+    own: &'a Mutex<Own<'e>>,
     has_lost: bool,
     /// The riders of the latest ballot, on this node and on others.
     aboard: Vec<u64>,
     guests: Vec<(NodeId, Vec<u64>)>,
 }
 
-impl<F: FnMut(Option<&Bytes>) -> Option<Bytes> + Send> Decision for Change<'_, F> {
+impl Decision for Change<'_, '_> {
     type Value = Bytes;
     type Outcome = Option<Agreed>;
 

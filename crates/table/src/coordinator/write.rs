@@ -259,7 +259,7 @@ impl Table {
     pub(crate) async fn complete_past_closed_watermarks<Q: QuorumRequest>(
         self: &Arc<Self>,
         holders: &mut Votes<Q::Answer>,
-        request: impl Fn(Option<NodeId>) -> Q,
+        request: impl Fn(Option<NodeId>) -> Q + Sync,
     ) -> Result<()> {
         let mut holder = None;
         loop {

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::QuorumRound;
 use crate::replica::calls::{Ask, At, QuorumRequest, Voted};
 
-impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
+impl<Q: QuorumRequest> QuorumRound<'_, Q> {
     /// `detour` is the most that relaying may add to its time.
     pub(super) fn ask(&mut self, node: NodeId, request: At<Q>, detour: Duration, now: Instant) {
         let table = self.table.clone();

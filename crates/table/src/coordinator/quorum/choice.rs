@@ -72,7 +72,7 @@ impl Table {
     }
 }
 
-impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
+impl<Q: QuorumRequest> QuorumRound<'_, Q> {
     /// The indices of the voters to ask now.
     pub(super) fn whom_to_ask(&self, now: Instant) -> Vec<usize> {
         let nodes = |test: fn(&RoundVoter, &CallState) -> bool| -> Vec<NodeId> {

@@ -20,7 +20,7 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(8);
 /// A call that repeats a failed one shows its replica to be busy only once it has been late for this long.
 const LATE_RETRY: Duration = Duration::from_secs(1);
 
-impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
+impl<Q: QuorumRequest> QuorumRound<'_, Q> {
     /// Until when a node that is late, or has failed, is worth waiting for. `None` if that time has passed.
     fn timeout(&self, call: &CallRecord, now: Instant) -> Option<Instant> {
         Some(self.table.peers.health.timeout(call.node, call.first_asked)).filter(|&until| until > now)

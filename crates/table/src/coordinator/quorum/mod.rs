@@ -39,10 +39,13 @@ pub enum Fanout {
     All,
 }
 
-struct QuorumRound<'a, Q: QuorumRequest, F> {
+/// Is told how many replicas were asked before. It is no type parameter, or each caller would get its own copy of the round.
+type MakeRequest<'a, Q> = &'a (dyn Fn(usize) -> Q + Sync);
+
+struct QuorumRound<'a, Q: QuorumRequest> {
     table: &'a Arc<Table>,
     votes: &'a mut Votes<Q::Answer>,
-    request: &'a F,
+    request: MakeRequest<'a, Q>,
     fanout: Fanout,
     /// The likeliest to answer first comes first.
     voters: Vec<RoundVoter>,
@@ -65,7 +68,7 @@ impl Table {
         self: &Arc<Self>,
         partition: PartitionId,
         fanout: Fanout,
-        request: impl Fn() -> Q,
+        request: impl Fn() -> Q + Sync,
     ) -> Result<Votes<Q::Answer>> {
         let mut votes = self.no_votes(partition)?;
         self.complete_quorum(&mut votes, fanout, &[], |_| request()).await?;
@@ -79,10 +82,20 @@ impl Table {
         votes: &mut Votes<Q::Answer>,
         fanout: Fanout,
         excluded: &[NodeId],
-        request: impl Fn(usize) -> Q,
+        request: impl Fn(usize) -> Q + Sync,
+    ) -> Result<()> {
+        self.run_rounds(votes, fanout, excluded, &request).await
+    }
+
+    async fn run_rounds<Q: QuorumRequest>(
+        self: &Arc<Self>,
+        votes: &mut Votes<Q::Answer>,
+        fanout: Fanout,
+        excluded: &[NodeId],
+        request: MakeRequest<'_, Q>,
     ) -> Result<()> {
         while !votes.suffice::<Q>() {
-            let mut round = QuorumRound::new(self, fanout, votes, excluded, &request);
+            let mut round = QuorumRound::new(self, fanout, votes, excluded, request);
             let outcome = if self.peers.health.refuses_at_once() || round.is_refused_in_advance() {
                 Err(round.shortfall())
             } else {
@@ -106,7 +119,7 @@ impl Table {
     }
 }
 
-impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
+impl<Q: QuorumRequest> Round for QuorumRound<'_, Q> {
     type Vote = Voted<Q::Answer>;
     /// There is a quorum, or there are no votes and a newer placement.
     type Outcome = ();
@@ -179,13 +192,13 @@ impl<Q: QuorumRequest, F: Fn(usize) -> Q> Round for QuorumRound<'_, Q, F> {
     }
 }
 
-impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
+impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
     fn new(
         table: &'a Arc<Table>,
         fanout: Fanout,
         votes: &'a mut Votes<Q::Answer>,
         excluded: &[NodeId],
-        request: &'a F,
+        request: MakeRequest<'a, Q>,
     ) -> Self {
         let (voters, mut calls) = (table.order_voters::<Q>(votes, fanout, excluded), Calls::default());
         votes.votes.iter().for_each(|vote| _ = calls.set(vote.node, CallState::Answered));
@@ -228,7 +241,7 @@ impl<'a, Q: QuorumRequest, F: Fn(usize) -> Q> QuorumRound<'a, Q, F> {
     }
 }
 
-impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
+impl<Q: QuorumRequest> QuorumRound<'_, Q> {
     fn is_due(&self, node: NodeId) -> bool {
         *self.calls.state(node) == CallState::Awaited
     }
@@ -269,7 +282,7 @@ impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
     }
 }
 
-impl<Q: QuorumRequest, F> Drop for QuorumRound<'_, Q, F> {
+impl<Q: QuorumRequest> Drop for QuorumRound<'_, Q> {
     /// A round is dropped with its calls when its request has found a shorter way, or its client has gone.
     fn drop(&mut self) {
         let dropped = self.calls.nodes(|state| !self.calls.is_idle() && *state == CallState::Awaited);

@@ -14,7 +14,7 @@ use crate::replica::calls::QuorumRequest;
 const HEDGE_PUT_OFF_BY: Duration = Duration::from_millis(20);
 const LATEST_HEDGE: Duration = Duration::from_millis(2500);
 
-impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
+impl<Q: QuorumRequest> QuorumRound<'_, Q> {
     fn unasked(&self) -> impl Iterator<Item = NodeId> {
         self.voters.iter().map(|voter| voter.node).filter(|&node| *self.calls.state(node) == CallState::Unasked)
     }

@@ -10,7 +10,7 @@ use futures::FutureExt;
 use super::QuorumRound;
 use crate::replica::calls::QuorumRequest;
 
-impl<Q: QuorumRequest, F> QuorumRound<'_, Q, F> {
+impl<Q: QuorumRequest> QuorumRound<'_, Q> {
     /// The replica that is to send the body on to the other, if both are in other sites and this one's uplink is full.
     pub(super) fn relay(&self, wanted: &[usize]) -> Option<(NodeId, NodeId)> {
         let (&[first, second], peers) = (wanted, &self.table.peers) else { return None };

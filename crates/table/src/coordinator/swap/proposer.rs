@@ -114,7 +114,7 @@ fn holds_more(answer: &Prepared, than: Option<Stamp>) -> bool {
     matches!(answer.holding, Holding::Version(version) if Some(version.stamp) > than)
 }
 
-impl<C> Proposer<'_, C> {
+impl<C: Sync> Proposer<'_, C> {
     /// What the next ballot must exceed. Watermarks that are ahead of the clock keep rising, so a ballot just above them
     /// could be too low again at every attempt.
     fn outbid<T>(&self, votes: &Votes<Prepared>) -> Stop<T> {
