@@ -17,30 +17,30 @@ const DEFAULT_PARTITIONS: u16 = 4096;
 #[derive(clap::Args)]
 pub struct Init {
     /// The site that this node is in. Nodes that share a building or an internet connection are one site
-    #[arg(long = "zone")]
+    #[arg(long = "zone", env = "COBBLE_ZONE")]
     pub site: String,
     /// How much this node may store, such as 100GB or 4TB. It also sets the node's share of the data. Nothing is
     /// reserved
-    #[arg(long)]
+    #[arg(long, env = "COBBLE_CAPACITY")]
     pub capacity: ByteSize,
     /// The one port between nodes
-    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:9002")]
+    #[arg(long, env = "COBBLE_LISTEN", value_name = "IP:PORT", default_value = "0.0.0.0:9002")]
     pub listen: SocketAddr,
-    /// How other nodes reach that port, if this machine cannot tell. May be repeated
-    #[arg(long, value_name = "HOST:PORT")]
+    /// How other nodes reach that port, if this machine cannot tell. May be repeated, or be a list with commas
+    #[arg(long, env = "COBBLE_ADVERTISE", value_name = "HOST:PORT", value_delimiter = ',')]
     pub advertise: Vec<String>,
     /// Where S3 is served
-    #[arg(long, value_name = "IP:PORT", default_value = "0.0.0.0:9000")]
+    #[arg(long, env = "COBBLE_S3", value_name = "IP:PORT", default_value = "0.0.0.0:9000")]
     pub s3: SocketAddr,
     /// Where the dashboard, the admin API, /health and /metrics are served
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:9001")]
+    #[arg(long, env = "COBBLE_ADMIN", value_name = "IP:PORT", default_value = "127.0.0.1:9001")]
     pub admin: SocketAddr,
     /// A token from `cobble invite`. Without one, this node founds a new cluster. Until a node has joined, `init` may be
     /// run on its folder again
-    #[arg(long, value_name = "TOKEN")]
+    #[arg(long, env = "COBBLE_JOIN", hide_env_values = true, value_name = "TOKEN")]
     pub join: Option<Token>,
     /// How many partitions a new cluster has, for good [default: 4096]
-    #[arg(long, conflicts_with = "join", value_parser = clap::value_parser!(u16).range(1..))]
+    #[arg(long, env = "COBBLE_PARTITIONS", conflicts_with = "join", value_parser = clap::value_parser!(u16).range(1..))]
     pub partitions: Option<u16>,
 }
 
@@ -68,7 +68,7 @@ impl Init {
         folder.create(&self.checked_settings()?, self.join.is_some())
     }
 
-    fn checked_settings(&self) -> Result<String> {
+    pub fn checked_settings(&self) -> Result<String> {
         ensure!(self.s3 != self.admin, "--s3 and --admin are the same address: give each its own port");
         let text = self.settings();
         Settings::parse(&text).map(|_| text)

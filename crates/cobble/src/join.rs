@@ -38,7 +38,7 @@ impl Join {
     }
 }
 
-fn has_met_others(folder: &Folder, status: Option<&Status>) -> bool {
+pub fn has_met_others(folder: &Folder, status: Option<&Status>) -> bool {
     status.is_some_and(|status| status.nodes.len() != 1) || !folder.peers().is_empty() || spare_layout::exists(folder)
 }
 

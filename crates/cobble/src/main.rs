@@ -15,8 +15,11 @@ mod logging;
 mod machine;
 mod memory;
 mod meta_disk;
+#[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+mod name_service;
 mod panics;
 mod rot;
+mod run;
 mod runtime;
 mod serve;
 mod settings;
@@ -67,6 +70,8 @@ enum Command {
     Join(On<Box<join::Join>>),
     /// Run a node in the foreground, until SIGTERM or Ctrl-C
     Serve(On<serve::Serve>),
+    /// Do both `init` and `serve`, with settings from the environment, as in a container
+    Run(On<Box<run::Run>>),
     /// Say whether the data is safe, and whether it would be if another site failed
     Status(On<health::Status>),
     /// Name what is wrong, and what to do about it
@@ -120,6 +125,7 @@ impl Command {
             Self::Init(On { command, folder }) => command.run(&folder),
             Self::Join(On { command, folder }) => command.run(&folder),
             Self::Serve(On { command, folder }) => command.run(&folder),
+            Self::Run(On { command, folder }) => command.run(&folder),
             Self::Status(On { command, folder }) => command.run(&folder.client()?),
             Self::Doctor(On { command, folder }) => command.run(&folder),
             Self::Wait(On { command, folder }) => command.run(&folder.client()?),
@@ -151,6 +157,8 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
+    name_service::use_only_what_is_built_in();
     let arguments = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) if !error.use_stderr() || error.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => {
