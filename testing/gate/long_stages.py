@@ -68,6 +68,12 @@ def ceph(shell: Shell) -> None:
         shell.failures.append("set S3_TESTS to a checkout of Ceph's s3-tests, and S3_TESTS_PYTEST to its pytest")
 
 
+def dist(shell: Shell) -> None:
+    """Builds the artefacts of a release, and runs a cluster from each."""
+    if shell.run("./run", "dist") and shell.run("./run", "install", "qemu-user", "podman", "crun"):
+        shell.run(VENV / "bin/pytest", "tests/release")
+
+
 def soak(shell: Shell) -> None:
     shell.run("testing/checks/soak.py", "--binaries", TARGET / "release", "--out", LOGS / "soak")
 
@@ -80,6 +86,7 @@ STAGES = [
     Stage("large-models", large_models, needs=["test-build"]),
     Stage("fuzzing", fuzzing),
     Stage("slow-faults", slow_faults, needs=["clients", "product", "lab", "last-release"]),
+    Stage("dist", dist, needs=["clients"]),
     Stage("soak", soak, needs=["product", "lab"]),
 ]
 for at, stage in enumerate(STAGES):

@@ -1,0 +1,87 @@
+"""The main job, from each artefact that `./run dist` has built. Run it by `./run test dist`."""
+
+import platform
+import random
+
+import pytest
+from harness import TARGET, Cluster, run
+
+DIST = TARGET / "dist"
+NATIVE = {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()]
+# A Core 2 has no SSE4.2, AES or AVX. A Raspberry Pi 4's cores have no AES either, which QEMU cannot leave out.
+EMULATORS = {"amd64": "qemu-x86_64 -cpu core2duo", "arm64": "qemu-aarch64 -cpu cortex-a53"}
+
+
+def only(pattern):
+    [path] = DIST.glob(pattern)
+    return path
+
+
+def unpacked(kind, architecture, folder):
+    folder.mkdir()
+    if kind == "deb":
+        run("dpkg-deb", "--extract", only(f"*_{architecture}.deb"), folder)
+    else:
+        run("tar", "--extract", "--file", only(f"*-{kind}-{architecture}.tar.gz"), cwd=folder)
+    if kind == "image":
+        for layer in list(folder.glob("*.tar")):
+            run("tar", "--extract", "--file", layer, cwd=folder)
+    [program] = [*folder.glob("usr/bin/cobble"), *folder.glob("cobble-*/cobble")]
+    return program
+
+
+def main_job(clients, take_the_last_site_away):
+    """Uploads and reads through any site, also while one is away. Returns what was stored."""
+    stored = {}
+
+    def round_through(sites):
+        for at, s3 in enumerate(sites):
+            for size, checksum in (0, "CRC32"), (5_000, "CRC32C"), (450_000, "SHA256"), (9_000_000, "CRC64NVME"):
+                key = f"{len(sites)}-{at}-{size}"
+                stored[key] = random.randbytes(size)
+                s3.put_object(Bucket="photos", Key=key, Body=stored[key], ChecksumAlgorithm=checksum)
+        for s3 in sites:
+            check(s3, stored)
+
+    clients[0].create_bucket(Bucket="photos")
+    round_through(clients)
+    take_the_last_site_away()
+    round_through(clients[:-1])
+    return stored
+
+
+def check(s3, stored):
+    assert [it["Key"] for it in s3.list_objects_v2(Bucket="photos")["Contents"]] == sorted(stored)
+    assert all(s3.get_object(Bucket="photos", Key=key)["Body"].read() == body for key, body in stored.items())
+
+
+def test_the_checksums_cover_every_artefact():
+    checked = run("sha256sum", "--check", "--strict", "SHA256SUMS", cwd=DIST).stdout
+    assert all(f"{path.name}: OK" in checked for path in DIST.glob("c*"))
+
+
+@pytest.mark.parametrize("architecture", EMULATORS)
+def test_every_artefact_holds_one_small_program_that_needs_no_library(architecture, tmp_path):
+    programs = [unpacked(kind, architecture, tmp_path / kind) for kind in ("linux", "deb", "image")]
+    assert len({program.read_bytes() for program in programs}) == 1
+    assert programs[0].stat().st_size < 50_000_000
+    described = run("readelf", "--dynamic", "--sections", "--segments", programs[0]).stdout
+    assert not [word for word in ("NEEDED", "INTERP", ".symtab") if word in described]
+
+
+@pytest.mark.parametrize("architecture, emulator", [(NATIVE, ""), *EMULATORS.items()])
+def test_the_program_does_the_main_job(architecture, emulator, tmp_path):
+    program = unpacked("linux", architecture, tmp_path / "program")
+    # Without this setting the node starts itself again, outside the emulator.
+    (wrapper := tmp_path / "cobble").write_text(f'#!/bin/sh\nMALLOC_ARENA_MAX=1 exec {emulator} {program} "$@"\n')
+    wrapper.chmod(0o755)
+    (folder := tmp_path / "nodes").mkdir()
+    cluster = Cluster(folder, partitions=64, binary=wrapper)
+    try:
+        porto = cluster.form().nodes[-1]
+        stored = main_job([cluster.s3(node) for node in cluster.nodes], porto.kill)
+        porto.start()
+        porto.wait_ready()
+        check(cluster.s3(porto), stored)
+    finally:
+        cluster.close()
