@@ -41,6 +41,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [edits.md](decisions/edits.md): changing tags, and expiring an object, without a wrong answer
 - [deleting-the-edit.md](decisions/deleting-the-edit.md): permits, a completion in four trips, and what goes with format 7
 - [dropping-0.3.md](decisions/dropping-0.3.md): what went with format 7, and how its folders still open
+- [dropping-0.4.md](decisions/dropping-0.4.md): the same for format 8
 - [sightings.md](decisions/sightings.md): how an interrupted completion always gets its answer
 - [gossip.md](decisions/gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones
 - [versions.md](decisions/versions.md): versions of objects, behind a head that dictates every write to the archive

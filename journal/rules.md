@@ -115,7 +115,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A quota holds while a move waits to copy | `quota_adds_the_sets_until_copying` | `a_quota_holds_amid_a_stalled_move` |
 | A deletion's question names all that goes | `operator_is_shown_all_that_is_there` | `an_operator_is_shown_both_sets_of_a_stalled_move`, `an_operator_is_shown_all_objects_although_each_replica_lacks_others` |
 | A first pass outlasts its node | `first_pass_is_resumed` | `new_rules_are_applied_although_their_node_restarts_or_dies` |
-| And an outage, and a restart before the switch | `outage_costs_no_pass`, `unregistered_pass_is_owed`, `start_owes_recent_passes` | those of `first_passes.rs` |
+| And an outage | `outage_costs_no_pass`, `unregistered_pass_is_owed` | those of `first_passes.rs` |
 | A member is shown what is there | `shown_usage_is_walked` | `a_member_is_shown_her_deletions_amid_a_stalled_move` |
 | A repetition frees what a dead gateway has left | `repeated_abort_removes_the_parts`, `repeated_removal_frees_the_room` | the last two in `counts.rs` |
 | Nodes hear of each other's uploads | `counts_are_published` | `through_many_nodes_in_turn_a_quota_is_passed_by_a_tenth_at_most` |
@@ -498,7 +498,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | | `fence_follows_the_bucket` | `a_gateway_that_has_heard_neither_of_versioning_nor_of_a_move_keeps_versions` |
 | | `learner_takes_the_fence` | `a_new_replica_that_has_pulled_nothing_yet_takes_no_plain_write` |
 | | `versions_pass_all_plain_writes` | `a_failed_plain_write_on_one_replica_replaces_no_version` |
-| | `fence_needs_all_three` | `before_format_9_versioning_begins_only_with_all_three_replicas_and_then_needs_two` |
+| | `fence_needs_all_three` | `a_plain_deletion_on_a_replica_that_has_only_just_died_removes_no_version` |
 | A fence holds without the third replica | `last_look_heeds_the_record`, `fence_buries_failed_writes` | `versions/by_quorum.rs` |
 | Lifecycle rules keep the newest | `expiry_counts_newer_versions_again` | `a_version_stays_that_has_become_one_of_the_newest_since_the_rules_were_applied_to_it` |
 | A change of the setting holds at once | `change_of_versioning_seals_the_shards`, `writer_heeds_a_change_of_versioning` | `a_gateway_that_has_not_heard_of_the_end_of_a_suspension_keeps_the_null_version` |

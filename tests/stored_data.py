@@ -211,7 +211,7 @@ def record(name: str, program: Path, *later: Path) -> None:
     with closing(Cluster(tempfile.mkdtemp(), partitions=16, binary=program)) as cluster:
         stored = unpack(cluster, program) if program.suffix == ".xz" else store(cluster)
         for program in later:
-            start(cluster, program)
+            start(cluster, program, are_unpacked=True)
             switch_format(cluster)
             for node in cluster.nodes:
                 node.stop()

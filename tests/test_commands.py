@@ -244,7 +244,7 @@ def test_a_node_that_cannot_start_says_what_to_do(new_cluster):
         return line
 
     assert "unknown field `capacty`" in refuses("cobble.toml", "capacity =", "capacty =")
-    assert re.search(r"disk format 9\d, and this release reads only", refuses("meta/label.toml", "format = ", "format = 9"))
+    assert re.search(r"disk format 9\d+, and this release reads only", refuses("meta/label.toml", "format = ", "format = 9"))
     assert "belongs to node" in refuses("meta/label.toml", node.id, "0" * 64)
     node.start()
     assert http(f"{node.admin_url}/metrics")[0] == 200

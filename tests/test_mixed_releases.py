@@ -1,4 +1,4 @@
-"""Keys, grants, quotas and versions work while some nodes run the last release, and what is new waits for them."""
+"""Keys, grants, quotas and versions work while some nodes run the last release."""
 
 import os
 import shutil
@@ -63,7 +63,6 @@ def test_rights_and_versions_hold_at_every_step_of_a_rolling_upgrade(new_cluster
     for node in cluster.nodes:
         upgrade(cluster, node)
         check()
-        assert "upgrade" in node.cli("confirm-time", "--yes", check=False).stderr
 
     switch_format(cluster)
     check()
@@ -125,7 +124,7 @@ def test_an_upload_takes_effect_once_or_never_between_gateways_of_both_releases(
         assert all("Uploads" not in s3.list_multipart_uploads(Bucket=bucket) for s3 in clients)
 
 
-def test_a_loss_is_accepted_only_once_its_holders_are_upgraded(new_cluster):
+def test_a_loss_is_accepted_while_its_holders_run_the_last_release(new_cluster):
     cluster = previous_release(new_cluster)
     lyon, *lost = cluster.nodes
     bucket = cluster.new_bucket()
@@ -136,15 +135,24 @@ def test_a_loss_is_accepted_only_once_its_holders_are_upgraded(new_cluster):
         node.stop()
         shutil.rmtree(node.dir / "meta")
     accept = lambda: lyon.cli("layout", "accept-loss", "--yes", check=False)
-    if os.environ.get("COBBLE_PREVIOUS"):
-        for node in lost:
-            node.start()
-        wait_for("the refusal", lambda: "an older release" in accept().stderr)
-        for node in lost:
-            node.stop()
     for node in lost:
-        node.binary = COBBLE
         node.start()
     wait_for("an accepted loss", lambda: "Accepted" in accept().stdout)
     cluster.wait_ready()
     assert read(cluster.s3(lost[0]), bucket, "k") == b"kept"
+
+
+def test_an_empty_disk_of_the_last_release_refills_from_upgraded_nodes(new_cluster):
+    """It begins in a format that this release does not read."""
+    cluster = previous_release(new_cluster)
+    lyon, *upgraded = cluster.nodes
+    bucket = cluster.new_bucket()
+    put(cluster.s3(lyon), bucket, "k", b"kept")
+    for node in upgraded:
+        upgrade(cluster, node)
+    lyon.stop()
+    shutil.rmtree(lyon.dir / "meta")
+    lyon.start()
+    cluster.wait_ready()
+    upgraded[0].stop()
+    assert read(cluster.s3(lyon), bucket, "k") == b"kept"

@@ -78,20 +78,20 @@ def unpacked(cluster, name):
 
 
 @pytest.mark.parametrize(
-    "name", ["0.2.0-by-way-of-0.4.0", "6f2fd36-by-way-of-0.4.0", "0.3.0-by-way-of-0.4.0", "0.4.0", "0.5.0"]
+    "name", [*(f"{it}-by-way-of-0.5.0" for it in ("0.2.0", "6f2fd36", "0.3.0", "0.4.0")), "0.5.0"]
 )
 def test_folders_that_an_earlier_program_wrote_open_whole(new_cluster, name):
     with unpacked(cluster := new_cluster(), name) as stored:
         check(cluster, stored, are_unpacked=True)
 
 
-def test_folders_of_0_3_are_refused_even_without_a_label_and_then_open_by_way_of_0_4(new_cluster):
-    with unpacked(cluster := new_cluster(), "0.3.0") as stored:
+def test_folders_of_0_4_are_refused_even_without_a_label_and_then_open_by_way_of_0_5(new_cluster):
+    with unpacked(cluster := new_cluster(), "0.4.0") as stored:
         (cluster.nodes[0].dir / "meta/label.toml").unlink()
         for node in cluster.nodes * 2:
             refused = run(COBBLE, "serve", "--dir", node.dir, check=False)
-            assert refused.returncode and "has format 7" in refused.stderr and "install release 0.4" in refused.stderr
-        start(cluster, os.environ.get("COBBLE_PREVIOUS") or pytest.skip("COBBLE_PREVIOUS names no release"))
+            assert refused.returncode and "has format 8" in refused.stderr and "up to 0.5" in refused.stderr
+        start(cluster, os.environ.get("COBBLE_PREVIOUS") or pytest.skip("COBBLE_PREVIOUS names no release"), True)
         switch_format(cluster)
         for node in cluster.nodes:
             node.stop()

@@ -17,9 +17,6 @@ ABSENT = "absent"
 EDITS = ("PUT tags", "PUT acl")  # These take turns, and may be told to slow down.
 NO_TURN = 20  # seconds for which they wait before that
 STRAY = 30  # seconds for which a write that failed may still get in the way of a conditional one
-FIRST_SWITCH = "PUT first"
-# Known issue 67: what a bucket's first setting of versioning is told before format 9.
-FIRST_SWITCH_ERRORS = ("to be given versioning", "the bucket is still moving")
 
 
 @dataclass
@@ -213,10 +210,6 @@ def wrong_outcomes(requests, troubles, zones, tally, homes=None):
                 if any(not rival.ok and request.start < rival.end + STRAY for rival in earlier):
                     tally["conditional writes left in doubt by failed plain ones (known issue 57)"] += 1
                     continue
-            is_known = request.verb.startswith(FIRST_SWITCH) and any(it in request.error for it in FIRST_SWITCH_ERRORS)
-            if is_known and request.status == 503 and (away or homes is None):
-                tally["first settings of versioning that lacked a replica"] += 1
-                continue
             tally["had to succeed"] += 1
             if not request.ok:
                 kind = "failure with a quorum" + ", of a conditional write" * bool(request.condition)

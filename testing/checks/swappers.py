@@ -14,7 +14,7 @@ from collections import defaultdict
 from clients import Refusal, answer, md5, tags
 from editors import GENERATION, Editor
 from edits import wrong_edits
-from history import ABSENT, FIRST_SWITCH
+from history import ABSENT
 from swaps import ANY, CONFLICT, MISSING, REFUSED, wrong_swaps
 from versions import MARKER, NULL, wrong_versions
 
@@ -231,7 +231,7 @@ class Swapper(Editor):
         self.connection.close()
         if answer(lambda: self.create(bucket))[0] != 200:
             return time.sleep(1)
-        self.load.switched, verb = bucket, FIRST_SWITCH
+        self.load.switched, verb = bucket, "PUT first"
         for state in (ENABLED, SUSPENDED, ENABLED):
             time.sleep(random.uniform(1, 4))
             self.connection.close()

@@ -7,7 +7,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Epoch, Format, NodeId, layout::Sites, mutation::rule, position::LogPosition};
+use cobble_model::{Epoch, NodeId, layout::Sites, mutation::rule, position::LogPosition};
 use cobble_peers::{
     CalendarNote, Clocks, MatesReading, StampReading, TICK,
     rpc::{Call, Failure, Router},
@@ -15,7 +15,7 @@ use cobble_peers::{
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Cluster, HEARTBEAT_ID, HEARTBEAT_WITH_MATES_ID, gossip};
+use crate::{Cluster, HEARTBEAT_ID, gossip};
 
 /// Another site gets a heartbeat at every second tick: about 350 B/s each way.
 const TICKS_PER_SITE: usize = 2;
@@ -27,6 +27,7 @@ const MAX_RECHECKS: usize = 2;
 /// would be worse: every node that is called during a cut is slower to reach after it.
 const ROTA: usize = 10;
 
+/// The reply also says for which of its mates the receiver speaks.
 #[derive(Serialize, Deserialize)]
 struct Heartbeat;
 
@@ -42,28 +43,11 @@ struct HeartbeatReply {
 
 impl Call for Heartbeat {
     const ID: u8 = HEARTBEAT_ID;
-    type Reply = (HeartbeatReply, Option<CalendarNote>, Option<StampReading>);
-}
-
-/// The same since [`Format::RELEASE_0_5`]. The reply says for which of its mates the receiver speaks.
-mod with_mates {
-    use super::*;
-
-    #[derive(Serialize, Deserialize)]
-    pub(super) struct Heartbeat;
-
-    impl Call for Heartbeat {
-        const ID: u8 = HEARTBEAT_WITH_MATES_ID;
-        type Reply = (HeartbeatReply, Option<CalendarNote>, Option<(StampReading, Option<MatesReading>)>);
-    }
+    type Reply = (HeartbeatReply, Option<CalendarNote>, Option<(StampReading, Option<MatesReading>)>);
 }
 
 pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, from, Heartbeat| async move {
-        let clock = &cluster.peers.clock;
-        Ok((reply_to(&cluster, from), clock.calendar().note(), clock.stamps().show()))
-    });
-    router.on(|cluster, from, with_mates::Heartbeat| async move {
         let (clock, mut nodes) = (&cluster.peers.clock, cluster.peers.membership.in_site(cluster.site()));
         // Word from a third mate would be a round older.
         if nodes.contains(&from) {
@@ -75,19 +59,13 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 
 async fn ask(cluster: &Cluster, peer: NodeId) -> Result<(HeartbeatReply, Option<CalendarNote>), Failure> {
     let (asked_at, stamps) = (Instant::now(), cluster.peers.clock.stamps());
-    let names_mates = cluster.format() >= Format::RELEASE_0_5 && rule("heartbeat_names_the_mates");
-    let (reply, calendar, shown) = if names_mates {
-        cluster.peers.call(peer, &with_mates::Heartbeat).await?
-    } else {
-        let (reply, calendar, reading) = cluster.peers.call(peer, &Heartbeat).await?;
-        (reply, calendar, reading.map(|reading| (reading, None)))
-    };
+    let (reply, calendar, shown) = cluster.peers.call(peer, &Heartbeat).await?;
     let Some(site) = cluster.peers.site_of(peer) else { return Ok((reply, calendar)) };
     stamps.hear(site.clone(), shown.as_ref().map(|(reading, _)| *reading), asked_at);
     if let Some((reading, mates)) = shown {
         let (nodes, alone) = (cluster.peers.membership.in_site(&site), [peer]);
-        // In the older format a node has to speak for its whole site.
-        stamps.hear_nodes(if names_mates || site == *cluster.site() { &alone } else { &nodes }, reading, asked_at);
+        let speaks_alone = site == *cluster.site() || rule("heartbeat_names_the_mates");
+        stamps.hear_nodes(if speaks_alone { &alone } else { &nodes }, reading, asked_at);
         mates.inspect(|mates| stamps.hear_mates(&nodes, reading, mates, asked_at));
     }
     Ok((reply, calendar))

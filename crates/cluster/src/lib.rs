@@ -159,9 +159,8 @@ impl Cluster {
     }
 }
 
-/// The ids of the heartbeat, which is answered even while other calls wait for screening.
-const HEARTBEAT_ID: u8 = 178;
-const HEARTBEAT_WITH_MATES_ID: u8 = 240;
+/// The id of the heartbeat, which is answered even while other calls wait for screening.
+const HEARTBEAT_ID: u8 = 240;
 
 /// Every call that a node answers.
 static ROUTER: LazyLock<Router<Cluster>> = LazyLock::new(|| {

@@ -1,7 +1,7 @@
 //! The paths between other sites, which the node that makes a [survey](crate::survey) cannot try itself.
 //!
 //! One node of each site says whether it depends on removed nodes as relays. It also asks every node of its site where
-//! that one's full packets do not get through. Release 0.4 refuses both questions.
+//! that one's full packets do not get through.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

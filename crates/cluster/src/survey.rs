@@ -228,7 +228,6 @@ impl Cluster {
         paths: &BTreeMap<&Site, Paths>,
         silent: &[NodeId],
     ) -> WeakPaths {
-        // Release 0.4 says whether it is relayed, but not which nodes could do that.
         let needs_no_relay = |site: &Site| {
             ways.get(site).is_some_and(|it| it.relayed.is_empty())
                 && paths.values().all(|it| !it.relayed.contains(site))

@@ -25,7 +25,7 @@ use crate::{former, settings::Settings, spare_files, trust_list};
 pub const SERVICE_FOLDER: &str = "/var/lib/cobble";
 /// What `init` makes. Each holds secrets or members' data.
 pub const PRIVATE: [&str; 5] = ["cobble.toml", "node.key", "admin.token", "meta", "blocks"];
-/// What release 0.4 puts on a new label. It says nothing, so the store decides whether the folder is too old.
+/// What a new label has. It says nothing, so the store decides whether the folder is too old.
 const FIRST_LABEL: Format = Format(7);
 const ROOT: u32 = 0;
 /// All that a new file system holds.

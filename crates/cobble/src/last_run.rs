@@ -35,9 +35,6 @@ type Progress = (u64, u64);
 struct Note {
     lineage: u64,
     turn: u64,
-    /// The first half of the rows' [`Progress`].
-    #[serde(default)]
-    store: u64,
     /// The lineage's anchor, if it was touched under the running node. No stopped node's files were put back then.
     touched: Option<FileIdentity>,
     end: Option<End>,
@@ -58,16 +55,9 @@ fn anchor_of(note: &Path) -> PathBuf {
 }
 
 impl Note {
-    /// Whether the node has had a start or a stop that the folder with this `record` and `last_turn` has not seen.
-    fn outdates(&self, file: &Path, record: &LineageRecord, last_turn: Option<(u64, u64)>) -> bool {
-        let has_seen = |(lineage, turn)| lineage == self.lineage && turn >= self.turn;
-        // Release 0.4 counts no turns and keeps no notes. Only the clock says whether it has filled a new folder since.
-        let is_refilled = || {
-            record.lineage != self.lineage
-                && fingerprint(file).is_ok_and(|(_, seconds, nanos)| (seconds, nanos) < record.written_at())
-        };
-        let has_gone_back = record.turn == 0 && last_turn.map_or_else(is_refilled, has_seen);
-        !has_seen((record.lineage, record.turn)) && !has_gone_back
+    /// Whether the node has had a start or a stop that the folder with this `record` has not seen.
+    fn outdates(&self, record: &LineageRecord) -> bool {
+        record.lineage != self.lineage || record.turn < self.turn
     }
 }
 
@@ -83,8 +73,6 @@ pub struct LastRun {
     /// The lineage and the turn that `meta/` showed.
     found: Option<(u64, u64)>,
     uncounted: Option<Progress>,
-    /// If `meta/` has never counted a turn, the stores that have had one.
-    counted_stores: Vec<u64>,
 }
 
 impl LastRun {
@@ -100,16 +88,12 @@ impl LastRun {
         let record = lineage::read(&last.meta).ok().flatten();
         let Some(record) = record.filter(|record| !record.is_rolled_back(generation)) else { return Ok(last) };
         let found: Vec<(_, Note)> = last.notes.iter().filter_map(|file| Some((file, read_checked(file)?))).collect();
-        let last_turn = lineage::last_turn(&last.meta);
-        if found.iter().any(|(file, note)| note.outdates(file, &record, last_turn)) {
+        if found.iter().any(|(_, note)| note.outdates(&record)) {
             last.disown()?;
             return Ok(last);
         }
         last.found = Some((record.lineage, record.turn));
         last.uncounted = found.iter().filter_map(|(_, note)| note.uncounted).max();
-        if record.turn == 0 && last_turn.is_none() {
-            last.counted_stores = found.iter().filter(|(_, it)| it.turn > 0).map(|(_, it)| it.store).collect();
-        }
         let touched = record.touched_anchor(&last.meta);
         let was_running = touched.is_some() && found.iter().any(|(_, note)| note.touched == touched);
         let ended_with = found.into_iter().find_map(|(file, note)| {
@@ -132,7 +116,7 @@ impl LastRun {
     pub fn check(&mut self, rows: &RocksStore) -> Result<()> {
         let (store, commits) = rows.progress_at_opening();
         let lacks_commits = self.uncounted.is_some_and(|last| store == last.0 && commits < last.1);
-        if lacks_commits || self.counted_stores.contains(&store) { self.disown() } else { Ok(()) }
+        if lacks_commits { self.disown() } else { Ok(()) }
     }
 
     /// Whether the rows are known to be no backup: nobody has touched them, or they hold all that the last run wrote.
@@ -147,7 +131,7 @@ impl LastRun {
         let record = lineage::recorded(&self.meta).ok().flatten().filter(|record| record.lineage == lineage);
         let turn = record.as_ref().map_or(0, |record| record.turn);
         let uncounted = (self.found == Some((lineage, turn))).then(|| rows.progress_at_opening());
-        let run = Run { meta: self.meta, notes: self.notes, store: rows.progress().0, record, uncounted };
+        let run = Run { meta: self.meta, notes: self.notes, record, uncounted };
         run.write(lineage, turn, None, uncounted);
         Arc::new(run)
     }
@@ -158,7 +142,6 @@ pub struct Run {
     meta: PathBuf,
     /// The one beside `meta/`, and then that in the cache folder, if there is one.
     notes: Vec<PathBuf>,
-    store: u64,
     /// As the start has written it.
     record: Option<LineageRecord>,
     /// Of the start.
@@ -201,23 +184,16 @@ impl Run {
     pub fn note_progress(&self, rows: Progress) {
         let (Some(record), Some(file)) = (&self.record, self.notes.get(1)) else { return };
         let touched = read_checked(file).and_then(|note: Note| note.touched);
-        let note = Note {
-            lineage: record.lineage,
-            turn: record.turn,
-            store: self.store,
-            touched,
-            end: None,
-            uncounted: Some(rows),
-        };
+        let note = Note { lineage: record.lineage, turn: record.turn, touched, end: None, uncounted: Some(rows) };
         let _ = write_checked(file, &note);
     }
 
-    /// Call it only once the node answers nobody. Unless it `may_vouch`, the note only outdates earlier folders.
-    pub fn note_stop(&self, rows: Progress, may_vouch: bool) {
+    /// Call it only once the node answers nobody.
+    pub fn note_stop(&self, rows: Progress) {
         let own = self.own_record();
         let Some(record) = own.as_ref().or(self.record.as_ref()) else { return };
         let is_uncounted = self.record.as_ref().is_some_and(|start| start.turn == record.turn);
-        let ended_with = (may_vouch && own.is_some()).then_some(rows);
+        let ended_with = own.is_some().then_some(rows);
         self.write(record.lineage, record.turn, ended_with, is_uncounted.then_some(rows));
     }
 
@@ -228,17 +204,7 @@ impl Run {
                 fs::remove_file(&anchor)
                     .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
                 let end = ended_with.map(|rows| lineage::make_anchor(&anchor).map(|anchor| End { rows, anchor }));
-                write_checked(
-                    file,
-                    &Note {
-                        lineage,
-                        turn,
-                        store: self.store,
-                        touched: self.touched(),
-                        end: end.transpose()?,
-                        uncounted,
-                    },
-                )
+                write_checked(file, &Note { lineage, turn, touched: self.touched(), end: end.transpose()?, uncounted })
             };
             if let Err(error) = write() {
                 tracing::warn!("cannot note this run in {}: {error:#}", file.display());
@@ -273,52 +239,10 @@ async fn a_stop_that_its_folder_could_not_count_outdates_the_rows_from_before_it
         };
         let start = lineage::at_start(meta, None, true, async { Ok(()) }).await.unwrap();
         let (store, commits) = rows.progress_at_opening();
-        last_run(None).note_start(start.lineage, &rows).note_stop((store, commits + later_commits), true);
+        last_run(None).note_start(start.lineage, &rows).note_stop((store, commits + later_commits));
 
         let mut next = last_run(read_checked::<Note>(&note).unwrap().uncounted);
         next.check(&rows).unwrap();
         assert_eq!(lineage::read(meta).unwrap().is_some(), later_commits == 0);
-    }
-}
-
-/// In a history `r` is a run of this release and `o` one of 0.4, `s` takes a snapshot and `b` rolls back to it, and `m` moves the folder.
-#[tokio::test]
-async fn a_run_of_release_0_4_hides_no_rollback_and_is_not_taken_for_one() {
-    for history in ["rsrorb", "rsrbo", "osrbo", "osmrbo", "rosrbo", "rsmrbo", "or", "ro", "orooro", "rmo", "romro"] {
-        let folder = tempfile::tempdir().unwrap();
-        let (meta, rows) = (folder.path().join("meta"), RocksStore::open(&folder.path().join("rows")).unwrap());
-        fs::create_dir(&meta).unwrap();
-        let (mut snapshot, mut is_copy) = (Vec::new(), false);
-        for step in history.chars().chain(['r']) {
-            let records = ["lineage", "last-turn"].map(|name| meta.join(name));
-            match step {
-                'o' => {
-                    if lineage::read(&meta).unwrap().is_none() {
-                        lineage::forge_anchor(&meta, |record| record.lineage = rand::random());
-                    }
-                    lineage::forge_anchor(&meta, |record| record.turn = 0);
-                }
-                'm' => lineage::end(&meta).unwrap(),
-                's' => snapshot = records.iter().map(|file| fs::read(file).ok()).collect(),
-                'b' => {
-                    for (file, bytes) in records.iter().zip(&snapshot) {
-                        bytes.as_ref().map_or_else(|| fs::remove_file(file), |it| fs::write(file, it)).unwrap();
-                    }
-                    lineage::forge_anchor(&meta, |_| {});
-                }
-                _ => {
-                    let mut last = LastRun::among(vec![folder.path().join("note")], meta.clone(), None).unwrap();
-                    last.check(&rows).unwrap();
-                    is_copy = lineage::recorded(&meta).unwrap().is_none();
-                    let start = lineage::at_start(&meta, None, true, async { Ok(()) }).await.unwrap();
-                    let run = last.note_start(start.lineage, &rows);
-                    lineage::at_stop(&meta);
-                    run.note_stop(rows.progress(), true);
-                }
-            }
-            // A file's time is coarse.
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-        assert_eq!(is_copy, history.contains('b'), "{history}");
     }
 }

@@ -19,14 +19,12 @@ use anyhow::Result;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{read_checked, try_read_checked, write_checked};
+use crate::folder::{try_read_checked, write_checked};
 
 const ANCHOR: &str = "anchor.";
 const RECORD: &str = "lineage";
 /// For when the record is damaged. One that has been deleted means a copy.
 const SPARE: &str = "lineage-spare";
-/// The lineage and the turn of the last record that had a turn. Release 0.4 replaces the records, and leaves this file alone.
-const LAST_TURN: &str = "last-turn";
 /// An empty file. It outlasts restarts and moves, so that a backup does not come to pass for the last run's folder.
 const MAY_BE_BACKUP: &str = "may-be-backup";
 /// A start waits this long for read errors to pass. A copy counts nowhere while a site is away, which costs more.
@@ -36,7 +34,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Serialize, Deserialize)]
 pub struct LineageRecord {
     pub lineage: u64,
-    /// Counts the lineage's starts and stops from 1. Release 0.4 leaves it out.
+    /// Counts the lineage's starts and stops from 1. A record that release 0.4 wrote has none.
     #[serde(default)]
     pub turn: u64,
     /// The name of the file.
@@ -60,11 +58,6 @@ impl LineageRecord {
 
     pub fn is_rolled_back(&self, generation: Option<&str>) -> bool {
         generation.zip(self.generation.as_deref()).is_some_and(|(now, then)| now != then)
-    }
-
-    /// In seconds and nanoseconds.
-    pub fn written_at(&self) -> (i64, u32) {
-        (self.fingerprint.1, self.fingerprint.2)
     }
 }
 
@@ -101,14 +94,6 @@ pub fn read(meta: &Path) -> io::Result<Option<LineageRecord>> {
 pub fn recorded(meta: &Path) -> io::Result<Option<LineageRecord>> {
     let Some(record) = read(meta)? else { return Ok(None) };
     Ok(record.is_in_place(meta)?.then_some(record))
-}
-
-pub fn last_turn(meta: &Path) -> Option<(u64, u64)> {
-    read_checked(&meta.join(LAST_TURN))
-}
-
-fn turn_after(meta: &Path, turn: u64) -> u64 {
-    turn.max(last_turn(meta).map_or(0, |(_, last)| last)) + 1
 }
 
 /// What a start makes of its folder.
@@ -148,7 +133,7 @@ pub async fn at_start(
     if is_suspect && flag().is_err() {
         return Ok(Start { lineage, may_be_backup: true });
     }
-    renew(meta, lineage, turn_after(meta, turn), generation);
+    renew(meta, lineage, turn + 1, generation);
     Ok(Start { lineage, may_be_backup: may_be_backup(meta) })
 }
 
@@ -172,7 +157,7 @@ pub fn end(meta: &Path) -> io::Result<()> {
 /// Any doubt is left to the next start, since a node may be stopping because its disk fails.
 pub fn at_stop(meta: &Path) {
     let Ok(Some(mut record)) = read(meta) else { return };
-    record.turn = turn_after(meta, record.turn);
+    record.turn += 1;
     if record.is_in_place(meta).unwrap_or(false) {
         renew(meta, record.lineage, record.turn, record.generation);
     } else if record.touched_anchor(meta).is_some() {
@@ -182,8 +167,6 @@ pub fn at_stop(meta: &Path) {
 }
 
 fn write(meta: &Path, record: &LineageRecord) -> Result<()> {
-    // It comes first, so that no note gets ahead of it. Without it, going back only makes the folder count as a copy.
-    let _ = write_checked(&meta.join(LAST_TURN), &(record.lineage, record.turn));
     [RECORD, SPARE].into_iter().try_for_each(|name| write_checked(&meta.join(name), record))
 }
 
@@ -200,17 +183,6 @@ fn record_anew(meta: &Path, lineage: u64, turn: u64, generation: Option<String>)
     let record = LineageRecord { lineage, turn, fingerprint: make_anchor(&meta.join(&anchor))?, anchor, generation };
     write(meta, &record)?;
     Ok(earlier.into_iter().try_for_each(|name| fs::remove_file(meta.join(name)))?)
-}
-
-/// Puts the record in place, as a rollback or release 0.4 does.
-#[cfg(test)]
-pub fn forge_anchor(meta: &Path, change: impl FnOnce(&mut LineageRecord)) {
-    let (lineage, turn) = read(meta).unwrap().map_or((0, 0), |record| (record.lineage, record.turn));
-    let anchor = format!("{ANCHOR}{:08x}", rand::random::<u32>());
-    let fingerprint = make_anchor(&meta.join(&anchor)).unwrap();
-    let mut record = LineageRecord { lineage, turn, anchor, fingerprint, generation: None };
-    change(&mut record);
-    write_checked(&meta.join(RECORD), &record).unwrap();
 }
 
 #[cfg(test)]

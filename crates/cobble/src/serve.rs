@@ -191,8 +191,7 @@ impl Serve {
             lineage::clear_suspicion(&meta);
         }
         lineage::at_stop(&meta);
-        // Until the switch, release 0.4 may run next, and would leave the note of an end standing.
-        run.note_stop(machine.rows().progress(), cluster.format() >= Format::RELEASE_0_5);
+        run.note_stop(machine.rows().progress());
         tracing::info!("stopped");
         outcome
     }

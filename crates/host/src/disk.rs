@@ -38,8 +38,8 @@ pub enum DiskError {
     NewerFormat(Format),
     /// Nor this.
     #[error(
-        "the data has format {0}, which is too old for this release. Nothing is lost: install release 0.4 here, and this one \
-         only once `cobble status` on this node says that format 8 is in force"
+        "the data has format {0}, which is too old for this release. Nothing is lost: install the releases one at a \
+         time, up to 0.5, and this one only once `cobble status` on this node says that format 9 is in force"
     )]
     OlderFormat(Format),
     /// Nor this. With the wrong number, a node would look for every name in another partition than the others do.

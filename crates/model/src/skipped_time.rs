@@ -43,7 +43,8 @@ impl SkippedTime {
         Self { restarted: Some(self.restarted.map_or(date, |earlier| earlier.min(date))), ..self }
     }
 
-    /// Release 0.4 noted no blackouts, so until its first confirmation an upgraded cluster may have had one at any time.
+    /// Release 0.4 noted no blackouts, and any upgraded cluster may have run it. Until its first confirmation, such a cluster
+    /// may have had one at any time.
     pub fn with_unknown_past(self) -> Self {
         if self.skips[0].is_none() { self.after_restart(Date::UNIX_EPOCH) } else { self }
     }

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_cluster::Times;
 use cobble_model::{
-    Date, Format,
+    Date,
     mutation::rule,
     skipped_time::{Proven, SkippedTime},
 };
@@ -69,7 +69,7 @@ async fn note_first_date(objects: &Objects, date: Date) {
     };
     loop {
         sleep(LONGEST_PAUSE * u32::from(objects.random::<1>()[0]) / 255).await;
-        if objects.cluster.format() >= Format::RELEASE_0_5 && objects.change("", noted).await.is_ok() {
+        if objects.change("", noted).await.is_ok() {
             return;
         }
     }

@@ -1,13 +1,12 @@
 """`bucket delete` and `account delete` destroy only what their question showed, and leave nothing half done."""
 
-import json
 import os
 import subprocess
 import time
 
 import pytest
-from support.harness import eventually, known_issue, need, slow, with_control
-from support.injector import findings, hold_the_same
+from support.harness import eventually, need, slow, with_control
+from support.injector import hold_the_same
 from support.operators import Question
 from support.steps import answered, done, kill, put
 
@@ -74,37 +73,7 @@ def test_a_deletion_that_its_operator_interrupts_leaves_no_bucket_suspended(new_
 @with_control
 @pytest.mark.parametrize("how", ["killed", "stopped"])
 def test_a_deletion_whose_node_restarts_leaves_no_bucket_suspended_unseen(new_cluster, how, control):
-    restart_amid_a_deletion(new_cluster(delays_ms=(75, 75, 75)), how, control)
-
-
-@slow
-@known_issue(408, "AllAccessDisabled", by_chance=True)
-@with_control
-def test_nor_does_it_before_the_switch_to_format_9(new_cluster, control):
-    restart_amid_a_deletion(new_cluster(delays_ms=(75, 75, 75), tuning="newest_format = 8"), "killed", control)
-
-
-@pytest.mark.parametrize("kind", ["bucket", "account"])
-def test_doctor_names_a_suspension_that_a_deletion_has_left_before_the_switch(new_cluster, kind):
-    lyon, gent, _ = (cluster := new_cluster(delays_ms=(75, 75, 75), tuning="newest_format = 8")).nodes
-    lyon.store("photo", 3, 100)
-    name = "photos" if kind == "bucket" else json.loads(lyon.cli("bucket", "show", "photos", "--json"))["account"]
-    command = [os.environ["COBBLE"], kind, "delete", name, "--yes", "--dir", lyon.dir]
-    is_suspended = lambda node: "is suspended" in (node.cli(kind, "show", name) or "")
-    with subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL) as deletion:
-        while deletion.poll() is None and lyon.s3("GET", "/photos?location").status == 200:
-            pass
-        kill(lyon)
-        lyon.start()
-    need(eventually(cluster.is_whole, 60), "a whole cluster")
-    is_named = lambda: any(it["name"] == f"deletion_unfinished:{kind}:{name}" for it in findings(gent))
-    # On a busy machine the deletion may have got further.
-    assert eventually(lambda: is_named() or not is_suspended(gent), 20), "doctor does not say so"
-    if gent.cli(kind, "suspend", name):
-        assert not is_named(), "an operator's own suspension is named"
-
-
-def restart_amid_a_deletion(cluster, how, control):
+    cluster = new_cluster(delays_ms=(75, 75, 75))
     lyon, gent, _ = cluster.nodes
     lyon.store("photo", 3, 100)
     command = [os.environ["COBBLE"], "bucket", "delete", "photos", "--yes", "--dir", lyon.dir]

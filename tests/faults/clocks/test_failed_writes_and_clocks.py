@@ -69,7 +69,7 @@ def test_nor_after_a_start_with_a_slow_clock(new_cluster, slow_by, is_blackout):
 
 @slow
 def test_nor_during_an_upgrade(new_cluster):
-    lyon, gent, porto = new_cluster(delays_ms=(60,) * 3, tuning="newest_format = 8").nodes
+    lyon, gent, porto = new_cluster(delays_ms=(60,) * 3, tuning="newest_format = 0").nodes
     machine, paths = restarted_on_a_machine(gent), [f"/photos/k{number}" for number in range(20)]
     time.sleep(6)
     connections = [lyon.begin("PUT", path, 6) for path in paths]

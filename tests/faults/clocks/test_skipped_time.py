@@ -204,7 +204,7 @@ def test_an_uploads_own_compliance_retention_holds_although_clocks_were_ahead(ne
 
 
 @slow
-@pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS must name a build of 0.4")
+@pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 @with_control
 def test_a_lock_from_after_a_blackout_of_the_last_release_lasts_its_period(new_cluster, monkeypatch, control):
     """Bug 306's first story, with the upgrade between the blackout and the command. The control upgrades before."""
@@ -217,8 +217,7 @@ def test_a_lock_from_after_a_blackout_of_the_last_release_lasts_its_period(new_c
         monkeypatch.setenv("COBBLE", new)
         for node in cluster.nodes:
             node.restart()
-        is_done = lambda: (lyon.cli("upgrade", "finish", "--yes"), lyon.status().get("format", 0) >= 9)[1]
-        need(eventually(is_done, 60), "the upgrade to end")
+        need(eventually(lambda: lyon.cli("upgrade", "finish", "--yes"), 60), "the upgrade to end")
 
     done(lyon.s3("PUT", "/backups", headers=WITH_LOCK))
     done(lyon.s3("PUT", "/backups?object-lock", default_of(2)))

@@ -7,10 +7,10 @@ from contextlib import closing
 
 import pytest
 from support.cuts import new_key
-from support.harness import eventually, known_issue, need, slow
+from support.harness import known_issue, slow
 from support.proxies import proxy_to
 from support.raw_requests import connect, status_of, wire
-from support.steps import MB, move, run
+from support.steps import MB, done, move, run
 
 
 def limit_line_to(port):
@@ -33,18 +33,12 @@ def limit_line_to(port):
         "control_no_proxy",
     ],
 )
-def test_a_new_key_is_stored_although_its_bucket_changes_meanwhile(new_cluster, monkeypatch, case):
-    """The bucket was made by 0.4, or moves."""
-    new = os.environ["COBBLE"]
+def test_a_new_key_is_stored_although_its_bucket_changes_meanwhile(new_cluster, case):
+    """The bucket has the name of a deleted one, or moves."""
+    lyon = new_cluster(delays_ms=(20,) * 3).nodes[0]
     if case != "move":
-        monkeypatch.setenv("COBBLE", os.environ.get("COBBLE_PREVIOUS") or pytest.skip("no earlier release"))
-    cluster = new_cluster(delays_ms=(20,) * 3)
-    lyon = cluster.nodes[0]
-    if case != "move":
-        monkeypatch.setenv("COBBLE", new)
-        for node in cluster.nodes:
-            node.restart()
-        need(eventually(lambda: lyon.cli("upgrade", "finish", "--yes"), 60), "the upgrade")
+        done(lyon.s3("DELETE", "/photos"))
+        done(lyon.s3("PUT", "/photos"))
     guest = new_key(lyon, "guest")
     lyon.store("photo", 50, 100)
     limit_line_to(lyon.port if case == "control_no_proxy" else lyon.port + 5)

@@ -7,6 +7,7 @@ import pytest
 from support.folders import copy, only_what_differs
 from support.harness import Node, each, eventually, known_issue, need, slow, with_control
 from support.losses import accept_loss, move_folder
+from support.steps import kill
 
 
 def into_a_new_folder(backup, folder):
@@ -71,6 +72,22 @@ def test_moved_folders_lose_nothing_and_only_several_on_new_machines_need_a_comm
     for node in cluster.nodes[:2]:
         node.start()
     assert eventually(lambda: not lyon.wrong_reads(objects), 60)
+
+
+@slow
+@known_issue(575, "it waits for an operator")
+@with_control
+def test_three_folders_that_are_moved_at_once_need_no_command(new_cluster, control):
+    """In the control they stay where they are."""
+    cluster = new_cluster()
+    lyon = cluster.nodes[0]
+    objects = lyon.store("note", 20, 1000)
+    kill(*cluster.nodes)
+    for node in [] if control else cluster.nodes:
+        move_folder(node)
+    each(Node.start, cluster.nodes)
+    assert eventually(cluster.is_whole, 60), f"it waits for an operator: {lyon.headline()}"
+    assert not lyon.wrong_reads(objects)
 
 
 def restore_at_once(cluster, count):

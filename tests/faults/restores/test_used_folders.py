@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 from botocore.credentials import Credentials
-from support.harness import Node, eventually, known_issue, need, slow
+from support.harness import Node, eventually, need, slow
 from support.injector import hold_the_same
 from support.steps import FOUR_SITES, entries, kill, run
 
@@ -168,7 +168,7 @@ def test_a_new_node_joins_in_the_folder_of_one_that_has_lost_its_key(new_cluster
 
 
 @contextmanager
-def release_0_4(monkeypatch):
+def last_release(monkeypatch):
     """Nodes and commands that start meanwhile run it."""
     with monkeypatch.context() as older:
         older.setenv("COBBLE", os.environ.get("COBBLE_PREVIOUS") or pytest.skip("COBBLE_PREVIOUS names no release"))
@@ -176,9 +176,8 @@ def release_0_4(monkeypatch):
 
 
 @slow
-@known_issue(317, "the clusters have merged")
-def test_a_trial_with_0_4_on_a_retired_machine_erases_no_cluster_amid_its_upgrade(new_cluster, monkeypatch):
-    with release_0_4(monkeypatch):
+def test_a_trial_with_the_last_release_in_a_used_folder_erases_no_cluster_amid_its_upgrade(new_cluster, monkeypatch):
+    with last_release(monkeypatch):
         *real, graz = new_cluster(zones=FOUR_SITES).nodes
         lyon = real[0]
         objects = lyon.store("note", 40, 2000)
@@ -187,13 +186,13 @@ def test_a_trial_with_0_4_on_a_retired_machine_erases_no_cluster_amid_its_upgrad
         node.stop()
         node.start()
         need(node.cli("wait", "--timeout", "60s"), "an upgraded node")
-    with release_0_4(monkeypatch):
+    with last_release(monkeypatch):
         make_a_trial(graz, by_init)
     assert not (wrong := lyon.wrong_reads(objects)), f"the clusters have merged: {wrong}. {lyon.headline()}"
 
 
-def test_a_founder_stays_out_of_its_former_cluster_that_runs_0_4(new_cluster, monkeypatch):
-    with release_0_4(monkeypatch):
+def test_a_founder_stays_out_of_its_former_cluster_of_the_last_release(new_cluster, monkeypatch):
+    with last_release(monkeypatch):
         gent = new_cluster().nodes[1]
     need(eventually((gent.dir / "peers").exists, 60), "gent to know its peers")
     gent.stop()
@@ -202,7 +201,7 @@ def test_a_founder_stays_out_of_its_former_cluster_that_runs_0_4(new_cluster, mo
 
 
 def test_a_founder_with_an_empty_disk_returns_once_another_node_is_upgraded(new_cluster, monkeypatch):
-    with release_0_4(monkeypatch):
+    with last_release(monkeypatch):
         cluster = new_cluster()
     lyon, gent, _ = cluster.nodes
     objects = lyon.store("note", 10, 2000)
@@ -216,9 +215,8 @@ def test_a_founder_with_an_empty_disk_returns_once_another_node_is_upgraded(new_
 
 
 @slow
-@known_issue(317, "it has joined its former cluster")
-def test_an_invited_node_stays_out_of_its_former_cluster_that_runs_0_4(new_cluster, monkeypatch):
-    with release_0_4(monkeypatch):
+def test_an_invited_node_stays_out_of_its_former_cluster_of_the_last_release(new_cluster, monkeypatch):
+    with last_release(monkeypatch):
         cluster = new_cluster()
     lyon, gent, _ = cluster.nodes
     need(eventually((gent.dir / "peers").exists, 60), "gent to know its peers")

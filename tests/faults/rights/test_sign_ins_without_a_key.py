@@ -2,7 +2,7 @@
 
 import time
 
-from support.harness import known_issue, need, with_control
+from support.harness import need, with_control
 from support.iam_calls import call, key_in
 from support.steps import done, put
 
@@ -30,15 +30,3 @@ def test_a_sign_in_that_switched_its_key_off_keeps_nothing_past_the_revocation(l
     need(lyon.cli("key", "revoke", stolen.access_key), "a revocation")
     reads = [lyon.s3("GET", "/photos/diary", key=key).status for key in his]
     assert set(reads) == {403}, f"after the revocation, his sign-in and his links get {reads}"
-
-
-@known_issue(663, "its link gets 200")
-@with_control
-def test_a_link_from_before_the_end_of_an_upgrade_ends_with_its_key(new_cluster, control):
-    cluster = new_cluster(tuning=f"newest_format = {9 if control else 8}")
-    lyon = cluster.nodes[0]
-    put(lyon, "/photos/diary")
-    link = key_in(call(lyon, cluster.key, "CreateLink", Bucket="photos", Path="", Seconds=86400))
-    need(lyon.cli("key", "revoke", cluster.key.access_key), "a revocation")
-    status = lyon.s3("GET", "/photos/diary", key=link).status
-    assert status == 403, f"after the key's revocation, its link gets {status}"

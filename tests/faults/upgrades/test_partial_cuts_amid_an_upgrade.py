@@ -1,4 +1,4 @@
-"""Bug 793's cuts, while some nodes still run release 0.4."""
+"""Bug 793's cuts, while some nodes still run the last release."""
 
 import os
 import time
@@ -6,15 +6,13 @@ from collections import Counter
 
 import pytest
 from support.cuts import apart, new_key, put_behind_routers, rank_as_voter
-from support.harness import each, eventually, known_issue, need, slow
+from support.harness import each, eventually, need, slow
 
 
 @slow
-@pytest.mark.parametrize(
-    "upgraded", [pytest.param("stray", marks=known_issue(951, "served for no object")), "stray+porto", "nobody"]
-)
+@pytest.mark.parametrize("upgraded", ["stray", "stray+porto", "nobody"])
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
-def test_an_upgraded_node_that_reaches_only_a_site_of_0_4_serves_good_keys(new_cluster, monkeypatch, upgraded):
+def test_a_node_that_reaches_only_a_site_of_the_last_release_serves_good_keys(new_cluster, monkeypatch, upgraded):
     """The last two cases are controls."""
     new, old = os.environ["COBBLE"], os.environ["COBBLE_PREVIOUS"]
     monkeypatch.setenv("COBBLE", old)

@@ -1,11 +1,11 @@
-"""A node's disk is snapshotted amid an upgrade, release 0.4 runs on it at some time, and it is rolled back."""
+"""A node's disk is snapshotted amid an upgrade, the last release runs on it at some time, and it is rolled back."""
 
 import os
 import subprocess
 import time
 
 import pytest
-from support.harness import each, eventually, known_issue, need, slow
+from support.harness import each, eventually, need, slow
 from support.injector import hold_the_same
 from support.snapshots import move_to_image, roll_back, take_snapshot
 from support.steps import kill
@@ -16,10 +16,10 @@ from support.steps import kill
     "case",
     [
         "went_back_meanwhile",
-        "first_started_by_0_4",
-        pytest.param("restarted_only_with_0_4", marks=known_issue(861, "deleted objects are back")),
+        "first_started_by_the_last_release",
+        "restarted_only_with_the_last_release",
         "control",
-        "control_0_4",
+        "control_from_the_last_release",
     ],
 )
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
@@ -52,9 +52,9 @@ def test_a_run_of_the_last_release_hides_no_snapshot(new_cluster, monkeypatch, c
         porto.start()
         need(eventually(cluster.is_whole, 60), "porto to count on its new disk")
         doomed = lyon.store("doomed", 20, 1000)
-        if case.endswith("0_4"):
+        if case.endswith("last_release"):
             take_snapshot_without_gent()
-            install(porto, old if case == "restarted_only_with_0_4" else new)
+            install(porto, old if case == "restarted_only_with_the_last_release" else new)
         else:
             for node in (*cluster.nodes, porto):
                 install(node, new)
@@ -66,8 +66,8 @@ def test_a_run_of_the_last_release_hides_no_snapshot(new_cluster, monkeypatch, c
         lyon.stop()
         porto.stop()
         roll_back(porto)
-        if case.endswith("0_4"):
-            start(porto, old if case == "first_started_by_0_4" else new)
+        if case.endswith("last_release"):
+            start(porto, old if case == "first_started_by_the_last_release" else new)
             porto.stop()
         start(porto, new)
         start(gent, new)

@@ -1,25 +1,18 @@
-"""A node goes back to 0.4 by a backup, as the guide says, catches up, and is upgraded again while a site is away."""
+"""A node goes back a release by a backup, catches up, and is upgraded again while a site is away."""
 
 import os
 import shutil
 import time
 
 import pytest
-from support.harness import eventually, known_issue, need, slow
+from support.harness import eventually, need, slow
 from support.steps import run
 
 
 @slow
-@pytest.mark.parametrize(
-    "case",
-    [
-        pytest.param("by_a_backup", marks=known_issue(772, "have no quorum")),
-        "control_by_the_package",
-        "control_notes_deleted",
-    ],
-)
+@pytest.mark.parametrize("case", ["by_a_backup", "control_by_the_package", "control_notes_deleted"])
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
-def test_a_node_that_has_caught_up_under_0_4_can_be_upgraded_with_a_site_away(new_cluster, monkeypatch, case):
+def test_a_node_that_has_caught_up_after_going_back_can_be_upgraded_with_a_site_away(new_cluster, monkeypatch, case):
     new, old = os.environ["COBBLE"], os.environ["COBBLE_PREVIOUS"]
     monkeypatch.setenv("COBBLE", old)
     cluster = new_cluster()
@@ -41,7 +34,7 @@ def test_a_node_that_has_caught_up_under_0_4_can_be_upgraded_with_a_site_away(ne
         backup.rename(lyon.dir)
         (lyon.dir / "meta/lineage").unlink()
     start(old)
-    need(lyon.cli("wait", "--timeout", "60s"), "it to catch up under 0.4")
+    need(lyon.cli("wait", "--timeout", "60s"), "it to catch up under the last release")
     time.sleep(5)
     porto.stop()
     need(not gent.wrong_reads(objects) and not gent.failed_writes(), "two sites to serve")

@@ -10,7 +10,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{Format, NodeId, layout::Sites, record};
+use cobble_model::{NodeId, layout::Sites, record};
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -128,11 +128,7 @@ async fn tell_all(
             let news: Vec<&Finding> = own.filter(|finding| told.insert(finding.name.clone())).collect();
             let text = (!news.is_empty()).then(|| describe(&news, status));
             deliveries.extend((told != before || sender.is_some()).then_some(async move {
-                let name_sender = |node| {
-                    if admin.cluster.format() >= Format::RELEASE_0_5 {
-                        publish(&claim, SENDER.encode(&node));
-                    }
-                };
+                let name_sender = |node| publish(&claim, SENDER.encode(&node));
                 let mut sent = Ok(());
                 if let Some(text) = text {
                     name_sender(Some(admin.cluster.id()));

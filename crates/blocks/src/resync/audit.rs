@@ -193,7 +193,7 @@ impl Blocks {
             return None;
         }
         let count = hashes.len();
-        if duty.frees && self.asks_before_freeing() && mutation::rule("freeing_asks_a_quorum") {
+        if duty.frees && mutation::rule("freeing_asks_a_quorum") {
             let Ok(unreferenced) = self.unreferenced(partition, &hashes).await else { return Some(RETRY_PAUSE) };
             hashes = unreferenced;
         }

@@ -1,6 +1,6 @@
 //! What this node has to do for the blocks of each partition.
 
-use cobble_model::{Epoch, Format, Kind, PartitionId, mutation};
+use cobble_model::{Epoch, Kind, PartitionId, mutation};
 use cobble_table::replica::rows;
 
 use crate::Blocks;
@@ -29,11 +29,6 @@ pub(crate) struct Duty {
 }
 
 impl Blocks {
-    /// Whether every node asks a quorum for references before it frees a block.
-    pub(crate) fn asks_before_freeing(&self) -> bool {
-        self.peers.formats.state().format >= Format::RELEASE_0_5
-    }
-
     pub(crate) fn duty(&self, partition: PartitionId) -> Duty {
         let state = self.table.replica.state();
         let Some(placement) = state.placement(partition) else {
@@ -48,8 +43,7 @@ impl Blocks {
         let counts = has_history && placement.old.is_none() || resyncs && !mutation::rule("joiner_frees_nothing");
         Duty {
             resyncs,
-            defers: placement.defers_blocks_in(self.peers.formats.state().format, self.peers.id())
-                && mutation::rule("stand_in_defers_old_blocks"),
+            defers: placement.defers_blocks(self.peers.id()) && mutation::rule("stand_in_defers_old_blocks"),
             has_joined: resyncs && state.has_joined(partition),
             is_whole: state.whole_partition_epoch(partition).is_some(),
             knows_all_references: counts.then_some(placement.since),

@@ -80,7 +80,6 @@ impl Blocks {
         note: &mut (dyn FnMut(Adopted) + Send),
     ) -> Result<()> {
         let inherits = matches!(home, BlockHome::Inherited)
-            && self.asks_before_freeing()
             && mutation::rule("version_inherits_its_blocks")
             && mutation::rule("lost_block_is_claimed")
             && mutation::rule("promotion_needs_no_room");
@@ -148,7 +147,7 @@ impl Blocks {
         match self.place(&read, claim, &candidates).await {
             // The block keeps the copies that it has, since a holder that is away will ask a quorum before it frees one.
             Err(Error::DiskFull) if exists_already && mutation::rule("promotion_needs_no_room") => {
-                self.refer_without_bytes(block, claim, self.asks_before_freeing()).await.map(|()| block)
+                self.refer_without_bytes(block, claim, true).await.map(|()| block)
             }
             placed => placed,
         }

@@ -9,7 +9,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use cobble_model::{Format, Layout, NodeId, PartitionId, mutation::rule};
+use cobble_model::{Layout, NodeId, PartitionId, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::registers::is_quiet;
@@ -28,11 +28,7 @@ impl Cluster {
         compared: &mut BTreeSet<PartitionId>,
         learn_layout: impl Future<Output = Result<()>>,
     ) -> bool {
-        // Release 0.4 does not tell the voters of new sites for the sake of a node without a place.
-        let is_left_out = |node| {
-            if self.format() >= Format::RELEASE_0_5 { layout.does_without(node) } else { layout.has_given_up(node) }
-        };
-        let is_covered = |&node: &NodeId| pulled.contains(&node) || self.is_expelled(node) || is_left_out(node);
+        let is_covered = |&node: &NodeId| pulled.contains(&node) || self.is_expelled(node) || layout.does_without(node);
         let has_answered = |node: &NodeId| pulled.contains(node) && !self.is_expelled(*node);
         layout.voter(self.id()).is_some()
             && self.are_enough(&self.counted_sites(layout), |_, it| {

@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_model::{
-    Format, Layout, NodeId,
+    Layout, NodeId,
     layout::{Grantors, Voters},
     mutation::rule,
 };
@@ -87,7 +87,7 @@ impl Cluster {
     ) -> Result<()> {
         let (old, new) = (Grantors::of(base), Grantors::of(next));
         let are_announced = rule("new_grantors_are_announced") && rule("voters_hear_of_new_sites");
-        if old == new || self.peers.formats.state().format < Format::RELEASE_0_5 || !are_announced {
+        if old == new || !are_announced {
             return Ok(());
         }
         // An announcement outlasts its proposal, so none is made for one that is bound to fail.

@@ -19,7 +19,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    Date, Format, Layout, NodeId,
+    Date, Layout, NodeId,
     id::short_hash,
     layout::{Grantors, Voters},
     mutation::rule,
@@ -45,9 +45,6 @@ const RENEW_AFTER: Duration = Duration::from_millis(1400);
 const RETRY_AFTER: Duration = Duration::from_millis(900);
 /// A change that the grantor has and the holder lacks is probably on its way. After this it is pulled.
 const PUSH_WAIT: Duration = Duration::from_millis(500);
-/// This long after the switch to a format with leases, no change is under way that does not outlast them. A node
-/// knows only that the switch came before its start.
-const AFTER_THE_SWITCH: Duration = Duration::from_secs(20);
 
 // So the leases that a node gave before it fell silent have ended when a change stops waiting for it.
 const _: () = assert!(GRANTED_TERM.as_millis() < SPREAD_WAIT.as_millis());
@@ -110,8 +107,6 @@ pub(super) struct Leases {
     needed: Mutex<Vec<(Grantors, Instant)>>,
     /// When each node last got one from this node.
     granted: Mutex<BTreeMap<NodeId, Instant>>,
-    /// The latest time at which a change may have been under way for which a relay spoke for its whole site.
-    spoke_for_sites: Mutex<Instant>,
     /// Whether [`Cluster::recall_changes`] has ended.
     has_recalled: AtomicBool,
 }
@@ -119,8 +114,8 @@ pub(super) struct Leases {
 impl Leases {
     pub(super) fn new(random: u64) -> Self {
         let (of_grantors, of_quorum, needed, granted, has_recalled) = Default::default();
-        let (started, spoke_for_sites) = (Instant::now(), Mutex::new(Instant::now() + AFTER_THE_SWITCH));
-        Self { started, start: random, of_grantors, of_quorum, needed, granted, spoke_for_sites, has_recalled }
+        let started = Instant::now();
+        Self { started, start: random, of_grantors, of_quorum, needed, granted, has_recalled }
     }
 }
 
@@ -142,10 +137,9 @@ impl Cluster {
         (self.is_caught_up() || self.was_only_cut_off()) && self.has_recalled_changes()
     }
 
-    /// Whether it has asked another grantor for one since then, and since each speaks for itself.
+    /// Whether it has asked another grantor for one since then.
     pub(super) fn has_got_a_lease_since(&self, time: Instant) -> bool {
         let leases = &self.gossip.leases;
-        let time = time.max(*leases.spoke_for_sites.lock());
         leases.of_grantors.lock().values().any(|lease| lease.held.is_some_and(|(began, _)| began.0 >= time))
     }
 
@@ -294,18 +288,10 @@ pub(crate) async fn run(cluster: Arc<Cluster>) {
         grantor.recall_changes().await;
         grantor.note_changes_are_recalled();
     });
-    let Leases { started, spoke_for_sites, .. } = &cluster.gossip.leases;
     loop {
         let _ = timeout(TICK, cluster.next_screening()).await;
-        if cluster.format() < Format::RELEASE_0_5 {
-            *spoke_for_sites.lock() = Instant::now() + AFTER_THE_SWITCH;
-        } else if Instant::now() > *spoke_for_sites.lock() {
-            cluster.note_whether_caught_up();
-        }
-        let may_ask = cluster.is_caught_up()
-            || cluster.is_screened()
-                && started.elapsed() > AFTER_THE_SWITCH
-                && rule("returned_node_takes_leases_at_once");
+        cluster.note_whether_caught_up();
+        let may_ask = cluster.is_caught_up() || cluster.is_screened() && rule("returned_node_takes_leases_at_once");
         let Some((layout, present_since)) = cluster.layout().zip(cluster.present_since()).filter(|_| may_ask) else {
             continue;
         };

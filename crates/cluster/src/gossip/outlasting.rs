@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Format, NodeId, Site, mutation::rule};
+use cobble_model::{NodeId, Site, mutation::rule};
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
@@ -32,31 +32,21 @@ const SAVE_WAIT: Duration = Duration::from_secs(1);
 /// In bytes. To push so little costs hardly more than to ask whether it is needed.
 const PUSHED_UNASKED: usize = 512;
 
-/// The reply comes once none of these nodes holds a lease from the receiver without having the records.
-#[derive(Clone, Serialize, Deserialize)]
-struct OutlastLeases {
+/// The reply comes once none of the holders has a lease from the receiver without having the records.
+#[derive(Serialize, Deserialize)]
+struct OutlastLeases(MissedChange, BaseVersion);
+
+#[derive(Serialize, Deserialize)]
+struct MissedChange {
     records: GossipRecords,
     holders: BTreeSet<NodeId>,
-    /// Nor from another node of its site.
+    /// The receiver also asks the other nodes of its site.
     relay: bool,
 }
 
 impl Call for OutlastLeases {
-    const ID: u8 = 232;
-    type Reply = ();
-}
-
-/// The same since [`Format::RELEASE_0_5`], with the version of the caller's layout.
-mod by_node {
-    use super::*;
-
-    #[derive(Serialize, Deserialize)]
-    pub(super) struct OutlastLeases(pub super::OutlastLeases, pub BaseVersion);
-
-    impl Call for OutlastLeases {
-        const ID: u8 = 220;
-        type Reply = Outlasted;
-    }
+    const ID: u8 = 220;
+    type Reply = Outlasted;
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,15 +70,11 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
         let has_all = || wanted.iter().all(|(name, version)| cluster.gossip.version(name) >= *version);
         Ok(timeout(LAN_WAIT, until(has_all)).await.is_ok())
     });
-    router.on(|cluster, _, call: OutlastLeases| async move {
-        let base = BaseVersion::of(&cluster.layout().unwrap_or_default());
-        serve(cluster, call, base).await.map(drop)
-    });
-    router.on(|cluster, _, by_node::OutlastLeases(call, base)| serve(cluster, call, base));
+    router.on(|cluster, _, OutlastLeases(change, base)| serve(cluster, change, base));
 }
 
-async fn serve(cluster: Arc<Cluster>, call: OutlastLeases, base: BaseVersion) -> Result<Outlasted, Refusal> {
-    let OutlastLeases { records, holders, relay } = call;
+async fn serve(cluster: Arc<Cluster>, change: MissedChange, base: BaseVersion) -> Result<Outlasted, Refusal> {
+    let MissedChange { records, holders, relay } = change;
     cluster.receive(&records)?;
     let (saver, names) = (cluster.clone(), records.iter().map(|(name, _)| name.clone()).collect());
     let (report, saved) = oneshot::channel();
@@ -138,14 +124,11 @@ impl Outlasting<'_> {
 
     async fn ask(&self, node: NodeId, relay: bool) -> Result<(), Failure> {
         let peers = &self.cluster.peers;
-        let call = OutlastLeases { records: self.records.clone(), holders: self.holders.clone(), relay };
-        if peers.formats.state().format >= Format::RELEASE_0_5 && rule("each_grantor_speaks_for_itself") {
-            let outlasted = peers.call(node, &by_node::OutlastLeases(call, self.base)).await?;
-            self.cluster.take_records(&outlasted.announcements);
-            self.done.lock().extend(outlasted.nodes);
-        } else {
-            // This reply does not say whom the relay has reached.
-            peers.call(node, &call).await?;
+        let change = MissedChange { records: self.records.clone(), holders: self.holders.clone(), relay };
+        let outlasted = peers.call(node, &OutlastLeases(change, self.base)).await?;
+        self.cluster.take_records(&outlasted.announcements);
+        self.done.lock().extend(outlasted.nodes);
+        if !rule("each_grantor_speaks_for_itself") {
             let site = peers.site_of(node).filter(|_| relay);
             self.done.lock().extend(site.map_or(vec![node], |site| peers.membership.in_site(&site)));
         }
@@ -165,7 +148,7 @@ impl Cluster {
     /// Resolves once the node has the records. Every grantor calls this for every node that a change may have missed.
     pub(super) async fn push_unless_held(&self, node: NodeId, records: &GossipRecords) {
         let is_large = records.iter().map(|(_, record)| record.value.len()).sum::<usize>() > PUSHED_UNASKED;
-        if is_large && self.format() >= Format::RELEASE_0_5 && rule("grantor_asks_before_it_pushes") {
+        if is_large && rule("grantor_asks_before_it_pushes") {
             let call = AskHeldRecords(records.iter().map(|(name, record)| (name.clone(), record.version)).collect());
             if let Ok(true) = self.peers.call(node, &call).await {
                 return;

@@ -23,7 +23,7 @@ use super::{
     expulsions::DEED,
     names::{EXPELLED, name_of},
 };
-use crate::{Cluster, HEARTBEAT_ID, HEARTBEAT_WITH_MATES_ID};
+use crate::{Cluster, HEARTBEAT_ID};
 
 /// How long the other sites have to answer, once the first has: a handshake and a call over the longest link.
 const ANSWER_WAIT: Duration = Duration::from_millis(1500);
@@ -62,10 +62,7 @@ impl Cluster {
 
     /// Whether this request must wait for [`Self::screened`]. Those that only ask how this node is need not.
     pub(crate) fn must_screen(&self, from: NodeId, request: &[u8]) -> bool {
-        let is_harmless = matches!(
-            request.first(),
-            Some(..=7 | 112..=119 | &HEARTBEAT_ID | &HEARTBEAT_WITH_MATES_ID | &AskExpulsions::ID)
-        );
+        let is_harmless = matches!(request.first(), Some(..=7 | 112..=119 | &HEARTBEAT_ID | &AskExpulsions::ID));
         !is_harmless && from != self.id() && !self.is_screened() && self.peers.knows(from)
     }
 

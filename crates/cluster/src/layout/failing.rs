@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Format, NodeId, mutation::rule};
+use cobble_model::{NodeId, mutation::rule};
 use cobble_peers::rpc::{Call, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -33,7 +33,6 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     loop {
         sleep(TELL_EVERY).await;
         if cluster.host.store.is_failing()
-            && cluster.format() >= Format::RELEASE_0_5
             && let Some(layout) = cluster.table.newest_layout()
             && rule("failing_store_costs_the_vote")
         {

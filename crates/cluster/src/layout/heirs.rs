@@ -102,7 +102,7 @@ impl Succession {
 }
 
 impl Cluster {
-    /// Those of `nodes` that do not answer, or whose release cannot take part.
+    /// Those of `nodes` that do not answer.
     pub(super) async fn unable_to_hand_down(self: &Arc<Self>, mut nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let nothing = AskRemains { epoch: Epoch::default(), partitions: BTreeSet::new() };
         for (node, _) in self.poll(nodes.clone(), &nothing).await {

@@ -266,8 +266,7 @@ impl Cluster {
 
     /// Nobody is shut out for the sake of a change that would be refused, and no holder's entries are passed over.
     async fn check_acceptable(self: &Arc<Self>, survey: &LossSurvey) -> Result<()> {
-        self.require_holders(survey, survey.holders_in(&survey.layout), "where the last copy of some objects may be")
-            .await?;
+        self.require_holders(survey.holders_in(&survey.layout), "where the last copy of some objects may be").await?;
         let are_votes_lost = !survey.struck().is_empty();
         let needs_records = !survey.silent.is_empty() && !survey.lost().is_empty();
         if (are_votes_lost || needs_records && !self.is_caught_up() && self.catch_up().await.is_err())
@@ -289,23 +288,13 @@ impl Cluster {
             // An absent node gets stand-ins in its new places.
             let absent = survey.layout.absent_nodes();
             planned.retain(|node| survey.answers.contains_key(node) || !absent.contains_key(node));
-            self.require_holders(survey, planned, "where some objects are to go").await?;
+            self.require_holders(planned, "where some objects are to go").await?;
         }
         Ok(())
     }
 
-    /// Refuses unless all these nodes answer, and run a release that can take part.
-    async fn require_holders(self: &Arc<Self>, survey: &LossSurvey, nodes: BTreeSet<NodeId>, why: &str) -> Result<()> {
-        let (old, silent): (Vec<_>, Vec<_>) =
-            self.unable_to_hand_down(nodes).await.into_iter().partition(|node| survey.answers.contains_key(node));
-        self.require_answers(&silent, why)?;
-        if old.is_empty() {
-            return Ok(());
-        }
-        Err(Error::Refused(format!(
-            "an older release would lose what is left; install this one on {}, and run this again",
-            self.named(&old)
-        )))
+    async fn require_holders(self: &Arc<Self>, nodes: BTreeSet<NodeId>, why: &str) -> Result<()> {
+        self.require_answers(&Vec::from_iter(self.unable_to_hand_down(nodes).await), why)
     }
 
     fn require_answers(&self, silent: &[NodeId], why: &str) -> Result<()> {

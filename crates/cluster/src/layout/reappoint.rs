@@ -8,7 +8,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{Format, Layout, LayoutNode, NodeId, layout::Grantors, mutation::rule};
+use cobble_model::{Layout, LayoutNode, NodeId, layout::Grantors, mutation::rule};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -89,7 +89,7 @@ async fn ask_for_the_votes_of_an_idle_site(cluster: Arc<Cluster>) {
 fn silent_voters_that_matter(cluster: &Cluster, layout: &Layout) -> Vec<NodeId> {
     let now = cluster.grantors(layout);
     let silent = BTreeSet::from_iter(now.iter().flat_map(|set| set.voters.nodes()).filter(|&it| !cluster.can_vote(it)));
-    if silent.is_empty() || cluster.format() < Format::RELEASE_0_5 || !rule("votes_go_to_nodes_that_answer") {
+    if silent.is_empty() || !rule("votes_go_to_nodes_that_answer") {
         return Vec::new();
     }
     let anew = [Grantors::new(layout, cluster.fittest_voters(layout, &candidates(cluster, layout)))];
@@ -110,7 +110,7 @@ fn fatal_failures(cluster: &Cluster, layout: &Layout, sets: &[Grantors]) -> (usi
     )
 }
 
-/// Release 0.4 leaves absent nodes as voters although their site has others.
+/// Whether an absent node is a voter although its site has others, as in a layout that release 0.4 made.
 fn has_a_needless_absent_voter(cluster: &Cluster, layout: &Layout) -> bool {
     let has_a_mate = |voter: &LayoutNode| {
         layout.nodes.iter().any(|it| it.site == voter.site && cluster.can_vote(it.id) && !layout.has_given_up(it.id))

@@ -60,9 +60,7 @@ async fn progress(
             // Only the old replicas may have what it needs to resync.
             _ if cluster.table.is_damaged(partition) && mutation::rule("move_waits_for_resyncing") => {}
             (Some(_), Some(_)) if !cluster.table.has_just_joined(partition) => progress.joined.extend([partition]),
-            (Some(_), None) if placement.defers_blocks_in(cluster.format(), cluster.id()) => {
-                progress.filled.extend([partition])
-            }
+            (Some(_), None) if placement.defers_blocks(cluster.id()) => progress.filled.extend([partition]),
             // The leaver may have the second copy of a block of which this replica has yet to hear.
             _ if placement.has_leavers() && cluster.table.may_lack_references_since(partition).is_some() => {}
             (Some(_), None) if cluster.blocks_complete(partition) => progress.filled.extend([partition]),

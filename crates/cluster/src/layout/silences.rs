@@ -51,7 +51,7 @@ struct Timers(BTreeMap<(Remedy, NodeId), Silence>);
 
 pub(super) type Overdue = BTreeSet<(Remedy, NodeId)>;
 
-/// Asks whose saved timers have run out. Release 0.4 does not answer.
+/// Asks whose saved timers have run out.
 #[derive(Serialize, Deserialize)]
 struct AskOverdue;
 

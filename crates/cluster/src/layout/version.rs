@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::change::AskUsage;
 use crate::{Cluster, Error, Result};
 
-/// A node that refills, or whose store fails, answers with the only partitions in which it votes. Release 0.4 does not answer.
+/// A node that refills, or whose store fails, answers with the only partitions in which it votes.
 #[derive(Serialize, Deserialize)]
 struct AskVotes;
 

@@ -8,7 +8,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Ballot, Epoch, Format, LayoutNode, NodeId,
+    Ballot, Epoch, LayoutNode, NodeId,
     format::leading_fields,
     layout::{Layout, LayoutVoter, MoveProgressStep, Step, Vote, Voters},
     mutation, record,
@@ -176,7 +176,7 @@ impl Cluster {
     pub(super) fn fittest_voters(&self, layout: &Layout, nodes: &[LayoutNode]) -> Voters {
         let voters =
             Voters::choose(nodes, |node| (self.can_vote(node), self.is_up(node), layout.voter(node).is_some()));
-        let may_pair = self.format() >= Format::RELEASE_0_5 && mutation::rule("voters_pair_up_while_a_site_is_away");
+        let may_pair = mutation::rule("voters_pair_up_while_a_site_is_away");
         if may_pair { voters.with_pairs(nodes, |node| self.can_vote(node)) } else { voters }
     }
 
@@ -225,7 +225,7 @@ pub(super) fn candidates(cluster: &Cluster, layout: &Layout) -> Vec<LayoutNode> 
     let (mut absent, mut nodes): (Vec<_>, Vec<_>) = layout.nodes.iter().cloned().partition(is_out);
     absent.retain(|node| nodes.iter().all(|other| other.site != node.site));
     let are_enough = Voters::from_iter(&nodes).by_site.len() >= 3;
-    if !(are_enough && cluster.format() >= Format::RELEASE_0_5 && mutation::rule("absent_site_has_no_vote")) {
+    if !(are_enough && mutation::rule("absent_site_has_no_vote")) {
         nodes.extend(absent);
     }
     nodes

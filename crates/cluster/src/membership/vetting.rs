@@ -95,8 +95,6 @@ async fn vet(cluster: Arc<Cluster>, contact: Contact) {
 const FOREIGN_TOKEN: &str = "the token is of another: for a new node, choose another --dir";
 const FOREIGN_CONTACTS: &str = "the nodes in its file `peers` are of another cluster than its cobble.toml names. To \
     return to them, copy `cluster` from their cobble.toml. To leave them, empty the folder and run `cobble init` again";
-const OLDER_CONTACTS: &str = "the nodes in its file `peers` run release 0.4, which cannot show that they are of this \
-    founder's cluster. To return to them, upgrade one of them. To leave them, empty the folder and run `cobble init` again";
 
 impl Cluster {
     /// What to remember outside the store, so that a node with an empty disk finds its cluster again.
@@ -154,22 +152,12 @@ impl Cluster {
     }
 
     async fn shares_cluster_with(self: &Arc<Self>, node: NodeId) -> Result<bool, Failure> {
-        let may_have_layout = match gossip::ask(self, node, &AskCluster).await {
-            Ok(theirs) if theirs.cluster != self.settings.origin.cluster => return Ok(false),
-            // It has answered, and so has the same trust list. That list has replaced all records of admissions.
-            Ok(_) if self.peers.generation.number > 0 => return Ok(true),
-            Ok(theirs) => theirs.has_layout,
-            Err(failure @ Failure::Refused(Refusal::UnknownCall(_))) => {
-                // Release 0.4 does not name its cluster, and this node may have been made to found another.
-                if self.layout().is_none() && self.settings.origin.token.is_none() && self.is_unvetted(node) {
-                    self.note_join_problem(OLDER_CONTACTS.into());
-                    return Err(failure);
-                }
-                true
-            }
-            Err(failure) => return Err(failure),
-        };
-        if !may_have_layout || self.layout().is_none() {
+        let theirs = gossip::ask(self, node, &AskCluster).await?;
+        if theirs.cluster != self.settings.origin.cluster {
+            return Ok(false);
+        }
+        // It has answered, and so has the same trust list. That list has replaced all records of admissions.
+        if self.peers.generation.number > 0 || !theirs.has_layout || self.layout().is_none() {
             return Ok(true);
         }
         // A founder whose disk was emptied can found a second cluster under the same number. The record of an admission

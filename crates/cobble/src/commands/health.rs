@@ -17,7 +17,7 @@ use cobble_admin::{
 use console::style;
 use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
-use super::{Consent, Output, say, spinner, suspensions::unfinished_deletions, table};
+use super::{Consent, Output, say, spinner, table};
 use crate::folder::{Folder, PRIVATE};
 
 /// In a larger cluster, `status` lists only the nodes that are not simply up, in the layout and up to date.
@@ -197,10 +197,6 @@ impl Doctor {
         // The overview shows what this check finds.
         client.get::<api::Name>("name")?;
         let Overview { status, vitals, mut findings, .. } = client.get("overview")?;
-        if matches!(status.safety, Safety::Safe | Safety::Exposed) {
-            // The overview tells of whatever keeps the audit log from being read.
-            findings.extend(unfinished_deletions(&client).unwrap_or_default());
-        }
         drop(progress);
         findings.extend(exposed_secrets(folder));
         self.output.print(&findings, |findings| {

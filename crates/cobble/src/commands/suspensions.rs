@@ -5,10 +5,7 @@ use std::{thread, time::Duration};
 use anyhow::{Context, Result};
 use cobble_admin::{
     Client,
-    api::{
-        AccountDetails, Accounts, Act, Acts, BucketDetails, Buckets, Contents, Deletion, DeletionOrder, Finding,
-        Reason, Severity,
-    },
+    api::{AccountDetails, Act, Acts, BucketDetails, Contents, Deletion, DeletionOrder, Reason},
     escaped,
     words::{counted, size},
 };
@@ -96,40 +93,6 @@ fn contents(kind: &str, name: &str, client: &Client) -> Result<(Contents, bool)>
     };
     let (bytes, objects) = usage.and_then(|it| it.bytes.zip(it.objects)).unwrap_or_default();
     Ok((Contents { buckets, bytes, objects, fingerprint: Some(fingerprint).filter(|it| !it.is_empty()) }, is_a_bound))
-}
-
-/// The buckets and accounts that are suspended, and whose last act on the audit log's first page is a deletion with no outcome.
-/// Before format 9 nothing else tells such a suspension from an operator's.
-pub fn unfinished_deletions(client: &Client) -> Result<Vec<Finding>> {
-    let (acts, mut findings) = (client.get::<Acts>("audit")?.items, Vec::new());
-    for kind in ["bucket", "account"] {
-        let actions = ["delete", "suspend", "restore"].map(|verb| format!("{verb} {kind}"));
-        let acts = || acts.iter().filter(|act| actions.contains(&act.action) && act.outcome != "refused");
-        let is_unfinished = |act: &Act| act.action == actions[0] && act.outcome == "unknown";
-        if !acts().any(is_unfinished) {
-            continue;
-        }
-        let states: Vec<_> = match kind {
-            "account" => client.get::<Accounts>("accounts")?.items.into_iter().map(|it| (it.name, it.state)).collect(),
-            _ => client.get::<Buckets>("buckets")?.items.into_iter().map(|it| (it.name, it.state)).collect(),
-        };
-        for (name, _) in states.into_iter().filter(|(_, state)| state == "suspended") {
-            let is_its =
-                |act: &&Act| act.subject == name || act.subject.starts_with(&format!("{name} even_if_locked="));
-            if acts().find(is_its).is_some_and(is_unfinished) {
-                findings.push(Finding {
-                    name: format!("deletion_unfinished:{kind}:{name}"),
-                    severity: Severity::Warning,
-                    problem: format!("The {kind} {name} is suspended, and its deletion has not ended."),
-                    advice: format!(
-                        "Unless `cobble {kind} delete` is still running, run it again. To keep the {kind}, run `cobble {kind} \
-                         restore`, or `cobble {kind} suspend` if it is to stay closed."
-                    ),
-                });
-            }
-        }
-    }
-    Ok(findings)
 }
 
 #[derive(clap::Args)]

@@ -23,13 +23,15 @@ pub struct Format(pub u8);
 
 impl Format {
     /// The oldest that this release can work in. It is at most the newest of the release before.
-    pub const OLDEST: Self = Self::RELEASE_0_4;
+    pub const OLDEST: Self = Self::RELEASE_0_5;
     /// All that release 0.4 adds.
     pub const RELEASE_0_4: Self = Self(8);
     /// All that release 0.5 adds.
     pub const RELEASE_0_5: Self = Self(9);
+    /// All that release 0.6 adds.
+    pub const RELEASE_0_6: Self = Self(10);
     /// The newest that this release reads.
-    pub const NEWEST: Self = Self::RELEASE_0_5;
+    pub const NEWEST: Self = Self::RELEASE_0_6;
 }
 
 impl fmt::Display for Format {

@@ -57,12 +57,6 @@ impl Placement {
         matches!(self.stand_ins[..], [only] if only.node == node)
     }
 
-    /// The same for a node that decides what to fetch. Release 0.4 lets a leaver erase blocks of which a regular replica has
-    /// yet to hear, so beside it the stand-in takes them over.
-    pub fn defers_blocks_in(&self, format: crate::Format, node: NodeId) -> bool {
-        self.defers_blocks(node) && (format >= crate::Format::RELEASE_0_5 || !self.has_leavers())
-    }
-
     /// Moves to `regulars`, with as many of `stand_ins` as still have a place. `site` knows the nodes of the layout.
     pub(super) fn move_with<'a>(
         &mut self,

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use cobble_cluster::requester::urgently;
-use cobble_model::{Date, Format, mutation::rule};
+use cobble_model::{Date, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{AccessKey, Account};
@@ -60,7 +60,6 @@ impl Objects {
     /// Has the calendar start again from the cluster's time, on an operator's word that this is right. If it fails, the calendar
     /// is as it was, and it can be repeated.
     pub async fn confirm_time(&self) -> Result<Date> {
-        self.require_format(Format::RELEASE_0_5)?;
         self.cluster.time_to_confirm()?;
         if rule("confirmed_time_takes_back_ends") {
             self.cluster.catch_up().await?;

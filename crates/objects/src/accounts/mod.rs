@@ -20,7 +20,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_cluster::requester::urgently;
 use cobble_model::Date;
-use cobble_model::Format;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::last_use::Uses;
@@ -193,9 +192,6 @@ impl Objects {
             edit(&mut account)?;
             account.note_ends(&before, self.known_times().earlier());
             account.prune_origins();
-            if !self.cluster.has_format(Format::RELEASE_0_5) {
-                account.web.origins = Default::default();
-            }
             Ok::<_, Error>(StoredAccount::from(account))
         };
         let refusal = parking_lot::Mutex::new(None);

@@ -11,7 +11,7 @@ use std::{
 
 use cobble_cluster::requester::regardless;
 use cobble_model::{
-    BucketId, Format, PartitionId, Site, Watermark,
+    BucketId, PartitionId, Site, Watermark,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
@@ -143,7 +143,7 @@ impl Objects {
             held_bytes: 0,
             // Nobody can know of it without knowing of its versioning, so its shards need no seal.
             fence: new.settings.versioning.map(|_| Fence { set: id, floor: Watermark::default() }),
-            is_first_of_its_name: self.cluster.has_format(Format::RELEASE_0_5),
+            is_first_of_its_name: true,
             settings: new.settings,
             standing: Standing::InService,
         };

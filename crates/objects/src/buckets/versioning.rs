@@ -14,7 +14,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_cluster::requester::{self, note_progress, regardless, while_wanted};
 use cobble_model::{
-    Format, Key, Kind, Watermark,
+    Key, Kind, Watermark,
     mutation::{reached, rule},
     shard_move::Stage,
 };
@@ -73,19 +73,15 @@ impl Objects {
 
     /// A fresh start is the second choice, since it makes every gateway's record useless.
     async fn shut_out_plain_writes(&self, bucket: &Bucket, versioning: Versioning) -> Result<Bucket> {
-        let (seems_whole, has_format) = (self.can_move(bucket), self.cluster.has_format(Format::RELEASE_0_5));
-        if seems_whole {
+        if self.can_move(bucket) {
             match self.raise_fence(bucket).await {
-                Err(Error::VersioningNeedsAllReplicas) => {}
-                Err(Error::StillMoving) if has_format => {}
+                Err(Error::VersioningNeedsAllReplicas | Error::StillMoving) => {}
                 fenced => return fenced,
             }
         }
         match self.start_afresh(bucket, versioning).await? {
             Some(started) => Ok(started),
-            None if has_format => Box::pin(self.fence_by_quorum(bucket)).await,
-            None if seems_whole => Err(Error::VersioningNeedsAllReplicas),
-            None => self.raise_fence(bucket).await,
+            None => Box::pin(self.fence_by_quorum(bucket)).await,
         }
     }
 

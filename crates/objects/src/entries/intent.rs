@@ -17,7 +17,7 @@ use cobble_cluster::{
     requester::regardless,
 };
 use cobble_model::{
-    BucketId, Format, Key, Kind, PartitionId,
+    BucketId, Key, Kind, PartitionId,
     mutation::{Limit, reached, rule},
 };
 use parking_lot::Mutex;
@@ -84,7 +84,7 @@ impl Objects {
 
     /// Makes the entry at `old` final, whose key has an intent. Says whether it has, and otherwise it is too early.
     pub(crate) async fn close_key(&self, bucket: &Bucket, moving: &Move, old: &Key, rank: Rank) -> Result<bool> {
-        let may_close = self.cluster.has_format(Format::RELEASE_0_5) && rule("key_with_an_intent_is_closed");
+        let may_close = rule("key_with_an_intent_is_closed");
         if !may_close || self.closable_from(bucket, (moving.other.prefix, old.partition)).await? > Instant::now() {
             return Ok(false);
         }

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::Error::NoQuorum;
-use cobble_model::{BucketId, Format, NodeId, PartitionId, mutation::rule};
+use cobble_model::{BucketId, NodeId, PartitionId, mutation::rule};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -19,8 +19,6 @@ use crate::{Bucket, Error, Objects, Result, record::Registered};
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// Each attempt scans the bucket from its start.
 const ATTEMPTS: u8 = 8;
-/// A node that starts before there are such registers may have owed the pass of any bucket that was changed within this time.
-const RECENT: Duration = Duration::from_secs(3600);
 
 /// The passes that only this node knows to be owed. There is at most one for each bucket.
 #[derive(Default)]
@@ -71,12 +69,6 @@ impl Registered for OwedPass {
 /// Takes up the passes that this node owes, and those of dead nodes for which it is the housekeeper.
 pub(crate) async fn run(objects: Arc<Objects>) {
     sleep(LOOK_EVERY).await;
-    if !objects.cluster.has_format(Format::RELEASE_0_5) && rule("start_owes_recent_passes") {
-        let is_due = |it: &Bucket| it.exists() && it.settings.has_rules() && objects.since_change_of(&it.name) < RECENT;
-        for bucket in objects.all_cached().filter(is_due) {
-            objects.passes.unregistered.0.lock().insert(bucket.id, objects.new_owed_pass(&bucket));
-        }
-    }
     loop {
         let unregistered = objects.passes.unregistered.0.lock().clone().into_values();
         for owed in objects.all_cached().chain(unregistered).filter(|owed| objects.should_resume(owed)) {
@@ -91,18 +83,12 @@ pub(crate) async fn run(objects: Arc<Objects>) {
 }
 
 impl Objects {
-    fn new_owed_pass(&self, bucket: &Bucket) -> OwedPass {
-        let (change, worker) = (self.cluster.random(), self.cluster.id());
-        OwedPass { name: bucket.name.clone(), id: bucket.id, change, worker, attempts_left: ATTEMPTS }
-    }
-
     /// The rules are in force already, so a failure here is none of their request.
     pub(super) async fn note_pass_as_owed(&self, bucket: &Bucket) {
-        let owed = self.new_owed_pass(bucket);
-        if self.cluster.has_format(Format::RELEASE_0_5) {
-            let Err(error) = self.change(&bucket.name, |_| Some(owed.clone())).await else { return };
-            tracing::debug!(bucket = bucket.name, %error, "only this node knows that a pass is owed");
-        }
+        let (change, worker) = (self.cluster.random(), self.cluster.id());
+        let owed = OwedPass { name: bucket.name.clone(), id: bucket.id, change, worker, attempts_left: ATTEMPTS };
+        let Err(error) = self.change(&bucket.name, |_| Some(owed.clone())).await else { return };
+        tracing::debug!(bucket = bucket.name, %error, "only this node knows that a pass is owed");
         if rule("unregistered_pass_is_owed") {
             self.passes.unregistered.0.lock().insert(bucket.id, owed);
         }
@@ -124,7 +110,7 @@ impl Objects {
             }
             Err(_) => owed.attempts_left.saturating_sub(1),
         };
-        if self.passes.unregistered.note_end(owed, attempts_left) || !self.cluster.has_format(Format::RELEASE_0_5) {
+        if self.passes.unregistered.note_end(owed, attempts_left) {
             return;
         }
         let end = |held: Option<OwedPass>| {

@@ -9,7 +9,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_cluster::requester::urgently;
-use cobble_model::{Format, NodeId, PartitionId, id::short_hash, mutation::rule};
+use cobble_model::{NodeId, PartitionId, id::short_hash, mutation::rule};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -79,16 +79,15 @@ impl Drop for LastCount<'_> {
 }
 
 impl Objects {
-    /// Suspends it, unless an operator has. Until [`Format::RELEASE_0_5`] that is an ordinary suspension, which then stays.
+    /// Suspends it, unless an operator has.
     pub async fn close_for_last_count<'a>(&'a self, doomed: &'a Doomed) -> Result<LastCount<'a>> {
         let number = bits_of(self.cluster.id()) | (self.cluster.random() & !(NODE_BITS | CONFIRMED_BIT));
         self.last_counts.0.lock().insert(number);
         let count = LastCount { objects: self, doomed, number };
-        let closed = if self.cluster.has_format(Format::RELEASE_0_5) { count.own() } else { Standing::Suspended };
         let close = |held| match held {
             Standing::Suspended => held,
             Standing::BeingCounted(other) if other & CONFIRMED_BIT != 0 => held,
-            _ => closed,
+            _ => count.own(),
         };
         count.change(close).await?;
         Ok(count)

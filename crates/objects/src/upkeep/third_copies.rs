@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{Error::DiskFull, Rank};
-use cobble_model::{Format, Key, Kind, mutation::rule};
+use cobble_model::{Key, Kind, mutation::rule};
 use futures::{FutureExt, future::try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -88,7 +88,7 @@ impl Objects {
 
     /// Erases some of the old entries that have three copies, and says whether there were any.
     pub(super) async fn erase_copied(&self, bucket: &Bucket, moving: &Move) -> Result<bool> {
-        let may_erase = self.cluster.has_format(Format::RELEASE_0_5) && rule("stalled_move_erases_what_is_copied");
+        let may_erase = rule("stalled_move_erases_what_is_copied");
         if !may_erase || !self.is_whole(&Vec::from_iter(bucket.all_shards())) {
             return Ok(false);
         }

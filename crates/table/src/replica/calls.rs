@@ -105,7 +105,7 @@ pub struct At<Q>(pub PartitionEpoch, pub Q);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Voted<A> {
     /// The incarnations that the voter knows, in the order of the placement's voters. If another of them may be in its
-    /// site, [that site](cobble_model::Site::digest) follows. Release 0.4 passes over it, so it waits for no format.
+    /// site, [that site](cobble_model::Site::digest) follows.
     pub incarnations: Vec<u32>,
     /// After a change: the log position that covers it.
     pub position: Option<LogPosition>,

@@ -78,7 +78,7 @@ impl QuorumRequest for PrepareSwap {
     type Answer = Prepared;
 }
 
-/// A [`PrepareSwap`] that has had no quorum without a full replica. Release 0.4 does not answer, and refuses no promise.
+/// A [`PrepareSwap`] that has had no quorum without a full replica.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct InsistOnPromise(pub PrepareSwap, pub Rank);
 

@@ -1,10 +1,10 @@
-//! The first pass of new lifecycle rules, in an outage and before the switch to format 9.
+//! The first pass of new lifecycle rules in an outage.
 
 use std::sync::Arc;
 
-use cobble_model::{Format, NodeId};
+use cobble_model::NodeId;
 use cobble_objects::{Bucket, Date, Expiry, Rule};
-use cobble_sim::{Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Setup, World, needs_rule};
 
 use crate::quotas::{put, usage};
 
@@ -56,37 +56,4 @@ fn a_first_pass_outlasts_an_outage() {
 #[test]
 fn so_does_one_whose_register_has_no_quorum() {
     needs_rule("unregistered_pass_is_owed", outage);
-}
-
-fn stop_before_the_switch(comes_back: bool) {
-    let mut setup = Setup { partitions: 1, ..Setup::default() };
-    setup.tuning.newest_format = Format::RELEASE_0_4;
-    setup.run(async |w| {
-        let [a, b, _] = w.replicas("");
-        let bucket = &w.create_bucket(a, "photos").await.unwrap();
-        put(w, a, bucket, 0, 10).await.unwrap();
-        w.wait(60).await;
-        assert!(expire_all(w, b, bucket).await);
-        w.crash(b);
-        if comes_back {
-            w.restart(b).await;
-        }
-        w.wait(120).await;
-        assert!(usage(w, a, bucket).await.objects == 0, "the object has not expired");
-
-        put(w, a, bucket, 0, 10).await.unwrap();
-        w.wait(120).await;
-        assert_eq!(usage(w, a, bucket).await.objects, 1, "the pass is made again and again");
-    });
-}
-
-#[test]
-fn before_the_switch_it_outlasts_a_restart_of_its_node() {
-    needs_rule("start_owes_recent_passes", || stop_before_the_switch(true));
-}
-
-/// Known issue 843.
-#[test]
-fn before_the_switch_it_outlasts_the_death_of_its_node() {
-    known_issue(Shows::Always, "has not expired", || stop_before_the_switch(false));
 }

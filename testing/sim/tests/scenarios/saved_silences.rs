@@ -40,10 +40,10 @@ fn a_silence_that_ended_beside_full_disks_is_not_added_to_the_next() {
 fn timers_begin_anew_after_another_release_has_run() {
     needs_rule("neglected_silences_are_dropped", || {
         let mut setup = impatient(3);
-        setup.tuning.newest_format = Format::RELEASE_0_4;
+        setup.tuning.newest_format = Format::OLDEST;
         setup.run(async |w| {
             for node in be_off_for_most_of_the_delay(w).await.1 {
-                w.install_release(node, Format::RELEASE_0_4..=Format::RELEASE_0_5).await;
+                w.install_release(node, Format::OLDEST..=Format::NEWEST).await;
             }
             be_off_for_most_of_the_delay(w).await;
         })

@@ -51,22 +51,19 @@ fn photo(media_type: &str) -> Attributes {
     Attributes { fields: vec![(Field::ContentType, media_type.into())], ..Attributes::default() }
 }
 
-/// The newer format changes no object's record. So a gateway that has it gives another media type, which stands for one.
+/// A gateway that has the newer format gives another media type, which stands for a record of that format.
 fn put_photo(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl Started<u64> + use<> {
-    let is_newer = w.is_running(node) && w.cluster(node).format() == AFTER;
+    let is_newer = w.is_running(node) && w.cluster(node).has_format(AFTER);
     w.put_object_with(node, bucket, key, photo(if is_newer { "image/heic" } else { "image/jpeg" }))
 }
 
-/// The objects on this node whose bodies name that media type, and the buckets whose records only the newer format has.
+/// The objects on this node whose bodies name that media type.
 async fn newer_records(w: &World, node: NodeId) -> usize {
     let mut count = 0;
     for partition in (0..w.setup().partitions).map(PartitionId) {
         for (key, entry) in w.entries(node, partition).await {
-            count += usize::from(entry.content.is_some_and(|content| match key.kind() {
-                Kind::OBJECT => matches!(content.body[..], [1, 16..=255, ..]),
-                Kind::REGISTER => key.name[1..].starts_with(b"bucket/") && matches!(content.head[..], [3..=255, ..]),
-                _ => false,
-            }));
+            let is_newer = entry.content.is_some_and(|content| matches!(content.body[..], [1, 16..=255, ..]));
+            count += usize::from(key.kind() == Kind::OBJECT && is_newer);
         }
     }
     count
@@ -124,10 +121,10 @@ fn upgrade_node_by_node() {
         };
         assert!(under_load(w, &bucket, scenario).await > 500);
 
-        // From now on a bucket does get the newer record.
+        // From now on an object does get the newer record.
         w.converge().await;
         let before = count().await;
-        w.create_bucket(nodes[1], "after-the-switch").await.unwrap();
+        put_photo(w, nodes[1], &bucket, "after the switch").await.unwrap();
         w.converge().await;
         assert_eq!(count().await, before + 3);
 

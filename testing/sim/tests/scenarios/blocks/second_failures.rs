@@ -216,7 +216,7 @@ async fn start_and_await_leases(w: &World, nodes: &[NodeId]) {
     w.until("they hold leases", async || nodes.iter().all(|&it| w.cluster(it).judges_by_gossip())).await;
 }
 
-/// Such changes are acknowledged only until the switch to format 9, while a relay speaks for its whole site.
+/// Such changes were acknowledged in format 8, where a relay spoke for its whole site, and a cluster may still hold them.
 #[test]
 fn changes_that_only_an_absent_node_and_a_site_that_is_away_were_told_of_hold_all_the_same() {
     let _as_in_format_8 = mutation::without("each_grantor_speaks_for_itself");

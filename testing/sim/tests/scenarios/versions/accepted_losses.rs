@@ -100,26 +100,6 @@ fn a_survivor_that_has_only_the_archives_tombstone_keeps_a_promoted_version_and_
     });
 }
 
-/// Known issue 851. Release 0.4 removes the copy by a tombstone like any other.
-#[test]
-fn and_one_that_was_promoted_through_release_0_4() {
-    let _release_0_4 = mutation::without("removed_copy_is_no_deletion");
-    known_issue(Shows::Always, "the old version is gone", || {
-        scene(async |s| {
-            let [old, marker] = [s.put().await, s.mark("k").await];
-            s.w.converge().await;
-            let calls = ["AcceptSwap", "PullSwap", "Read"].map(|it| s.w.net().lose(Calls::named(it).to(s.survivor())));
-            let (bucket, behind) = (s.bucket.clone(), (s.w.stop_repair(), calls));
-            let deleting = s.w.as_member(s.near, move |it| async move {
-                it.delete_versions(&bucket, "k", &[(marker, &Default::default())]).await
-            });
-            deleting.await.unwrap();
-            s.lose_two(behind).await;
-            s.assert_whole(old).await;
-        })
-    });
-}
-
 #[test]
 fn a_null_version_that_the_survivors_head_shows_to_be_gone_does_not_return_under_a_number() {
     needs_rule("loss_heeds_the_end_of_a_null_version", || {

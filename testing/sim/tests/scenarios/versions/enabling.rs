@@ -5,7 +5,7 @@ use std::time::Duration;
 use cobble_cluster::Tuning;
 use cobble_model::{Entry, Format, Key, Kind, NodeId, PartitionId, Stamp, shard_move::Stage};
 use cobble_objects::{Condition, Error, ListRequest, VersionId, Versioning};
-use cobble_sim::{Failure, Setup, Shows, known_issue, needs_rule};
+use cobble_sim::{Setup, needs_rule};
 use futures::future::{join, join_all};
 
 use super::{Scene, calm, unversioned};
@@ -232,45 +232,21 @@ fn a_failed_plain_write_on_one_replica_replaces_no_version() {
     });
 }
 
+/// No upload lets the bucket start afresh, and only the replica that is away has the deletion.
 #[test]
-fn before_format_9_versioning_begins_only_with_all_three_replicas_and_then_needs_two() {
+fn a_plain_deletion_on_a_replica_that_has_only_just_died_removes_no_version() {
     needs_rule("fence_needs_all_three", || {
-        let tuning = Tuning { newest_format: Format::RELEASE_0_4, ..Tuning::default() };
-        unversioned(Setup { tuning, ..calm() }, async |s| {
+        unversioned(calm(), async |s| {
             s.begin_upload().await.unwrap();
             let (third, repair) = (s.w.replicas("")[2], s.w.stop_repair());
             s.stray_delete(third).await;
             s.w.crash(third);
-            // Before and after anybody has noticed.
-            for _ in 0..2 {
-                let refused = s.w.set_versioning(s.near, &s.bucket, Versioning::Enabled).await;
-                assert!(matches!(refused, Err(Failure::Objects(Error::VersioningNeedsAllReplicas))));
-                assert_eq!([s.put().await, s.mark("k").await], [VersionId::Null; 2]);
-                assert_eq!(s.versions().await, []);
-                s.w.wait(30).await;
-            }
+            let s = Scene { bucket: s.set(Versioning::Enabled).await, ..s };
+            let id = s.put().await;
             repair.release();
             s.w.heal().await;
             s.w.converge().await;
-            s.set(Versioning::Enabled).await;
-            let id = s.put().await;
-            s.w.crash(third);
-            s.set(Versioning::Suspended).await;
-            assert_eq!([s.put().await, id][..], s.versions().await);
-        })
-    });
-}
-
-/// Known issue 67.
-#[test]
-fn before_format_9_versioning_begins_with_a_replica_away() {
-    known_issue(Shows::Always, "VersioningNeedsAllReplicas", || {
-        let tuning = Tuning { newest_format: Format::RELEASE_0_4, ..Tuning::default() };
-        unversioned(Setup { tuning, ..calm() }, async |s| {
-            s.put().await;
-            s.w.crash(s.w.replicas("")[2]);
-            s.w.wait(30).await;
-            s.set(Versioning::Enabled).await;
+            assert_eq!(s.versions().await, [id]);
         })
     });
 }
