@@ -47,7 +47,8 @@ impl Cluster {
         self.layouts.failing.lock().get(&node).is_some_and(|said| said.elapsed() < BELIEVED_FOR)
     }
 
+    /// Before the first layout, a node that seems down has only not been called yet.
     pub(super) fn can_vote(&self, node: NodeId) -> bool {
-        self.is_up(node) && !self.says_its_store_fails(node)
+        (self.is_up(node) || self.layout().is_none()) && !self.says_its_store_fails(node)
     }
 }
