@@ -297,3 +297,6 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-59-frozen-gateways.md](bug-59-frozen-gateways.md): a frozen node blamed its clients and its peers
 - [bug-66-floods-and-busy-disks.md](bug-66-floods-and-busy-disks.md): flooded replicas looked dead, and a free disk was not asked
 - [remainders-rivals.md](remainders-rivals.md): what became of 0.4's known faults under races and floods, and what is left of issues 56 and 57
+- [bug-1002-full-amid-a-flush.md](bug-1002-full-amid-a-flush.md): a disk that filled amid a flush cost its whole replica
+- [bug-1041-1042-quotas.md](bug-1041-1042-quotas.md): a disk at its quota counted as having room
+- [unreadable-is-not-absent-on-disk.md](unreadable-is-not-absent-on-disk.md): where the disk's code took "cannot read" for "absent"

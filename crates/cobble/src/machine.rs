@@ -9,7 +9,7 @@ use cobble_admin::{
     api::{BlockDisk, Disk, Drain, NewDisk},
 };
 use cobble_cluster::Cluster;
-use cobble_disk::{BlockDisks, Owner, Probe, Reserve, RocksStore, Sizes, StagedBlocks, is_labelled};
+use cobble_disk::{BlockDisks, Owner, Probe, Reserve, RocksStore, Sizes, StagedBlocks, is_unlabelled};
 use cobble_host::{
     Batch, Host, RealRuntime, Rows, Scan, Store,
     disk::{LARGE_TABLE, LOST_TABLE},
@@ -91,7 +91,7 @@ impl RealMachine {
         // Only a node that has served under an older release has blocks of its own without a label.
         // A new disk has no label either.
         let is_used = folder.blocks().join("index").exists();
-        let has_unlabelled_blocks = is_used && !is_labelled(&folder.blocks()) && !folder.peers().is_empty();
+        let has_unlabelled_blocks = is_used && is_unlabelled(&folder.blocks()) && !folder.peers().is_empty();
         let owner = Owner {
             cluster: settings.origin()?.cluster,
             node: key.id().to_string(),
@@ -210,7 +210,10 @@ async fn tend(reserve: Arc<Reserve>, store: Arc<TimedStore>) {
     loop {
         store.sample_read_time();
         let (reserve, store) = (reserve.clone(), store.clone());
-        let tend = move || reserve.tend(MAX_BALLAST.min(MIN_BALLAST + store.inner().size_on_disk()));
+        let tend = move || {
+            reserve.tend(MAX_BALLAST.min(MIN_BALLAST + store.inner().size_on_disk()));
+            store.inner().share_quota_of(&reserve);
+        };
         let _ = tokio::task::spawn_blocking(tend).await;
         tokio::time::sleep(RESERVE_TENDED_EVERY).await;
     }

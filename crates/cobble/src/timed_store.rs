@@ -128,9 +128,13 @@ impl Store for TimedStore {
         let (commit, reserve) = (self.store.commit(batch), self.reserve.clone());
         Box::pin(async move {
             if reserve.measure() {
+                let reserve = reserve.clone();
                 let _ = tokio::task::spawn_blocking(move || reserve.release()).await;
             }
             let outcome = commit.await;
+            if matches!(outcome, Err(DiskError::Full)) {
+                reserve.note_refusal();
+            }
             let mut commits = commits.lock();
             let mean = (commits.mean * (SMOOTHING - 1) + start.elapsed()) / SMOOTHING;
             *commits =

@@ -5,6 +5,7 @@ mod in_place;
 mod inodes;
 mod mounts;
 mod probe;
+mod quota;
 mod reserve;
 mod rows;
 mod scheduler;
@@ -12,7 +13,7 @@ mod staged;
 mod stopwatch;
 mod watchdog;
 
-pub use blocks::{BlockDisks, DiskState, Owner, is_labelled, is_one_disk};
+pub use blocks::{BlockDisks, DiskState, Owner, is_one_disk, is_unlabelled};
 pub use mounts::MountNote;
 pub use probe::Probe;
 pub use reserve::Reserve;

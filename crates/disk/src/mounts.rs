@@ -18,7 +18,10 @@ use std::{
 };
 
 use cobble_model::id::short_hash;
-use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+use rustix::{
+    fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx},
+    io::Errno,
+};
 
 /// The kind of the error for an absent disk, which is no fault of that disk.
 pub(crate) const NOT_MOUNTED: io::ErrorKind = io::ErrorKind::AddrNotAvailable;
@@ -31,13 +34,19 @@ pub struct MountNote {
     file: PathBuf,
     node_folder: PathBuf,
     folder: PathBuf,
+    /// The error that kept a link from being followed. The note may then have another name.
+    unresolved: Option<io::ErrorKind>,
 }
 
 impl MountNote {
     pub fn of(folder: &Path, node_folder: &Path) -> Self {
-        let (folder, node_folder) = (resolved(folder), resolved(node_folder));
+        let (paths, unresolved) = match resolved(folder).and_then(|folder| Ok((folder, resolved(node_folder)?))) {
+            Ok(paths) => (paths, None),
+            Err(error) => ((folder.into(), node_folder.into()), Some(error.kind())),
+        };
+        let (folder, node_folder) = paths;
         let file = node_folder.join(format!("mount-{:016x}", short_hash(&[folder.as_os_str().as_bytes()])));
-        Self { file, node_folder, folder }
+        Self { file, node_folder, folder, unresolved }
     }
 
     fn token(&self) -> PathBuf {
@@ -50,33 +59,36 @@ impl MountNote {
 
     /// The mount point, and whether it had a device of its own.
     fn noted(&self) -> io::Result<Option<(PathBuf, bool)>> {
-        let note = match fs::read(&self.file) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            read => read?,
-        };
+        let Some(note) = unless_missing(fs::read(&self.file))? else { return Ok(None) };
         let rest = note.strip_prefix(OWN_DEVICE);
         Ok(Some((OsString::from_vec(rest.unwrap_or(&note).into()).into(), rest.is_some())))
     }
 
-    fn has_own_device(&self, mount_point: &Path) -> bool {
-        let device = |path: &Path| fs::metadata(path).ok().map(|found| found.dev());
-        [&self.node_folder, Path::new("/")].into_iter().all(|other| device(other) != device(mount_point))
+    fn has_own_device(&self, mount_point: &Path) -> io::Result<bool> {
+        let device = |path: &Path| unless_missing(fs::metadata(path).map(|found| found.dev()));
+        Ok(![device(&self.node_folder)?, device(Path::new("/"))?].contains(&device(mount_point)?))
     }
 
     /// That of the file system on which the folder lies now, or would be made.
-    fn mount_point(&self) -> &Path {
-        let is_one = |path: &&Path| {
-            statx(CWD, *path, AtFlags::empty(), StatxFlags::empty())
-                .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-        };
-        self.folder.ancestors().find(is_one).unwrap_or(Path::new("/"))
+    fn mount_point(&self) -> io::Result<&Path> {
+        self.unresolved.map_or(Ok(()), Err)?;
+        for path in self.folder.ancestors() {
+            match statx(CWD, path, AtFlags::empty(), StatxFlags::empty()) {
+                Ok(found) if found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT) => return Ok(path),
+                // A kernel without `statx` shows no mount at all.
+                Ok(_) | Err(Errno::NOENT | Errno::NOSYS) => {}
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(Path::new("/"))
     }
 
     /// Fails if no disk is mounted where the folder's was, unless its data has been copied from there.
     pub fn check(&self) -> io::Result<()> {
-        let now = self.mount_point();
+        let now = self.mount_point()?;
+        let has_device = self.has_own_device(now)?;
         let is_absent = |(noted, had_device): &(PathBuf, bool)| {
-            self.folder.starts_with(noted) && (!now.starts_with(noted) || *had_device && !self.has_own_device(now))
+            self.folder.starts_with(noted) && (!now.starts_with(noted) || *had_device && !has_device)
         };
         match self.noted()?.filter(|noted| is_absent(noted) && !self.has_token()) {
             None => Ok(()),
@@ -93,17 +105,19 @@ impl MountNote {
 
     /// Call it whenever the folder is taken into use. A full disk must not prevent that, so a failure is only logged.
     pub fn renew(&self) {
-        let now = self.mount_point();
-        if self.node_folder.starts_with(now) {
-            self.forget();
-            let _ = fs::remove_file(self.token());
-        } else if let Err(error) = self.write(now) {
-            tracing::warn!("cannot note that {} is mounted: {error}", now.display());
+        if let Err(error) = self.write() {
+            tracing::warn!("cannot note where {} is mounted: {error}", self.folder.display());
         }
     }
 
-    fn write(&self, mount_point: &Path) -> io::Result<()> {
-        let has_device = self.has_own_device(mount_point);
+    fn write(&self) -> io::Result<()> {
+        let mount_point = self.mount_point()?;
+        if self.node_folder.starts_with(mount_point) {
+            self.forget();
+            let _ = fs::remove_file(self.token());
+            return Ok(());
+        }
+        let has_device = self.has_own_device(mount_point)?;
         if self.noted().ok().flatten() != Some((mount_point.into(), has_device)) {
             let mut file = File::create(&self.file)?;
             file.write_all(&[if has_device { OWN_DEVICE } else { &[] }, mount_point.as_os_str().as_bytes()].concat())?;
@@ -119,9 +133,19 @@ impl MountNote {
 }
 
 /// The path without links, as far as it exists.
-fn resolved(path: &Path) -> PathBuf {
-    let path = path::absolute(path).unwrap_or(path.into());
-    let from =
-        |start: &Path| Some(fs::canonicalize(start).ok()?.iter().chain(path.strip_prefix(start).ok()?).collect());
-    path.ancestors().find_map(from).unwrap_or(path)
+fn resolved(path: &Path) -> io::Result<PathBuf> {
+    let path = path::absolute(path)?;
+    for start in path.ancestors() {
+        if let Some((real, rest)) = unless_missing(fs::canonicalize(start))?.zip(path.strip_prefix(start).ok()) {
+            return Ok(real.iter().chain(rest).collect());
+        }
+    }
+    Ok(path)
+}
+
+fn unless_missing<T>(found: io::Result<T>) -> io::Result<Option<T>> {
+    match found {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        found => found.map(Some),
+    }
 }

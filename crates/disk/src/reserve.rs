@@ -4,6 +4,8 @@
 //! **ballast** file holds up to half as much again. It is deleted when the disk is about to run out, and made again
 //! once there is room. What it frees is too little for any new data. Its last part may be **kept back** for a start that
 //! cannot do without writing.
+//!
+//! Free room is what `statvfs` shows, less what a [quota] has made unusable.
 
 use std::{
     fs::{self, File},
@@ -16,12 +18,17 @@ use std::{
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::inodes::Inodes;
+use crate::{
+    inodes::Inodes,
+    quota::{self, Quota},
+};
 
 const BALLAST: &str = "ballast";
 /// The reserve is a fiftieth of the disk, within these bounds. Of a tiny disk it is a quarter.
 const MIN_RESERVE: u64 = 128 << 20;
 const MAX_RESERVE: u64 = 1 << 30;
+/// A start tries this much, since an index that meets a quota while it opens takes no commit afterwards.
+const TRIAL_AT_START: u64 = MIN_RESERVE / 4;
 /// The ballast grows by whole steps, so that it seldom has to.
 const STEP: u64 = 1 << 20;
 /// A program that is filling the disk takes whatever is freed, until it meets the end and gives up. So a running node frees
@@ -33,6 +40,8 @@ pub struct Reserve {
     folder: PathBuf,
     /// Of the file system, as last measured.
     size: AtomicU64,
+    shown: AtomicU64,
+    /// What is shown, without what is unusable or was taken since.
     available: AtomicU64,
     /// Without what is kept back.
     ballast: AtomicU64,
@@ -41,6 +50,7 @@ pub struct Reserve {
     /// With the time at which the ballast last gave up a first part.
     changing_ballast: Mutex<Option<Instant>>,
     inodes: Inodes,
+    quota: Quota,
 }
 
 impl Reserve {
@@ -73,13 +83,49 @@ impl Reserve {
 
     /// Takes up the ballast that lies in the folder, and releases it if it is time to.
     pub(crate) fn find_ballast(&self) {
-        let held = fs::metadata(self.folder.join(BALLAST)).map_or(0, |file| file.len());
-        self.ballast.store(held.saturating_sub(self.kept_back), Relaxed);
+        let _alone = self.changing_ballast.lock();
+        self.measure_ballast();
+        self.measure();
+        self.inodes.release_if_due(&self.folder);
+        if self.free_for_blocks() > 0 && !quota::takes(&self.folder, TRIAL_AT_START.min(self.reserve() / 4)) {
+            self.note_refusal();
+            self.look_for_quota();
+        }
         if self.measure() {
-            let _alone = self.changing_ballast.lock();
             self.release_down_to(0);
         }
-        self.inodes.release_if_due(&self.folder);
+    }
+
+    /// The caller holds `changing_ballast`. An error leaves the last measurement.
+    fn measure_ballast(&self) {
+        let held = match fs::metadata(self.folder.join(BALLAST)) {
+            Ok(file) => file.len(),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            Err(_) => return,
+        };
+        self.ballast.store(held.saturating_sub(self.kept_back), Relaxed);
+    }
+
+    /// Call it when the disk has refused a write for lack of room. [`Self::tend`] then finds out whether it is full.
+    pub fn note_refusal(&self) {
+        self.quota.note_refusal();
+    }
+
+    /// Takes over what another reserve on the same disk knows of its quota.
+    pub(crate) fn share_quota_of(&self, other: &Self) {
+        self.quota.set_unusable(other.quota.unusable());
+    }
+
+    fn look_for_quota(&self) {
+        // This is more than any ballast frees.
+        let (ample, was_believed) = (self.reserve().min(MIN_RESERVE), self.quota.unusable() == 0);
+        self.quota.tend(self.shown.load(Relaxed), ample, |bytes| quota::takes(&self.folder, bytes));
+        if was_believed && self.quota.unusable() > 0 {
+            tracing::warn!(
+                "the disk of {} refuses writes although `df` shows room: check its quota",
+                self.folder.display()
+            );
+        }
     }
 
     pub fn disk_size(&self) -> u64 {
@@ -132,7 +178,9 @@ impl Reserve {
     pub fn measure(&self) -> bool {
         if let Ok(stats) = rustix::fs::statvfs(&self.folder) {
             self.size.store(stats.f_blocks.saturating_mul(stats.f_frsize), Relaxed);
-            self.available.store(stats.f_bavail.saturating_mul(stats.f_frsize), Relaxed);
+            let shown = stats.f_bavail.saturating_mul(stats.f_frsize);
+            self.shown.store(shown, Relaxed);
+            self.available.store(shown.saturating_sub(self.quota.unusable()), Relaxed);
             self.inodes.note(stats.f_files, stats.f_favail);
         }
         self.available.load(Relaxed) < self.ballast.load(Relaxed).min(self.reserve() / 4)
@@ -170,14 +218,27 @@ impl Reserve {
 
     fn cut_ballast(&self, to: u64) -> io::Result<()> {
         let file = self.folder.join(BALLAST);
-        if to == 0 { fs::remove_file(file) } else { File::options().write(true).open(file)?.set_len(to) }
+        match (to > 0).then(|| File::options().write(true).open(&file)?.set_len(to)) {
+            // At its quota, btrfs deletes a file but shortens none.
+            Some(Err(error)) if quota::is_full(&error) => {
+                fs::remove_file(file).map(|()| self.ballast.store(0, Relaxed))
+            }
+            Some(shortened) => shortened,
+            None => fs::remove_file(file),
+        }
     }
 
     /// Measures the disk, and releases the ballast or brings it up to `wanted` bytes.
     pub fn tend(&self, wanted: u64) {
-        let is_running_out = self.measure();
+        self.measure();
         self.inodes.release_if_due(&self.folder);
-        if is_running_out {
+        self.look_for_quota();
+        if self.free_for_blocks() == 0 {
+            // An error may have hidden the ballast from the start.
+            let _alone = self.changing_ballast.lock();
+            self.measure_ballast();
+        }
+        if self.measure() {
             return self.release();
         }
         let mut began = self.changing_ballast.lock();
@@ -191,6 +252,10 @@ impl Reserve {
         if wanted > self.ballast.load(Relaxed) && self.free_for_blocks() > 0 {
             match self.grow_ballast(wanted + self.kept_back) {
                 Ok(()) => self.ballast.store(wanted, Relaxed),
+                Err(error) if quota::is_full(&error) => {
+                    self.measure_ballast();
+                    self.note_refusal();
+                }
                 Err(error) => tracing::debug!("cannot keep a ballast in {}: {error}", self.folder.display()),
             }
         }

@@ -30,6 +30,8 @@ const MAX_BYTES: usize = 8 << 20;
 /// Each may hold a thread while it waits for its commit, and a hung disk must leave threads for the others.
 const MAX_COMMITTING: usize = 128;
 const MOVE_EVERY: Duration = Duration::from_secs(2);
+/// A block may have no other copy, so a start does not take the first read error for damage.
+const ERRORS_PASS_WITHIN: Duration = Duration::from_secs(2);
 
 type StagedName = (PartitionId, BlockHash);
 
@@ -67,13 +69,18 @@ impl StagedBlocks {
             committing: Semaphore::new(MAX_COMMITTING).into(),
         };
         let (mut from, until) = (Bytes::from_static(&[STAGED_TABLE]), Bytes::from_static(&[STAGED_TABLE + 1]));
+        let mut has_waited = false;
         loop {
-            let next = Scan { from, until: until.clone(), max_rows: 1, max_bytes: usize::MAX };
+            let next = Scan { from: from.clone(), until: until.clone(), max_rows: 1, max_bytes: usize::MAX };
             let key = match this.rows.scan(next).await.map(|mut rows| rows.pop()) {
                 Ok(None) => return Ok(this),
                 Ok(Some((key, bytes))) => {
                     name_in(&key).into_iter().for_each(|name| this.set(name, Some(bytes.clone())));
                     key
+                }
+                Err(DiskError::BadValue(_)) if !std::mem::replace(&mut has_waited, true) => {
+                    tokio::time::sleep(ERRORS_PASS_WITHIN).await;
+                    continue;
                 }
                 Err(DiskError::BadValue(key)) => {
                     let _ = this.rows.commit_along(vec![(key.clone(), None)]).await;

@@ -49,7 +49,7 @@ pub fn renew(root: &Path, index: &Index) -> io::Result<()> {
     index.set_anchor(&described)?;
     for file in fs::read_dir(root)?.flatten() {
         next_step();
-        if label(root, &file.file_name().to_string_lossy(), PREFIX).is_some() && file.path() != new {
+        if label(root, &file.file_name().to_string_lossy(), PREFIX)?.is_some() && file.path() != new {
             fs::remove_file(file.path())?;
         }
     }

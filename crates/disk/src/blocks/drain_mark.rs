@@ -5,6 +5,7 @@
 
 use std::{
     fs::{self, File},
+    io,
     path::Path,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
@@ -33,8 +34,8 @@ impl DrainMark {
     }
 
     /// Call it whenever the folder is opened, since its disk may have come late.
-    pub fn load(&self, folder: &Path) {
-        self.is_on_disk.store(folder.join(DRAINING).exists(), Relaxed);
+    pub fn load(&self, folder: &Path) -> io::Result<()> {
+        folder.join(DRAINING).try_exists().map(|exists| self.is_on_disk.store(exists, Relaxed))
     }
 
     /// It touches the disk only if the file is out of date.

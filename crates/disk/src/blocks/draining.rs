@@ -10,7 +10,7 @@ use std::{fs, path::Path, sync::Arc, sync::atomic::Ordering::Relaxed, time::Dura
 use cobble_model::PartitionId;
 use tokio::time::sleep;
 
-use super::{BlockDisks, disk::Disk, owner::is_labelled, start_tender};
+use super::{BlockDisks, disk::Disk, owner::is_unlabelled, start_tender};
 use crate::{MountNote, unless_it_hangs};
 
 /// All that a new file system holds.
@@ -28,9 +28,10 @@ impl BlockDisks {
     /// The folder must be empty, or one that a node of this cluster has used.
     pub fn add(&self, folder: &Path) -> Result<(), String> {
         let path = folder.to_owned();
+        // A folder that cannot be read does not open either.
         let holds_other_files = move || {
             fs::read_dir(&path).into_iter().flatten().flatten().any(|file| file.file_name() != MADE_BY_MKFS)
-                && !is_labelled(&path)
+                && is_unlabelled(&path)
         };
         if unless_it_hangs(holds_other_files).map_err(|why| format!("{}: {why}", folder.display()))? {
             return Err(format!("{} holds other files: name an empty folder", folder.display()));

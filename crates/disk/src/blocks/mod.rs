@@ -45,7 +45,7 @@ use self::disk::Disk;
 pub use self::{
     clearing::is_one_disk,
     disk::DiskState,
-    owner::{Owner, is_labelled},
+    owner::{Owner, is_unlabelled},
 };
 
 const TEND_EVERY: Duration = Duration::from_secs(1);

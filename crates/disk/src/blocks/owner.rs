@@ -35,14 +35,20 @@ fn names_in(folder: &Path) -> io::Result<Vec<String>> {
 }
 
 /// What follows `kind` in the name of a file that is only a name. The folder may hold an operator's own files too.
-pub(super) fn label<'a>(folder: &Path, name: &'a str, kind: &str) -> Option<&'a str> {
-    let is_empty = || fs::symlink_metadata(folder.join(name)).is_ok_and(|file| file.is_file() && file.len() == 0);
-    name.strip_prefix(kind).filter(|rest| rest.bytes().all(|it| it.is_ascii_hexdigit()) && is_empty())
+pub(super) fn label<'a>(folder: &Path, name: &'a str, kind: &str) -> io::Result<Option<&'a str>> {
+    let rest = name.strip_prefix(kind).filter(|rest| rest.bytes().all(|it| it.is_ascii_hexdigit()));
+    let Some(rest) = rest else { return Ok(None) };
+    let file = fs::symlink_metadata(folder.join(name))?;
+    Ok((file.is_file() && file.len() == 0).then_some(rest))
 }
 
-/// Whether the folder names a cluster.
-pub fn is_labelled(folder: &Path) -> bool {
-    names_in(folder).is_ok_and(|names| names.iter().any(|name| label(folder, name, CLUSTER).is_some()))
+fn labels<'a>(folder: &Path, names: &'a [String], kind: &str) -> io::Result<Vec<&'a str>> {
+    names.iter().filter_map(|name| label(folder, name, kind).transpose()).collect()
+}
+
+/// Whether the folder is known to name no cluster.
+pub fn is_unlabelled(folder: &Path) -> bool {
+    names_in(folder).is_ok_and(|names| labels(folder, &names, CLUSTER).is_ok_and(|found| found.is_empty()))
 }
 
 impl Owner {
@@ -58,11 +64,11 @@ impl Owner {
         }
         let (names, own) =
             (names_in(folder)?, [format!("{CLUSTER}{:016x}", self.cluster), format!("{NODE}{}", self.node)]);
-        let labelled = |kind| names.iter().find_map(|name| label(folder, name, kind));
+        let (clusters, nodes) = (labels(folder, &names, CLUSTER)?, labels(folder, &names, NODE)?);
         let packs: Vec<_> =
             names.iter().map(|name| folder.join(name)).filter(|it| pack::number(it).is_some()).collect();
         if !packs.is_empty() && !names.contains(&own[0]) {
-            match labelled(CLUSTER) {
+            match clusters.first() {
                 Some(other) => return Ok(Err(format!("{path} holds blocks of another cluster, {other}"))),
                 None if self.has_unlabelled_blocks => {}
                 None => {
@@ -74,20 +80,23 @@ impl Owner {
                 }
             }
         }
-        if let Some(other) = labelled(NODE).filter(|&other| other != self.node && !packs.is_empty()) {
+        if let Some(other) = nodes.first().filter(|&&other| other != self.node && !packs.is_empty()) {
             tracing::warn!(
                 "{path} holds blocks that node {other} left; this node takes up those that it turns out to need, and \
                  frees each of the others only once the cluster shows that it can do without"
             );
         }
         if !own.iter().all(|name| names.contains(name)) {
-            let is_stale = |name: &&String| {
-                [CLUSTER, NODE].iter().any(|it| label(folder, name, it).is_some()) && !own.contains(name)
-            };
+            let found = [(CLUSTER, &clusters), (NODE, &nodes)].into_iter();
+            let found =
+                Vec::from_iter(found.flat_map(|(kind, labels)| labels.iter().map(move |it| format!("{kind}{it}"))));
             let relabel = || {
                 own.iter()
                     .try_for_each(|name| File::options().create(true).append(true).open(folder.join(name)).map(drop))?;
-                names.iter().filter(is_stale).try_for_each(|name| fs::remove_file(folder.join(name)))?;
+                found
+                    .iter()
+                    .filter(|name| !own.contains(name))
+                    .try_for_each(|name| fs::remove_file(folder.join(name)))?;
                 lock.sync_all()
             };
             // Blocks that are there can still be read, but none may be the first in a folder with the wrong label.

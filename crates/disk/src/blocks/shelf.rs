@@ -31,7 +31,10 @@ use super::{
     index::{Changes, Index},
     pack::{self, Name, Place, Records},
 };
-use crate::watchdog::{next_step, untimed};
+use crate::{
+    quota::is_full,
+    watchdog::{next_step, untimed},
+};
 
 /// A disk of 4 TB then has 60,000 files, and a lost one costs seconds to fetch again.
 const PACK_SIZE: u32 = 64 << 20;
@@ -201,7 +204,7 @@ impl Shelf {
         if !self.index.is_read_only() && self.index.is_doubted(partition)? {
             match self.forget_what_is_not_there(partition) {
                 // An error would hide all the blocks of a disk that is only full. The next listing looks again.
-                Err(error) if error.kind() == io::ErrorKind::StorageFull => {}
+                Err(error) if is_full(&error) => {}
                 outcome => outcome?,
             }
         }
@@ -240,7 +243,12 @@ impl Shelf {
     fn reaches(&self, place: Place) -> bool {
         let look = || {
             next_step();
-            let length = fs::metadata(pack::path(&self.root, place.pack)).ok()?.len();
+            let found = fs::metadata(pack::path(&self.root, place.pack));
+            if found.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
+                // Its blocks are not listed, and must not pass for absent.
+                self.unread.lock().entry(place.pack).or_insert(Place::start_of(place.pack));
+            }
+            let length = found.ok()?.len();
             self.lengths.lock().insert(place.pack, length);
             Some(length)
         };
@@ -347,7 +355,8 @@ impl Shelf {
         for &place in &replaced {
             next_step();
             let file = File::options().write(true).open(pack::path(&self.root, place.pack));
-            if let Err(error) = file.and_then(|file| pack::punch(&file, place)) {
+            // A record that a full disk does not let go is found again when its pack has no other.
+            if let Some(error) = file.and_then(|file| pack::punch(&file, place)).err().filter(|error| !is_full(error)) {
                 self.faults.note(format_args!("cannot free a block in pack {}: {error}", place.pack));
             }
         }

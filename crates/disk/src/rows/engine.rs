@@ -139,7 +139,7 @@ impl Engine {
             found.map(|found| record::replay(&files.current(), found, receipts)).unwrap_or_default();
         let has_gap = has_gap || files.lost_log.is_some_and(|log| log >= checkpoint.last.0);
         checkpoint.last = commits.last().map_or(checkpoint.last, |commit| commit.at);
-        let claim = last_claim(&db, &commits);
+        let claim = last_claim(&db, &commits).inspect_err(|_| _ = File::create(salvage::request(&index_folder)))?;
         // A store that has lost everything says so, and may show any old claim.
         let is_in_doubt = has_gap || has_lost_all || losses == ALL_KEYS.into();
         let is_current = |claim: Claim| claim.holds_in(dir) && claim.is_known_to_be_last(dir, checkpoint.salt);
@@ -431,14 +431,16 @@ impl Engine {
 }
 
 /// The claim of the last commit, which is in the index or among those that are to be replayed.
-fn last_claim(db: &DB, commits: &[Commit]) -> Option<Claim> {
+fn last_claim(db: &DB, commits: &[Commit]) -> Result<Option<Claim>, DiskError> {
     let mut rows = commits.iter().flat_map(|commit| &commit.rows);
-    match rows.rfind(|(key, _)| key == CLAIM_ROWS[0]) {
-        Some((_, claim)) => decode(claim.as_ref()?).ok(),
-        // A salvage may have left an older one at either end.
-        None => {
-            CLAIM_ROWS.iter().filter_map(|key| decode::<Claim>(&db.get(key).ok()??).ok()).max_by_key(|it| it.number)
-        }
+    if let Some((_, claim)) = rows.rfind(|(key, _)| key == CLAIM_ROWS[0]) {
+        return claim.as_deref().map(decode).transpose();
+    }
+    let found = CLAIM_ROWS.map(|key| db.get(key).map_err(engine_error)?.as_deref().map(decode::<Claim>).transpose());
+    // A salvage may have left an older one at either end.
+    match found.iter().flatten().flatten().max_by_key(|claim| claim.number) {
+        Some(&claim) => Ok(Some(claim)),
+        None => found.into_iter().find(Result::is_err).unwrap_or(Ok(None)),
     }
 }
 

@@ -52,7 +52,8 @@ const RECEIPTS_ON_ZFS: [&str; 2] = ["receipt-even", "receipt-odd"];
 const TOUCH_FOLLOWS_WITHIN: i64 = 1_000_000_000;
 
 fn is_on_zfs(folder: &Path) -> bool {
-    statfs(folder).is_ok_and(|found| found.f_type == ZFS) || cfg!(test) && folder.join("as-on-zfs").exists()
+    receipt::patiently(|| Ok(statfs(folder)?)).is_ok_and(|found| found.f_type == ZFS)
+        || cfg!(test) && folder.join("as-on-zfs").exists()
 }
 
 fn receipt_files(folder: &Path) -> [PathBuf; 2] {
@@ -71,10 +72,13 @@ pub fn read_receipts(folder: &Path, salt: u64) -> Receipts {
 /// Where receipts have files of their own: whether each was last changed just before its mark. A power cut can take the
 /// marks back to the moment of a backup, and a tool that skips equal files then rewrites only the receipts.
 pub fn receipts_follow(folder: &Path) -> bool {
-    let time = |file: &Path| fs::metadata(file).ok().map(|found| Times::of(found).0);
+    let time = |file: &Path| receipt::patiently(|| fs::metadata(file)).map(|found| Times::of(found).0);
     receipt_files(folder).iter().zip(NAMES).all(|(receipt, mark)| {
-        let gap = time(receipt).zip(time(&folder.join(mark))).map(|(written, touched)| touched.saturating_sub(written));
-        receipt.ends_with(mark) || gap.is_none_or(|gap| (0..TOUCH_FOLLOWS_WITHIN).contains(&gap))
+        receipt.ends_with(mark)
+            || match time(receipt).and_then(|written| Ok(time(&folder.join(mark))?.saturating_sub(written))) {
+                Ok(gap) => (0..TOUCH_FOLLOWS_WITHIN).contains(&gap),
+                Err(error) => error.kind() == io::ErrorKind::NotFound,
+            }
     })
 }
 

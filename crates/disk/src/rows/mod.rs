@@ -52,8 +52,8 @@ use cobble_host::{
 use futures::FutureExt;
 use rust_rocksdb::ErrorKind;
 
-use self::{engine::Engine, upkeep::Upkeep, view::View};
-use crate::Probe;
+use self::{engine::Engine, receipt::patiently, upkeep::Upkeep, view::View};
+use crate::{Probe, Reserve, quota::is_full};
 
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT: &str = "cobble rows 2\n";
@@ -165,6 +165,11 @@ impl RocksStore {
         self.engine.room.available() >= index::room_to_rewrite(self.engine.index_size())
     }
 
+    /// Takes over what the reserve of its disk knows of a quota, so that its upkeep counts on no more room than there is.
+    pub fn share_quota_of(&self, reserve: &Reserve) {
+        self.engine.room.share_quota_of(reserve);
+    }
+
     /// Whether the next opening will try a salvage that this one did not.
     pub fn has_asked_for_salvage(&self) -> bool {
         !self.salvage_has_failed() && salvage::request(&self.engine.index_folder).exists()
@@ -264,7 +269,7 @@ async fn blocking<T: Send + 'static>(
 /// Marks a new store with this version's format, and refuses one of another before RocksDB can change it. The mark is
 /// written twice, so that a flipped bit does not pass for another format.
 fn check_format(dir: &Path) -> Result<(), DiskError> {
-    let found = fs::read(dir.join(FORMAT_FILE)).map(|found| String::from_utf8_lossy(&found).into_owned());
+    let found = patiently(|| fs::read(dir.join(FORMAT_FILE))).map(|found| String::from_utf8_lossy(&found).into_owned());
     match found {
         Ok(found) if found.contains(FORMAT) => Ok(()),
         Ok(found) if found.starts_with("cobble rows") => Err(DiskError::Io(format!(
@@ -293,10 +298,7 @@ fn write_format(dir: &Path) -> io::Result<()> {
 }
 
 fn file_error(error: io::Error) -> DiskError {
-    match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => DiskError::Full,
-        _ => DiskError::Io(error.to_string()),
-    }
+    if is_full(&error) { DiskError::Full } else { DiskError::Io(error.to_string()) }
 }
 
 pub(crate) fn engine_error(error: rust_rocksdb::Error) -> DiskError {

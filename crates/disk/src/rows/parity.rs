@@ -161,10 +161,14 @@ pub fn repair_tables(index: &Path) -> Outcome {
 /// Repairs the manifest. Call it before every opening, since RocksDB may take damage to its manifest for a torn write,
 /// and say nothing.
 pub fn repair_manifest(index: &Path) -> io::Result<Outcome> {
-    let names = fs::read_dir(index)?.filter_map(|file| file.ok()?.file_name().into_string().ok());
+    let names = fs::read_dir(index)?.map(|file| Ok(file?.file_name())).collect::<io::Result<Vec<_>>>()?;
+    let names = names.into_iter().filter_map(|name| name.into_string().ok());
     let newest = names.filter(|name| name.starts_with("MANIFEST-")).max_by_key(|name| (name.len(), name.clone()));
     // Only a manifest that has been in use has parity.
-    let Some(name) = newest.filter(|name| parity_of(&index.join(name)).exists()) else { return Ok(Outcome::Sound) };
+    let name = match newest {
+        Some(name) if parity_of(&index.join(&name)).try_exists()? => name,
+        _ => return Ok(Outcome::Sound),
+    };
     let (current, pointer) = (index.join("CURRENT"), format!("{name}\n"));
     let outcome = repair_file(&index.join(name))?;
     if fs::read(&current).is_ok_and(|found| found == pointer.as_bytes()) {

@@ -5,7 +5,14 @@
 //!
 //! Invariant: while both receipts are sound, nobody has seen a change from a commit beyond the later one.
 
-use std::{fs::File, io::ErrorKind, os::unix::fs::FileExt, path::Path, thread, time::Duration};
+use std::{
+    fs::File,
+    io::{self, ErrorKind},
+    os::unix::fs::FileExt,
+    path::Path,
+    thread,
+    time::Duration,
+};
 
 use super::{
     files::{Address, PAGE, checksum},
@@ -40,16 +47,22 @@ pub fn page(synced: Checkpoint) -> Vec<u8> {
     page
 }
 
+/// Tries again for a while, unless the file is missing or short.
+pub fn patiently<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    for _ in 1..TRIES {
+        match read() {
+            Err(error) if ![ErrorKind::NotFound, ErrorKind::UnexpectedEof].contains(&error.kind()) => {
+                thread::sleep(PAUSE)
+            }
+            outcome => return outcome,
+        }
+    }
+    read()
+}
+
 pub fn read(file: &Path, salt: u64) -> Option<Address> {
     let mut found = [[0; 4]; 3];
-    let look = |_| match File::open(file).and_then(|file| file.read_exact_at(found.as_flattened_mut(), 0)) {
-        Err(error) if ![ErrorKind::NotFound, ErrorKind::UnexpectedEof].contains(&error.kind()) => {
-            thread::sleep(PAUSE);
-            None
-        }
-        outcome => Some(outcome),
-    };
-    (0..TRIES).find_map(look)?.ok()?;
+    patiently(|| File::open(file)?.read_exact_at(found.as_flattened_mut(), 0)).ok()?;
     let address = (u32::from_be_bytes(found[0]), u32::from_be_bytes(found[1]));
     (encode(salt, address) == found.as_flattened()).then_some(address)
 }

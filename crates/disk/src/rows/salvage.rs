@@ -63,7 +63,7 @@ pub fn tidy(index: &Path) -> io::Result<()> {
     if old.try_exists()? && !index.try_exists()? {
         fs::rename(&new, index)?;
     }
-    if old.exists() {
+    if old.try_exists()? {
         sync_folder(&index.join(".."))?;
     }
     [new, old, sound].iter().filter(|folder| folder.exists()).try_for_each(fs::remove_dir_all)

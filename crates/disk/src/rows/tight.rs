@@ -4,12 +4,12 @@
 //! twenty of those RocksDB stops taking writes. So on a tight disk its own compactions are off, which lifts that limit,
 //! and only the newest tables are merged, as far as they fit.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::atomic::Ordering::Relaxed};
 
 use cobble_host::DiskError;
-use rust_rocksdb::{DBCompressionType, ErrorKind, compaction::CompactionOptions};
+use rust_rocksdb::{DBCompressionType, ErrorKind, WriteBatch, compaction::CompactionOptions};
 
-use super::{engine::Engine, index::room_to_rewrite, options::BUFFERED_BYTES};
+use super::{engine::Engine, engine_error, index::room_to_rewrite, options::BUFFERED_BYTES};
 
 /// The most that a compaction below the newest tables takes in: one table, and some ten times as much under it.
 const LARGEST_COMPACTION: u64 = 400 << 20;
@@ -34,9 +34,11 @@ pub fn tend(engine: &Engine) -> Result<(), DiskError> {
     let is_tight = engine.room.available() < room_to_rewrite(rewritten) + rewritten.min(BUFFERED_BYTES);
 
     let mut was_tight = engine.is_tight.lock();
-    if was_tight.replace(is_tight) != Some(is_tight) {
-        let switched = engine.db.set_options(&[("disable_auto_compactions", if is_tight { "true" } else { "false" })]);
-        switched.inspect_err(|_| *was_tight = None).map_err(failed)?;
+    if *was_tight != Some(is_tight) {
+        let value = if is_tight { "true" } else { "false" };
+        let switched = set_option(engine, "disable_auto_compactions", value)?;
+        *was_tight = switched.is_ok().then_some(is_tight);
+        switched.map_err(failed)?;
     }
     let mut sum = 0;
     let merged = newest.iter().take_while(|table| {
@@ -52,4 +54,25 @@ pub fn tend(engine: &Engine) -> Result<(), DiskError> {
         engine.db.compact_files(&options, merged, 0).map_err(failed)?;
     }
     Ok(())
+}
+
+/// After a failed write to its manifest, RocksDB keeps the new tables, since the manifest may name them all the same. A
+/// change of an option makes it (as of 11.12) forget that and delete them, and the index would not open again.
+///
+/// So the outer error says that the index has halted, and that nothing was changed.
+fn set_option(engine: &Engine, name: &str, value: &str) -> Result<Result<(), rust_rocksdb::Error>, DiskError> {
+    let db = &engine.db;
+    let failures = || db.property_int_value("rocksdb.background-errors").ok().flatten();
+    engine.resume()?;
+    let before = failures();
+    engine.write_index(WriteBatch::default())?;
+    db.disable_file_deletions().map_err(engine_error)?;
+    let switched = db.set_options(&[(name, value)]);
+    if failures() == before {
+        db.enable_file_deletions().map_err(engine_error)?;
+    } else {
+        // A flush has failed meanwhile. All tables stay until an opening has read the manifest.
+        engine.needs_reopening.store(true, Relaxed);
+    }
+    Ok(switched)
 }

@@ -29,6 +29,7 @@ use tokio::sync::Semaphore;
 use super::{drain_mark::DrainMark, faults::Faults, owner::Owner, shelf::Shelf};
 use crate::{
     Reserve,
+    quota::is_full,
     scheduler::Scheduler,
     watchdog::{Watchdog, untimed},
 };
@@ -313,6 +314,7 @@ impl Disk {
 
     fn failed(&self, error: &io::Error) -> DiskError {
         if is_full(error) {
+            self.reserve.note_refusal();
             return DiskError::Full;
         }
         self.faults.note(error);
@@ -324,8 +326,4 @@ impl Disk {
 /// What work is told that comes after a hang, and so never reaches the disk.
 fn has_hung() -> DiskError {
     DiskError::Io(DiskError::Hung.to_string())
-}
-
-fn is_full(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }

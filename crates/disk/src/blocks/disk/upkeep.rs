@@ -162,7 +162,7 @@ impl Disk {
     fn open_shelf(&self, trouble: Option<Trouble>) -> Result<Shelf, DiskError> {
         self.claim()?;
         self.reserve.find_ballast();
-        self.drain_mark.load(&self.path);
+        self.drain_mark.load(&self.path).map_err(|error| self.failed(&error))?;
         let scheduler = Scheduler::of(&self.path);
         *self.scheduler.lock() = scheduler;
         let index = self.open_index(trouble);
