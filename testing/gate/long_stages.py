@@ -70,8 +70,9 @@ def ceph(shell: Shell) -> None:
 
 def dist(shell: Shell) -> None:
     """Builds the artefacts of a release, and runs a cluster from each."""
-    if shell.run("./run", "dist") and shell.run("./run", "install", "qemu-user", "podman", "crun"):
-        shell.run(VENV / "bin/pytest", "tests/release")
+    runners = ("aardvark-dns", "crun", "iptables", "netavark", "podman", "qemu-user")
+    if shell.run("./run", "dist") and shell.run("./run", "install", *runners):
+        shell.run("tests/release/run")
 
 
 def soak(shell: Shell) -> None:

@@ -1,10 +1,13 @@
 """The main job, from each artefact that `./run dist` has built. Run it by `./run test dist`."""
 
+import json
+import os
 import platform
 import random
+import subprocess
 
 import pytest
-from harness import TARGET, Cluster, run
+from harness import TARGET, Cluster, conda_program, http, run, s3_client, wait_for
 
 DIST = TARGET / "dist"
 NATIVE = {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()]
@@ -85,3 +88,43 @@ def test_the_program_does_the_main_job(architecture, emulator, tmp_path):
         check(cluster.s3(porto), stored)
     finally:
         cluster.close()
+
+
+@pytest.fixture
+def compose(tmp_path):
+    """Docker Compose, in front of a Podman that has only our image."""
+    (settings := tmp_path / "containers.conf").write_text(f"""
+        containers = {{cgroups = "disabled", default_ulimits = []}}
+        engine = {{cgroup_manager = "cgroupfs", events_logger = "file", runtime = "crun"}}
+        network = {{network_backend = "netavark", network_config_dir = "{tmp_path}/networks"}}
+    """)
+    socket = tmp_path / "socket"
+    env = os.environ | {"CONTAINERS_CONF": str(settings), "DOCKER_HOST": f"unix://{socket}"}
+    podman = ["podman", "--root", tmp_path / "storage", "--storage-driver", "vfs"]
+    run(*podman, "load", "--input", only(f"*-image-{NATIVE}.tar.gz"), env=env)
+    command = [conda_program("docker-compose"), "--file", DIST / "compose.yaml"]
+    with subprocess.Popen([*podman, "system", "service", "--time", "0", env["DOCKER_HOST"]], env=env) as service:
+        try:
+            wait_for("Podman to listen", socket.exists)
+            yield lambda *words: run(*command, *words, env=env).stdout
+            print(run(*command, "logs", env=env).stdout)
+            run(*command, "down", "--volumes", env=env)
+        finally:
+            service.terminate()
+
+
+def test_the_compose_file_starts_three_sites_that_outlive_their_containers(compose):
+    urls = [f"http://127.0.0.1:{port}" for port in (9000, 9010, 9020)]
+
+    def start():
+        compose("up", "--detach")
+        wait_for("every site to serve", lambda: all(http(f"{url}/_cobble/health")[0] == 200 for url in urls))
+        compose("exec", "lyon", "cobble", "wait")
+
+    start()
+    key = json.loads(compose("exec", "lyon", "cobble", "key", "create", "me", "--json"))
+    stored = main_job([s3_client(url, key) for url in urls], lambda: compose("kill", "porto"))
+    compose("down")
+    start()
+    compose("stop", "lyon")
+    check(s3_client(urls[2], key), stored)
