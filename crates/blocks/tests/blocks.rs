@@ -10,6 +10,7 @@ use cobble_blocks::{Backlog, Blocks, Settings};
 use cobble_model::{BlockRef, Content, Key, Kind, PartitionId};
 use cobble_peers::rpc::Router;
 use cobble_table::Table;
+use cobble_table::coordinator::{Start, Write};
 use rig::{COLLECTION_DELAY, FixedLayout, NODES, Rig, until};
 use tokio::time::sleep;
 
@@ -62,14 +63,19 @@ async fn a_block_gets_three_copies_and_keeps_them_exactly_as_long_as_its_entry_l
     let upload = nodes[0].blocks.begin_upload(key(), Default::default());
     let block = upload.put(bytes.clone()).await.unwrap();
     assert!(copies(&nodes, block).await >= 2);
-    upload.commit(Content::default()).await.unwrap();
+    upload
+        .write(Write { start: Start::Ask(None), ..Write::new(Some(Content::default())) })
+        .await
+        .unwrap()
+        .done()
+        .unwrap();
     drop(upload);
 
     sleep(20 * COLLECTION_DELAY).await;
     assert_eq!(copies(&nodes, block).await, 3);
     assert_eq!(nodes[2].blocks.read_block(&block).await.unwrap(), bytes);
 
-    nodes[1].table.write(&key(), None).await.unwrap();
+    nodes[1].table.write(&key(), Write::new(None)).await.unwrap().done().unwrap();
     until("the block is freed", async || copies(&nodes, block).await == 0).await;
 }
 

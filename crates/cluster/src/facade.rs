@@ -15,8 +15,8 @@ use cobble_model::{
 use tokio::time::Instant;
 
 use crate::{
-    BlockBacklog, Cluster, Direction, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord, Rank, Restamp, Result,
-    Room, ShardTally, Swap, SwapOutcome, SwapProgress, Times, Upload, Written,
+    BlockBacklog, Cluster, Decided, Direction, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord, Outcome,
+    Rank, Restamp, Result, Room, ShardTally, Swap, SwapProgress, Times, Upload, Write, Written,
 };
 
 impl Cluster {
@@ -153,7 +153,7 @@ impl Cluster {
         self.table.read_final(key).await
     }
 
-    pub async fn swap(&self, key: &Key, swap: &Swap<'_>, progress: &mut SwapProgress) -> Result<SwapOutcome> {
+    pub async fn swap(&self, key: &Key, swap: &Swap<'_>, progress: &mut SwapProgress) -> Result<Outcome<Decided>> {
         self.table.swap(key, swap, progress).await
     }
 
@@ -188,16 +188,13 @@ impl Cluster {
         self.table.tally(shard, bucket, kinds).await
     }
 
+    /// For a key that is never swapped, and lies in no bucket's shards. It takes no last look. `None` deletes.
     pub async fn write(&self, key: &Key, content: Option<Content>) -> Result<Written> {
-        self.table.write(key, content).await
+        self.try_write(key, Write::new(content)).await?.done()
     }
 
-    pub async fn write_above(&self, key: &Key, content: Option<Content>, least: Watermark) -> Result<Written> {
-        self.table.write_above(key, content, least).await
-    }
-
-    pub async fn write_in_two_trips(&self, key: &Key, content: Option<Content>) -> Result<Written> {
-        self.table.write_in_two_trips(key, content).await
+    pub async fn try_write(&self, key: &Key, write: Write<'_>) -> Result<Outcome> {
+        self.table.write(key, write).await
     }
 
     pub async fn erase(&self, key: &Key) -> Result<()> {
@@ -364,11 +361,7 @@ impl Cluster {
         self.blocks.begin_short_upload(key, salt)
     }
 
-    pub async fn store_copy(&self, key: &Key, entry: Entry, blocks: &[BlockRef]) -> Result<Written> {
-        self.store_ranked_copy(key, entry, blocks, Rank::New).await
-    }
-
-    pub async fn store_ranked_copy(&self, key: &Key, entry: Entry, blocks: &[BlockRef], rank: Rank) -> Result<Written> {
+    pub async fn store_copy(&self, key: &Key, entry: Entry, blocks: &[BlockRef], rank: Rank) -> Result<Outcome> {
         self.blocks.store_copy(key, entry, blocks, rank).await
     }
 

@@ -36,15 +36,15 @@ pub use cobble_host::Room;
 use cobble_host::{DiskError, Host, Service};
 use cobble_model::NodeId;
 pub use cobble_peers::{
-    Contact, Cpu, Direction, Error, Generation, LateWrite, Link, NodeRecord, Release, Result, Times, bulk,
-    outlasting_its_stamps, requester,
+    Contact, Cpu, Direction, Error, Generation, Link, NodeRecord, Release, Result, Times, bulk, outlasting_its_stamps,
+    requester,
 };
 use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};
 pub use cobble_table::{
     EntryBacklog,
     coordinator::{
-        Found, ListQuery, Listed, Listing, Outcome as SwapOutcome, Progress as SwapProgress, Restamp, ShardIs,
-        ShardTally, Swap, Swapped, Test, Written,
+        Decided, Doubt, Found, LastLook, ListQuery, Listed, Listing, Obstacle, Outcome, Progress as SwapProgress,
+        Record, Remake, Restamp, ShardIs, ShardTally, Start, Swap, Swapped, Test, Write, Written,
     },
     replica::{Rank, Tally, rows::LAYOUT_ROW},
 };

@@ -1,7 +1,7 @@
 //! Why a request to the cluster failed.
 
 use cobble_host::DiskError;
-use cobble_model::{Site, Stamp, format::Undecodable, layout};
+use cobble_model::{Site, format::Undecodable, layout};
 
 use crate::requester::Withdrawn;
 
@@ -22,42 +22,20 @@ pub enum Error {
     Disk(#[from] DiskError),
     #[error("the request stalled for too long to be finished safely; send it again")]
     Expired,
-    /// The write or edit was not made, and never will be.
     #[error("the bucket is moving to other shards; send the request again")]
     Moved,
-    /// The bucket's objects are written only by swaps that keep their versions. Nothing was written.
-    #[error("the bucket is being given versioning; send the request again")]
-    Fenced,
-    /// The write with this stamp, or the edit of this version, may yet take effect in the shard that its bucket is leaving.
+    /// The change may yet take effect in the shard that its bucket is leaving.
     #[error("the bucket moved to other shards during the request; send the request again")]
-    MovedMeanwhile(Stamp),
+    MovedMeanwhile,
     /// Too many replicas find the version [late](cobble_model::swap).
     #[error("conditional writes of this key are competing; send the request again")]
     Undecided,
-    /// The same, for a write, which may yet take effect.
-    #[error("a conditional write of this key got in the way; send the request again")]
-    Late(LateWrite),
     #[error("no reachable node has a block of this object; it may have been replaced while it was being read")]
     MissingBlock,
     #[error(transparent)]
     Withdrawn(#[from] Withdrawn),
     #[error("{0}")]
     Refused(String),
-}
-
-#[derive(Clone, Copy, Debug)]
-pub struct LateWrite {
-    pub stamp: Stamp,
-    /// Whether the stamp is known to be above all that a quorum held when the write began.
-    pub has_passed_a_quorum: bool,
-}
-
-impl Error {
-    /// Names the write that has failed, if that is because it is late.
-    #[must_use]
-    pub fn of_write(self, write: LateWrite) -> Self {
-        if matches!(self, Self::Undecided) { Self::Late(write) } else { self }
-    }
 }
 
 fn unreachable_sites(sites: &[Site]) -> String {

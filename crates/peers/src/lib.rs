@@ -36,7 +36,7 @@ pub use self::{
     calendar::{Calendar, CalendarNote},
     clock::{Clocks, ClusterClock, MatesReading, StampClock, StampReading, Times, outlasting_its_stamps},
     cpu::Cpu,
-    error::{Error, LateWrite, Result},
+    error::{Error, Result},
     formats::{FormatNote, Formats},
     generation::Generation,
     health::{CHEAP_SEEK, DiskReport, DiskWork, Health, Link, OUT_OF_TOUCH_AFTER, Status, TICK},

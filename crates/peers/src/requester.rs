@@ -82,10 +82,10 @@ pub fn regardless<F: Future>(work: F) -> impl Future<Output = F::Output> {
     REQUESTER.scope(None, work)
 }
 
-/// Runs a swap that depends on another step, and takes its first trip beside that step. Its content leaves once `go` is
-/// given, and it fails if that is dropped. It takes no other last look.
-pub fn once_told<F: Future>(go: oneshot::Receiver<()>, swap: F) -> impl Future<Output = F::Output> {
-    on_behalf_of(Arc::new(Told(go.shared())), swap)
+/// The requester of a swap that depends on another step, and takes its first trip beside that step. Its content leaves
+/// once `go` is given, and it fails if that is dropped.
+pub fn once_told(go: oneshot::Receiver<()>) -> Arc<dyn Requester> {
+    Arc::new(Told(go.shared()))
 }
 
 struct Told(Shared<oneshot::Receiver<()>>);
@@ -112,31 +112,16 @@ pub fn is_urgent() -> bool {
     URGENT.try_with(|()| ()).is_ok()
 }
 
-/// The last look, where nothing is known of what the change would replace. If it fails, find out and call [`last_look`].
-pub fn passes_at_once() -> bool {
-    current().is_none_or(|requester| requester.passes_at_once() || !rule("last_look"))
+/// That of the present task's requester.
+pub async fn last_look(unchanged_for: Duration) -> Result<()> {
+    last_look_of(current().as_deref(), unchanged_for).await
 }
 
-pub async fn last_look(unchanged_for: Duration) -> Result<()> {
-    match current().filter(|_| rule("last_look")) {
+pub async fn last_look_of(requester: Option<&dyn Requester>, unchanged_for: Duration) -> Result<()> {
+    match requester.filter(|_| rule("last_look")) {
         Some(requester) => requester.look(unchanged_for).await,
         None => Ok(()),
     }
-}
-
-pub async fn last_look_before_plain_write(unchanged_for: Duration) -> Result<()> {
-    match current().filter(|_| rule("last_look")) {
-        Some(requester) => requester.look_before_plain_write(unchanged_for).await,
-        None => Ok(()),
-    }
-}
-
-/// A plain write's last look, if that takes a trip to the client and none between sites. Says whether it was taken.
-pub async fn passes_a_probe() -> Result<bool> {
-    if !current().is_some_and(|requester| requester.needs_only_a_probe()) {
-        return Ok(false);
-    }
-    last_look_before_plain_write(Duration::MAX).await.map(|()| true)
 }
 
 pub fn note_progress() {

@@ -7,7 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_model::{Content, Entry, Key, Kind, PartitionId};
 use cobble_peers::Error;
-use cobble_table::{Table, coordinator::ListQuery, replica::Observer};
+use cobble_table::{
+    Table,
+    coordinator::{ListQuery, Write},
+    replica::Observer,
+};
 use futures::future::join_all;
 use rig::{FixedLayout, NODES, Rig, until};
 
@@ -56,7 +60,7 @@ async fn held(table: &Table) -> Vec<Option<Content>> {
 async fn what_one_node_writes_or_deletes_the_others_read_and_list() {
     let tables = start(&Rig::new()).await;
     for (name, content) in [("a", value("old")), ("b", value("gone")), ("a", value("new")), ("b", None)] {
-        tables[0].write(&key(name), content).await.unwrap();
+        tables[0].write(&key(name), Write::new(content)).await.unwrap().done().unwrap();
     }
     assert_eq!([get(&tables[1], "a").await, get(&tables[2], "b").await], [value("new"), None]);
     let all = key("").name;
@@ -72,7 +76,7 @@ async fn two_replicas_go_on_alone_and_the_third_refuses_and_then_catches_up() {
     let rig = Rig::new();
     let tables = start(&rig).await;
     rig.net.cut(&NODES[2..], &NODES);
-    tables[0].write(&key("a"), value("meanwhile")).await.unwrap();
+    tables[0].write(&key("a"), Write::new(value("meanwhile"))).await.unwrap().done().unwrap();
     assert_eq!(get(&tables[1], "a").await, value("meanwhile"));
     assert!(matches!(tables[2].read(&key("a")).await, Err(Error::NoQuorum { .. })));
     assert_eq!(held(&tables[2]).await, []);
@@ -102,6 +106,6 @@ async fn no_watermark_passes_the_horizon() {
     for table in &tables {
         assert!(table.replica.update(Vec::new(), raise).await.is_err());
     }
-    tables[0].write(&key("a"), value("later")).await.unwrap();
+    tables[0].write(&key("a"), Write::new(value("later"))).await.unwrap().done().unwrap();
     assert_eq!(get(&tables[1], "a").await, value("later"));
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use cobble_host::DiskError;
 use cobble_model::{Content, Entry, Key, PartitionId, Stamp, mutation::rule, ranges::only};
 use cobble_peers::{Result, rpc::Refusal};
-use cobble_table::replica::{State, Txn, rows};
+use cobble_table::replica::{Rank, State, Txn, rows};
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
 
@@ -80,7 +80,7 @@ impl Blocks {
         let key = Key::loss_mark(partition);
         is_replica(&self.table.replica.state(), &key)?;
         let mark = entry(self.opening_after(self.mark(partition).await?));
-        self.table.store(&key, mark.clone()).await?;
+        self.table.store(&key, mark.clone(), Rank::New).await?.done()?;
         let keys = vec![key.clone()];
         let note = move |txn: &mut Txn| {
             if is_replica(txn.state(), &key)? {
@@ -95,7 +95,11 @@ impl Blocks {
     }
 
     pub(super) async fn close_mark(&self, partition: PartitionId, mark: Stamp) -> Result<()> {
-        self.table.store(&Key::loss_mark(partition), entry(Stamp { writer: CLOSED, ..mark })).await.map(drop)
+        self.table
+            .store(&Key::loss_mark(partition), entry(Stamp { writer: CLOSED, ..mark }), Rank::New)
+            .await?
+            .done()
+            .map(drop)
     }
 
     /// The partition's mark, by quorum.

@@ -13,6 +13,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use cobble_model::{Content, Entry, Epoch, Key, Kind, PartitionId, Stamp, id::short_hash};
 use cobble_peers::Result;
+use cobble_table::replica::Rank;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::{
@@ -164,7 +165,7 @@ impl Blocks {
             return Ok(held.stamp.writer == CLOSED);
         }
         let stamp = self.opening_after(held.map(|held| held.stamp));
-        self.table.store(&key, Entry { stamp, content: Some(order.clone()) }).await.map(|_| false)
+        self.table.store(&key, Entry { stamp, content: Some(order.clone()) }, Rank::New).await?.done().map(|_| false)
     }
 
     /// Waits for partitions in which a walk may be due.
@@ -193,7 +194,7 @@ impl Blocks {
             && self.walk_due(walk.partition).await?.as_ref() == Some(walk)
         {
             let stamp = Stamp { writer: if held.writer == OPEN { signature } else { CLOSED }, ..held };
-            self.table.store(&key, Entry { stamp, content: Some(walk.order.clone()) }).await?;
+            self.table.store(&key, Entry { stamp, content: Some(walk.order.clone()) }, Rank::New).await?.done()?;
         }
         Ok(())
     }

@@ -14,8 +14,10 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{BlockHash, BlockRef, Key, PartitionId, UploadId, mutation, reference::Claim};
+use cobble_model::{BlockHash, BlockRef, Key, PartitionId, Stamp, UploadId, mutation, reference::Claim};
 use cobble_peers::{Error, Result, requester::check_wanted};
+use cobble_table::coordinator::References;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -163,7 +165,7 @@ impl UploadClaims {
         self.placed_that(|_| true)
     }
 
-    pub(super) fn ending_before(&self, time: u64) -> Vec<BlockRef> {
+    fn ending_before(&self, time: u64) -> Vec<BlockRef> {
         self.placed_that(|placed| placed.deadline < time)
     }
 
@@ -209,6 +211,11 @@ impl UploadClaims {
         if !self.moves.lock().end() {
             return Err(Error::Overloaded);
         }
+        let is_covered = self.ending_before(time).is_empty();
+        assert!(
+            is_covered || !mutation::rule("commit_within_deadline"),
+            "an entry outlasts the references to its blocks"
+        );
         self.is_spent.fetch_or(mutation::rule("sent_entry_spends_its_claims"), SeqCst);
         Ok(())
     }
@@ -264,6 +271,20 @@ impl UploadClaims {
             }
             renewed => renewed,
         }
+    }
+}
+
+impl References for UploadClaims {
+    fn upload(&self) -> UploadId {
+        self.id
+    }
+
+    fn prepare(&self, stamp: Stamp) -> BoxFuture<'_, Result<()>> {
+        self.prepare(stamp.time).boxed()
+    }
+
+    fn cover(&self, stamp: Stamp) -> BoxFuture<'_, Result<()>> {
+        self.cover(if !stamp.is_swapped() || mutation::rule("swap_within_deadline") { stamp.time } else { 0 }).boxed()
     }
 }
 

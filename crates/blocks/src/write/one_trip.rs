@@ -17,7 +17,7 @@ use cobble_model::{
 };
 use cobble_peers::DiskWork;
 use cobble_table::{
-    coordinator::{FastStamp, PendingWrite},
+    coordinator::{FastStamp, LastLook, PendingWrite},
     replica::calls::{PartitionEpoch, Voted},
 };
 use tokio::time::{Instant, timeout};
@@ -38,6 +38,7 @@ pub(super) struct Piggyback<'a> {
     /// Its replica in another site.
     pub to: NodeId,
     content: &'a (dyn Fn(BlockRef) -> Content + Sync),
+    look: LastLook<'a>,
     /// If the client had to be probed, which cannot wait until the entry leaves: its stamp, and when it passed.
     early: Option<(FastStamp, Instant)>,
     has_left: bool,
@@ -46,8 +47,13 @@ pub(super) struct Piggyback<'a> {
 }
 
 impl<'a> Piggyback<'a> {
-    pub(super) fn new(to: NodeId, content: &'a (dyn Fn(BlockRef) -> Content + Sync), stamp: Option<FastStamp>) -> Self {
-        Self { to, content, early: stamp.zip(Some(Instant::now())), has_left: false, write: None }
+    pub(super) fn new(
+        to: NodeId,
+        content: &'a (dyn Fn(BlockRef) -> Content + Sync),
+        look: LastLook<'a>,
+        stamp: Option<FastStamp>,
+    ) -> Self {
+        Self { to, content, look, early: stamp.zip(Some(Instant::now())), has_left: false, write: None }
     }
 
     pub(super) fn is_waiting(&self) -> bool {
@@ -64,7 +70,7 @@ impl<'a> Piggyback<'a> {
         self.has_left = true;
         let (table, key) = (&blocks.table, &claim.object);
         let early = self.early.filter(|(_, passed)| passed.elapsed() < STAMP_KEEPS).map(|(stamp, _)| stamp);
-        let stamp = early.or_else(|| table.stamp_at_once(key, claim.upload.writer()));
+        let stamp = early.or_else(|| table.stamp_at_once(key, claim.upload.writer(), self.look));
         let write = stamp.and_then(|stamp| table.fast_write_under(stamp, key, Some((self.content)(block))));
         self.write = write.filter(|write| claim.covers(write.stamp()));
         Some(Forward { first, to: self.to, fast_write: self.write.as_mut()?.call_for(&blocks.table, self.to) })

@@ -12,12 +12,11 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BLOCK_SIZE, BlockRef, Content, Entry, Key, PartitionId, Salt, Site, Stamp, UploadId, Watermark, mutation,
-    reference::Claim,
+    BLOCK_SIZE, BlockRef, Content, Entry, Key, PartitionId, Salt, Site, Stamp, UploadId, mutation, reference::Claim,
 };
 use cobble_peers::{Direction, Error, Result};
 use cobble_table::{
-    coordinator::{Heard, Outcome, Progress, Swap, Written},
+    coordinator::{Decided, Heard, LastLook, Outcome, Progress, Start, Swap, Write},
     replica::Rank,
 };
 use futures::{
@@ -60,7 +59,7 @@ impl Blocks {
         self.begin(key, salt, true, BlockHome::Same)
     }
 
-    /// For [`Upload::put_and_commit`], which may need no first trip.
+    /// For [`Upload::put_with_entry`], which may need no first trip.
     pub fn begin_short_upload(self: &Arc<Self>, key: Key, salt: Salt) -> Upload {
         self.begin(key, salt, false, BlockHome::Same)
     }
@@ -98,14 +97,14 @@ impl Blocks {
         entry: Entry,
         blocks: &[BlockRef],
         rank: Rank,
-    ) -> Result<Written> {
+    ) -> Result<Outcome> {
         if !blocks.is_empty() {
             let (claim, mut job) = (claim_of(key, entry.stamp), self.unfinished.take(key, entry.stamp, blocks).await);
             let left = &blocks[job.as_ref().map_or(0, |job| job.inherited)..];
             let mut note = |_| job.iter_mut().for_each(|job| job.inherited += 1);
             Box::pin(self.adopt(left, &claim, BlockHome::Inherited, &mut note)).await?;
         }
-        self.table.store_ranked(key, entry, rank).await
+        self.table.store(key, entry, rank).await
     }
 
     /// Keeps blocks that are stored already, or lost, for the version with this stamp.
@@ -193,41 +192,30 @@ impl Upload {
         self.put_with(bytes, None, self.until_cut_off()).await
     }
 
-    /// Stores the one block of an object, and then its entry. On a quiet key the two may take [one
-    /// trip](super::one_trip).
-    pub async fn put_and_commit(
+    /// Stores the one block of an object, and says how to [write](Self::write) its entry. On a quiet key that may have
+    /// [left with the block](super::one_trip).
+    pub async fn put_with_entry(
         &mut self,
         bytes: Bytes,
         content: impl Fn(BlockRef) -> Content + Sync,
-    ) -> Result<Written> {
-        let claims = self.claims.clone();
-        let UploadClaims { blocks, key, id, .. } = &*claims;
+        look: LastLook<'_>,
+    ) -> Result<(BlockRef, Start)> {
+        let UploadClaims { blocks, key, id, moves, .. } = &*self.claims;
         if !blocks.table.should_write_fast(key) {
-            let block = self.put(bytes).await?;
-            return self.commit(content(block)).await;
+            return Ok((self.put(bytes).await?, Start::Ask(None)));
         }
         let partner = blocks.table.partner_of_own_site(key).filter(|_| mutation::rule("entry_travels_with_its_block"));
         self.near.companion = partner.and_then(|node| blocks.peers.site_of(node));
         let mut piggyback = match partner {
-            Some(to) => Some(Piggyback::new(to, &content, blocks.table.stamp_and_probe(key, id.writer()).await?)),
+            Some(to) => {
+                Some(Piggyback::new(to, &content, look, blocks.table.stamp_and_probe(key, id.writer(), look).await?))
+            }
             None => None,
         };
-        let block = self
-            .put_with(bytes, piggyback.as_mut(), blocks.until_cut_off(!blocks.peers.health.is_cut_off(false)))
-            .await?;
-        let write = match piggyback.and_then(|piggyback| piggyback.write) {
-            None => blocks.table.begin_fast_write(key, Some(content(block)), id.writer()).await?,
-            // Its entry has left with the block.
-            write => write.inspect(|_| *claims.moves.lock() = Moves::default()),
-        };
-        let Some(write) = write else {
-            return self.commit(content(block)).await;
-        };
-        claims.cover(write.stamp().time).await?;
-        match blocks.table.fast_write(write).await? {
-            ControlFlow::Break(written) => Ok(written),
-            ControlFlow::Continue(heard) => self.commit_after(Some(heard), content(block), Watermark::default()).await,
-        }
+        let cut_off = blocks.until_cut_off(!blocks.peers.health.is_cut_off(false));
+        let block = self.put_with(bytes, piggyback.as_mut(), cut_off).await?;
+        let sent = piggyback.and_then(|piggyback| piggyback.write).inspect(|_| *moves.lock() = Moves::default());
+        Ok((block, sent.map_or(Start::Fast, |sent| Start::Sent(sent.into()))))
     }
 
     async fn put_with(
@@ -314,13 +302,11 @@ impl Upload {
     }
 
     /// Writes the entry, which may name any block that [`Self::put`] or [`Self::adopt`] has returned.
-    pub async fn commit(&self, content: Content) -> Result<Written> {
-        self.commit_above(content, Watermark::default()).await
-    }
-
-    /// The same, under a stamp above `least`.
-    pub async fn commit_above(&self, content: Content, least: Watermark) -> Result<Written> {
-        self.commit_after(self.first_trip.clone().await.ok(), content, least).await
+    pub async fn write(&self, mut write: Write<'_>) -> Result<Outcome> {
+        if let Start::Ask(heard @ None) = &mut write.start {
+            *heard = self.first_trip.clone().await.ok();
+        }
+        self.claims.blocks.table.write(self.key(), Write { references: Some(&*self.claims), ..write }).await
     }
 
     /// The part of a commit that may have to move bytes. It sends no entry, and may be dropped at any point.
@@ -329,35 +315,9 @@ impl Upload {
     }
 
     /// Swaps the entry for one that may name those blocks.
-    pub async fn swap(&self, swap: &Swap<'_>, progress: &mut Progress) -> Result<Outcome> {
-        let UploadClaims { blocks, key, id, .. } = &*self.claims;
-        let is_due = || mutation::rule("swap_within_deadline");
+    pub async fn swap(&self, swap: Swap<'_>, progress: &mut Progress) -> Result<Outcome<Decided>> {
         // Between its two trips, rivals would outbid it meanwhile.
         self.claims.count_copies().await?;
-        let cover = |time| self.claims.cover(if is_due() { time } else { 0 });
-        blocks.table.swap_upload(key, swap, progress, (*id, cover)).await
-    }
-
-    async fn commit_after(&self, heard: Option<Heard>, content: Content, least: Watermark) -> Result<Written> {
-        let UploadClaims { blocks, key, id, .. } = &*self.claims;
-        let heard = match heard {
-            Some(heard) if !blocks.table.has_grown_old(&heard) => heard,
-            _ => blocks.table.ask(key).await?,
-        };
-        let mut heard = blocks.table.wait_out_leads(key, heard, least).await?;
-        // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.
-        let stamp = |heard: Heard| heard.next_stamp(blocks.peers.now(), id.writer());
-        self.claims.prepare(stamp(heard).time).await?;
-        if blocks.table.has_grown_old(&heard) {
-            heard = blocks.table.wait_out_leads(key, blocks.table.ask(key).await?, least).await?;
-        }
-        let stamp = stamp(heard);
-        self.claims.cover(stamp.time).await?;
-        let is_covered = self.claims.ending_before(stamp.time).is_empty();
-        assert!(
-            is_covered || !mutation::rule("commit_within_deadline"),
-            "an entry outlasts the references to its blocks"
-        );
-        blocks.table.store_after(&heard, key, Entry { stamp, content: Some(content) }).await
+        self.claims.blocks.table.swap(self.key(), &Swap { references: Some(&*self.claims), ..swap }, progress).await
     }
 }

@@ -9,7 +9,6 @@ use std::{
     time::Duration,
 };
 
-use cobble_cluster::requester::regardless;
 use cobble_model::{
     BucketId, PartitionId, Site, Watermark,
     mutation::rule,
@@ -168,7 +167,7 @@ impl Objects {
         let made = self.release_if_withdrawn(Some(&holding), &times, Box::pin(change)).await?;
         let made = made.ok_or(Error::NoSuchBucket)?;
         if made.id != bucket.id {
-            regardless(self.cluster.write(&holding, None)).await?;
+            self.cluster.write(&holding, None).await?;
             if !made.exists() {
                 return Err(Error::BucketReplaced);
             }

@@ -16,7 +16,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_cluster::{Error::Withdrawn, requester::regardless};
+use cobble_cluster::Error::Withdrawn;
 use cobble_model::{Content, Date, Key, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -104,10 +104,10 @@ impl Objects {
 
     /// Writes a holding for a bucket of `owner`, unless that exceeds the owner's limits.
     pub(crate) async fn hold(&self, owner: &str, key: &Key, bytes: u64) -> Result<()> {
-        regardless(self.cluster.write(key, Holding { bytes, until: None }.content())).await?;
+        self.cluster.write(key, Holding { bytes, until: None }.content()).await?;
         let judged = self.judge_holdings(owner).await;
         if judged.is_err() {
-            regardless(self.cluster.write(key, None)).await?;
+            self.cluster.write(key, None).await?;
         }
         judged
     }
@@ -212,7 +212,7 @@ impl Objects {
     }
 
     async fn remove(&self, keys: Vec<Key>) -> Result<()> {
-        let remove = |key| async move { Ok(regardless(self.cluster.write(&key, None)).await.map(drop)?) };
+        let remove = |key| async move { Ok(self.cluster.write(&key, None).await.map(drop)?) };
         stream::iter(keys).map(Ok).try_for_each_concurrent(REMOVALS_AT_ONCE, remove).await
     }
 }

@@ -34,7 +34,7 @@ impl Objects {
 
     /// Buries whatever would replace or delete the key's object, if it has one, by a ballot that passes `least`.
     pub(crate) async fn bury_swaps_of(&self, bucket: &Bucket, key: &str, least: Watermark) -> Result<()> {
-        self.bury_by(|| async { self.renew_object_above(bucket, key, None, least).await.map(|_| true) }).await
+        self.bury_by(|| async { self.renew_object(bucket, key, None, least).await.map(|()| true) }).await
     }
 
     /// Once it has returned, no step that goes by an earlier record than `bucket` can still replace or remove a version.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use cobble_cluster::{Rank, requester::regardless};
+use cobble_cluster::{Doubt, Outcome, Rank, requester::regardless};
 use cobble_model::{
     Content, Entry, Key, Kind, PartitionId, Placement,
     mutation::{reached, rule},
@@ -166,10 +166,10 @@ impl Objects {
             Entry { stamp: shard_move::copy_stamp(moving.base, &to), content: Some(Content { head, ..content }) };
         reached("entry_copied");
         let blocks = if rule("copy_claims_its_blocks") { &blocks[..] } else { &[] };
-        match self.cluster.store_ranked_copy(&to, copy, blocks, rank).await {
+        match self.cluster.store_copy(&to, copy, blocks, rank).await? {
             // A key is swapped in the new set only once that has an entry for it.
-            Ok(_) | Err(cobble_cluster::Error::Late(_)) => Ok(()),
-            Err(error) => Err(error.into()),
+            Outcome::InDoubt(_, Doubt::Late { .. }) => Ok(()),
+            stored => Ok(stored.done().map(drop)?),
         }
     }
 }

@@ -11,11 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cobble_cluster::{
-    Error::{Moved, MovedMeanwhile},
-    Rank,
-    requester::regardless,
-};
+use cobble_cluster::{Doubt, Outcome, Rank, Write};
 use cobble_model::{
     BucketId, Key, Kind, PartitionId,
     mutation::{Limit, reached, rule},
@@ -57,10 +53,10 @@ impl Objects {
         if self.declared.0.lock().contains(&intent) {
             return Ok(());
         }
-        match Box::pin(regardless(self.cluster.write_above(&intent, None, bucket.least_stamp()))).await {
+        match self.cluster.try_write(&intent, Write { least: bucket.least_stamp(), ..Write::new(None) }).await? {
             // This move has ended, and the write will hear of the next.
-            Err(Moved | MovedMeanwhile(_)) => return Ok(()),
-            written => written?,
+            Outcome::NotSent(_) | Outcome::InDoubt(_, Doubt::Moved) => return Ok(()),
+            written => written.done()?,
         };
         let mut declared = self.declared.0.lock();
         if declared.insert(intent) && declared.len() > MAX_DECLARED.get() {

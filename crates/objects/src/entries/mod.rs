@@ -1,10 +1,12 @@
-//! Reading and writing a bucket's entries, wherever they lie. Listings are in [`crate::entries::scan`].
+//! A bucket's entries, wherever they lie. This file reads one, [`commit`] changes one, and [`scan`] lists them.
 //!
 //! Invariant: an answer is given only if no seal or resolved watermark that it met shows the bucket's
 //! record to be out of date in a way that matters. Otherwise the request starts again with a newer record. A bucket at
 //! rest pays one comparison.
 
 pub(crate) mod burial;
+pub(crate) mod change;
+mod commit;
 pub(crate) mod freezing;
 pub(crate) mod intent;
 pub(crate) mod notes;
@@ -13,21 +15,21 @@ pub(crate) mod plain_writes;
 pub(crate) mod queues;
 pub(crate) mod scan;
 pub(crate) mod seals;
-pub(crate) mod swap;
+mod swap;
 
 use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 
 use cobble_cluster::{
-    Error::{DiskFull, Fenced, Late, Moved, MovedMeanwhile},
-    Found, Upload, Written, outlasting_its_stamps,
+    Error::{DiskFull, Moved},
+    Found,
 };
 use cobble_model::{
-    BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
+    BucketId, Entry, Key, PartitionId, Watermark,
     mutation::{Limit, reached, rule},
     shard_move::{self, Access},
 };
 use futures::{
-    FutureExt, TryFutureExt,
+    FutureExt,
     future::{try_join, try_join_all},
 };
 use parking_lot::Mutex;
@@ -36,14 +38,14 @@ use tokio::time::{sleep, timeout};
 use crate::{
     Bucket, Error, Objects, Result,
     entries::seals::Shows,
-    schema::{names::MULTIPART, object::Provisional, shards::Move},
+    schema::{object::Provisional, shards::Move},
 };
 
 /// How often a request that waits for a newer record looks whether gossip has brought it.
 pub(crate) const GLANCE: Duration = Duration::from_millis(10);
 /// A lookup over the longest links.
 const LONGEST_TURN: Duration = Duration::from_millis(400);
-/// Those of many moves at once. Forgetting one costs a call.
+/// How many sealed shards a gateway caches. A miss costs one extra call.
 const MAX_SEALED: Limit = Limit::new(4096, 3);
 
 /// The old shards that this gateway has seen sealed on a quorum.
@@ -64,14 +66,6 @@ impl Signs {
     /// The latest step of a move, or attempt to delete the bucket.
     pub(crate) fn step(self) -> u64 {
         shard_move::number(self.seal).max(shard_move::number(self.old_seal))
-    }
-}
-
-fn shows(key: &Key, is_live: bool) -> Shows {
-    match key.kind() {
-        Kind::OBJECT if is_live => Shows::AnObject,
-        MULTIPART if is_live => Shows::AnUpload,
-        _ => Shows::NoObject,
     }
 }
 
@@ -151,7 +145,7 @@ impl Objects {
                 }
             }
             let is_live = entry.as_ref().is_some_and(|entry| entry.content.is_some());
-            let confirmed = self.confirm(&bucket, signs.step(), shows(&key, is_live)).await;
+            let confirmed = self.confirm(&bucket, signs.step(), Shows::of(&key, is_live)).await;
             match self.after_fresh_start(&bucket, &key, &confirmed) {
                 Some(newer) => bucket = Cow::Owned(newer),
                 None => return confirmed.map(|()| (bucket, signs.step(), key, entry)),
@@ -284,82 +278,11 @@ impl Objects {
         (known.id == bucket.id && known.exists() && known.state.step() > bucket.state.step()).then_some(known)
     }
 
-    /// `None` deletes.
-    pub(crate) async fn write_entry(&self, bucket: &Bucket, key: &Key, content: Option<Content>) -> Result<Stamp> {
-        let is_live = content.is_some();
-        let write = |key: Key, latest: &Bucket| {
-            let (content, above, expects_seal) =
-                (content.clone(), latest.least_stamp(), self.expects_seal(latest, &key));
-            async move {
-                let written = match expects_seal {
-                    true => Box::pin(self.cluster.write_in_two_trips(&key, content.clone())).await,
-                    false => self.cluster.write_above(&key, content.clone(), above).await,
-                };
-                match written {
-                    Err(MovedMeanwhile(stamp)) => {
-                        Box::pin(self.finish_in_old_set(bucket, &key, Entry { stamp, content }, None)).await
-                    }
-                    Err(Late(write)) => Box::pin(self.finish_late(bucket, (&key, write), content, None)).await,
-                    written => Ok(written?),
-                }
-            }
-        };
-        outlasting_its_stamps(self.write_with(bucket, key, is_live, write)).await
-    }
-
-    /// For a write that may lie in the old set, and so must not be sent to the new one as well. If no member's write is
-    /// there yet, this one began before them all, and may end where it began.
-    pub(crate) async fn finish_in_old_set(
-        &self,
-        bucket: &Bucket,
-        key: &Key,
-        entry: Entry,
-        upload: Option<&Upload>,
-    ) -> Result<Written> {
-        reached("write_ended_in_the_old_set");
-        self.require_unwritten_in_new_set(bucket, key, entry.stamp).await?;
-        match self.cluster.store_copy(key, entry.clone(), &[]).await {
-            Err(Late(write)) => Box::pin(self.finish_late(bucket, (key, write), entry.content, upload)).await,
-            stored => Ok(stored?),
-        }
-    }
-
     /// A record in which a new set lies over that of `key`, unless that move is over.
     pub(crate) async fn record_of_leaving(&self, bucket: &Bucket, key: &Key) -> Result<Option<Bucket>> {
         let is_leaving = |newer: &Bucket| newer.overlay().is_some_and(|it| Some(it.other.prefix) == key.bucket());
         let newer = if is_leaving(bucket) { bucket.clone() } else { self.record_that(bucket, is_leaving).await? };
         Ok(Some(newer).filter(is_leaving))
-    }
-
-    pub(crate) async fn require_unwritten_in_new_set(&self, bucket: &Bucket, key: &Key, attempt: Stamp) -> Result<()> {
-        let newer = self.record_of_leaving(bucket, key).await?.ok_or(MovedMeanwhile(attempt))?;
-        // A tombstone is purged there only once the old set is frozen, which then refuses the write.
-        let new = newer.current_place(key);
-        match try_join(self.cluster.read(&new).err_into(), self.has_intent(&new)).await? {
-            (Found { entry: None, .. }, false) => Ok(()),
-            _ => Err(MovedMeanwhile(attempt).into()),
-        }
-    }
-
-    /// Writes the entry of an upload, whose bucket may have moved since it began.
-    pub(crate) async fn commit_entry(&self, bucket: &Bucket, upload: &Upload, content: Content) -> Result<Stamp> {
-        let commit = |key: Key, latest: &Bucket| {
-            let (content, above) = (content.clone(), latest.least_stamp());
-            async move {
-                let redirected = match key == *upload.key() || !rule("upload_claims_again") {
-                    true => None,
-                    false => Some(Box::pin(upload.redirect(key)).await?),
-                };
-                let upload = redirected.as_ref().unwrap_or(upload);
-                match upload.commit_above(content.clone(), above).await {
-                    Err(Late(write)) => {
-                        Box::pin(self.finish_late(bucket, (upload.key(), write), Some(content), Some(upload))).await
-                    }
-                    written => Ok(written?),
-                }
-            }
-        };
-        outlasting_its_stamps(self.write_with(bucket, upload.key(), true, commit)).await
     }
 
     /// The record for a write, whose request may have held `bucket` for as long as its body took to come.
@@ -368,61 +291,10 @@ impl Objects {
         later.map_or(Cow::Borrowed(bucket), Cow::Owned)
     }
 
-    async fn write_with<F: Future<Output = Result<Written>>>(
-        &self,
-        bucket: &Bucket,
-        key: &Key,
-        is_live: bool,
-        write: impl Fn(Key, &Bucket) -> F,
-    ) -> Result<Stamp> {
-        let mut bucket = self.latest(bucket);
-        loop {
-            if bucket.is_fenced_against(key) {
-                return Err(Fenced.into());
-            }
-            let key = bucket.current_place(key);
-            let sealing = async {
-                let Some(moving) = bucket.overlay() else { return Ok(()) };
-                Box::pin(self.have_sealed(&bucket, moving, bucket.place(&moving.other, &key.name).partition)).await
-            };
-            let write = || self.heeding_the_record(&bucket, &key, write(key.clone(), &bucket));
-            // A write that fails must not be left in the new set while others can still use the old one unawares.
-            let written = match bucket.has_open_old_set(&key) {
-                true => Box::pin(try_join(self.declare_intent(&bucket, &key), sealing).and_then(|_| write())).await,
-                false => try_join(write(), sealing).await.map(|(written, ())| written),
-            };
-            match written {
-                Err(Error::Cluster(Moved)) => bucket = Cow::Owned(self.record_after_move(&bucket).await?),
-                outcome => {
-                    let concluded = self.conclude(&bucket, &key, is_live, outcome?).await;
-                    let Some(newer) = self.after_fresh_start(&bucket, &key, &concluded) else { return concluded };
-                    bucket = Cow::Owned(newer);
-                }
-            }
-        }
-    }
-
     /// The record with which to start again, if this is the `outcome` because the set of `key` has been dropped.
     pub(crate) fn after_fresh_start<T>(&self, bucket: &Bucket, key: &Key, outcome: &Result<T>) -> Option<Bucket> {
         let later = matches!(outcome, Err(Error::BucketReplaced)).then(|| self.known_later(bucket))?;
         later.filter(|later| later.has_dropped(key.bucket()))
-    }
-
-    /// The record for a write that the bucket's shards have turned away.
-    pub(crate) async fn record_after_move(&self, bucket: &Bucket) -> Result<Bucket> {
-        let has_moved = |newer: &Bucket| newer.shards.prefix != bucket.shards.prefix;
-        Ok(Some(Box::pin(self.record_that(bucket, has_moved)).await?).filter(has_moved).ok_or(Moved)?)
-    }
-
-    /// What follows every write, before it may be acknowledged.
-    pub(crate) async fn conclude(&self, bucket: &Bucket, key: &Key, is_live: bool, written: Written) -> Result<Stamp> {
-        let confirmed =
-            self.confirm_in(bucket, key.bucket(), shard_move::number(written.seal), shows(key, is_live)).await;
-        // The only write that is ever undone: nobody can read a deleted bucket.
-        if is_live && matches!(confirmed, Err(Error::NoSuchBucket | Error::BucketReplaced)) {
-            Box::pin(self.cluster.erase(key)).await?;
-        }
-        confirmed.map(|()| written.stamp)
     }
 
     pub(crate) fn note_request(&self, bucket: &Bucket) {

@@ -8,7 +8,6 @@
 //! before it was read, or its upload has ended with its receipt. Reads, listings and swaps each see to that in one place.
 
 use bytes::Bytes;
-use cobble_cluster::requester::regardless;
 use cobble_model::{Content, Key, UploadId};
 
 use crate::{
@@ -24,11 +23,11 @@ use crate::{
 impl Objects {
     pub(crate) async fn write_note(&self, bucket: &Bucket, key: &Key, subject: Subject, body: Bytes) -> Result<()> {
         let head = NOTE.encode(&Note { bucket: bucket.name.clone(), subject });
-        Ok(regardless(self.cluster.write(key, Some(Content { head, body }))).await.map(drop)?)
+        Ok(self.cluster.write(key, Some(Content { head, body })).await.map(drop)?)
     }
 
     pub(crate) async fn delete_note(&self, key: &Key) -> Result<()> {
-        Ok(regardless(self.cluster.write(key, None)).await.map(drop)?)
+        Ok(self.cluster.write(key, None).await.map(drop)?)
     }
 
     /// `key` is that of the object's entry.

@@ -6,95 +6,25 @@
 //! Invariant: once a record that turns plain writes away has been spread as a change of rights, none is sent under a stamp
 //! that is fixed afterwards. One term of the stamp clock later, every gateway's clock has passed the earlier stamps.
 
-use std::{sync::Arc, time::Duration};
-
-use cobble_cluster::{
-    Cluster,
-    Error::{Fenced, Moved},
-    requester::{self, Requester, on_behalf_of},
-};
-use cobble_model::{BucketId, Key, Kind, Watermark, mutation::rule};
-use futures::{FutureExt, future::BoxFuture};
+use cobble_cluster::{Obstacle, Record, requester::Requester};
+use cobble_model::{Key, Kind, Watermark, mutation::rule};
 use tokio::time::Instant;
 
 use crate::{Bucket, Objects, Result, record::Registered};
 
-/// Adds the bucket's record to the last look of a plain write.
-struct PlainWrite {
-    client: Option<Arc<dyn Requester>>,
-    cluster: Arc<Cluster>,
-    register: Vec<u8>,
-    id: BucketId,
-    /// That of the record by which the write was begun.
-    step: u64,
-    set: Option<BucketId>,
-}
-
-impl PlainWrite {
-    fn check_record(&self) -> cobble_cluster::Result<()> {
-        let known = self.cluster.gossip().get(&self.register).and_then(|value| Bucket::from_value(&value).ok());
-        match known.filter(|it| it.id == self.id && it.exists() && it.state.step() > self.step) {
-            Some(later) if later.fence.is_some() => Err(Fenced),
-            Some(later) if Some(later.shards.prefix) != self.set => Err(Moved),
-            _ => Ok(()),
-        }
-    }
-}
-
-impl Requester for PlainWrite {
-    /// A write that does not pass asks its replicas once more, whose seals then stand in for the record.
-    fn passes_at_once(&self) -> bool {
-        let is_fit = self.client.as_ref().map_or_else(|| self.cluster.judges_by_gossip(), |it| it.passes_at_once());
-        is_fit && self.check_record().is_ok()
-    }
-
-    fn look(&self, unchanged_for: Duration) -> BoxFuture<'_, cobble_cluster::Result<()>> {
-        self.client.as_ref().map_or_else(|| async { Ok(()) }.boxed(), |it| it.look(unchanged_for))
-    }
-
-    fn look_before_plain_write(&self, unchanged_for: Duration) -> BoxFuture<'_, cobble_cluster::Result<()>> {
-        Box::pin(async move {
-            if let Some(client) = &self.client {
-                // It judges the client's rights again, and so refreshes the record.
-                client.look_before_plain_write(unchanged_for).await?;
-            }
-            self.check_record()
-        })
-    }
-
-    fn needs_only_a_probe(&self) -> bool {
-        self.client.as_ref().is_some_and(|it| it.needs_only_a_probe())
-    }
-
-    fn note_progress(&self) {
-        self.client.iter().for_each(|it| it.note_progress());
-    }
-
-    fn keep_waiting(&self) -> cobble_cluster::Result<()> {
-        self.client.iter().try_for_each(|it| it.keep_waiting())
-    }
-}
-
 impl Objects {
-    /// Runs a plain write at `key`. It fails with [`Fenced`] or [`Moved`], and sends nothing more, if a later record says so.
-    pub(crate) fn heeding_the_record<F: Future>(
-        &self,
-        bucket: &Bucket,
-        key: &Key,
-        write: F,
-    ) -> impl Future<Output = F::Output> + use<F> {
+    /// What this node's copy of the record says to a plain write at `key`, which has begun by `bucket`.
+    pub(crate) fn judge_plain_write(&self, bucket: &Bucket, key: &Key, requester: Option<&dyn Requester>) -> Record {
         if key.kind() != Kind::OBJECT || !rule("write_takes_the_latest_record") || !rule("last_look_heeds_the_record") {
-            return write.left_future();
+            return Record::Allows;
         }
-        let plain = PlainWrite {
-            client: requester::current(),
-            cluster: self.cluster.clone(),
-            register: Bucket::register(&bucket.name),
-            id: bucket.id,
-            step: bucket.state.step(),
-            set: key.bucket(),
-        };
-        on_behalf_of(Arc::new(plain), write).right_future()
+        match self.known_later(bucket) {
+            Some(later) if later.fence.is_some() => Record::Refuses(Obstacle::Fenced),
+            Some(later) if Some(later.shards.prefix) != key.bucket() => Record::Refuses(Obstacle::Moved),
+            // A requester sees to it that the copy is fit to judge its rights by.
+            _ if requester.is_none() && !self.cluster.judges_by_gossip() => Record::MayBeStale,
+            _ => Record::Allows,
+        }
     }
 
     /// Makes every gateway go by this record, whose seal must be on a quorum already. Returns the time from which

@@ -4,22 +4,30 @@
 use std::{future::poll_fn, pin::pin, task::Poll};
 
 use cobble_cluster::requester::regardless;
-use cobble_model::{BucketId, mutation::rule};
+use cobble_model::{BucketId, Key, Kind, mutation::rule};
 use tokio::time::interval;
 
-use crate::{Bucket, Error, Objects, Result, entries::GLANCE};
+use crate::{Bucket, Error, Objects, Result, entries::GLANCE, schema::names::MULTIPART};
 
 /// What an answer is about to tell the client.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Shows {
     /// The bucket holds an object, so an attempt under way must fail.
     AnObject,
-    /// That makes only a [fresh start](crate::buckets::fresh_start) fail.
+    /// The bucket has a multipart upload. That stops a [fresh start](crate::buckets::fresh_start), but not its deletion.
     AnUpload,
     NoObject,
 }
 
 impl Shows {
+    pub(super) fn of(key: &Key, is_live: bool) -> Self {
+        match key.kind() {
+            Kind::OBJECT if is_live => Self::AnObject,
+            MULTIPART if is_live => Self::AnUpload,
+            _ => Self::NoObject,
+        }
+    }
+
     pub(crate) fn an_object_if(condition: bool) -> Self {
         if condition { Self::AnObject } else { Self::NoObject }
     }

@@ -4,34 +4,33 @@
 //! the key, or the old one is final. A request that has made an attempt in the old set leaves it only once it is final,
 //! and the attempt is known to have failed.
 
-use std::{
-    mem::replace,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{mem::replace, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{
-    Error::{Fenced, Moved, MovedMeanwhile, Overloaded},
-    LateWrite, Rank, ShardIs, Swap, SwapOutcome, SwapProgress, Swapped, Test, Upload, Written,
+    Decided,
+    Error::{Moved, MovedMeanwhile, Overloaded},
+    Obstacle, Outcome, Rank, ShardIs, Swap, SwapProgress, Swapped, Written,
     requester::regardless,
 };
 use cobble_model::{
-    Content, Entry, Key, Kind, Stamp, UploadId, Watermark,
+    BucketId, Content, Entry, Key, Kind, Stamp, Watermark,
     mutation::{reached, rule},
-    shard_move::{self, Access},
+    shard_move::Access,
     swap::Lineage,
 };
 use futures::future::try_join3;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::{
+    Signs,
+    change::{Change, Claims, New},
+    commit::{Commit, Verdict},
+    seals::Shows,
+};
 use crate::{
     Bucket, Error, Objects, Result,
-    entries::{Signs, seals::Shows},
     schema::{
         object::{Head, Provisional},
         shards::Move,
@@ -45,151 +44,195 @@ const INTENT_PATIENCE: Duration = Duration::from_secs(1);
 const INTENT_TIMEOUT: Duration = Duration::from_secs(10);
 const INTENT_PAUSE: Duration = Duration::from_millis(100);
 
-/// What a completion's [permit](cobble_model::completion) lets it replace, in the set of shards that its blocks are
-/// claimed for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Bounds {
-    pub(crate) latest_base: Stamp,
-    /// What its own stamp must pass.
-    pub(crate) above: Watermark,
+/// What a commit remembers between the attempts of its swap.
+#[derive(Default)]
+pub(super) struct Swapping {
+    /// The set in which it last began, if that is an old one.
+    old_set: Option<BucketId>,
+    /// Since when it has been looking for the set in which to begin.
+    seeks_since: Option<Instant>,
+    has_run_its_test: bool,
+    lineage: Option<Lineage>,
 }
 
-/// What keeps the blocks that new content names.
-#[derive(Clone, Copy)]
-pub(crate) enum Claims<'a> {
-    /// It names none.
-    None,
-    New(&'a Upload),
-    /// The same for a completion. Beyond the bounds it fails with [`Error::PreconditionFailed`].
-    Within(&'a Upload, Bounds),
-    /// It names those of the entry that it replaces, which the test must make sure of. A full disk takes it too.
-    Kept,
-    /// The same with other tags or another ACL, which a full disk may refuse.
-    Amended,
-    /// It is an old version that takes the place of a deleted one, so a full disk takes it too.
-    Promoted(&'a Upload),
+/// What the last ballot put to the test.
+enum Met {
+    Nothing,
+    Tested(Shows),
+    Unsighted(Arc<Provisional>),
 }
 
-impl<'a> Claims<'a> {
-    pub(crate) fn upload(self) -> Option<&'a Upload> {
-        match self {
-            Self::New(upload) | Self::Within(upload, _) | Self::Promoted(upload) => Some(upload),
-            Self::None | Self::Kept | Self::Amended => None,
+impl Commit<'_> {
+    /// One call of the table's swap. With `None` there is news that the next call has to go by.
+    pub(super) async fn swap(&mut self) -> Result<Option<Outcome<Verdict>>> {
+        if self.progress.first_attempt().is_none() && !self.choose_set().await? {
+            return Ok(None);
+        }
+        self.redirect_upload().await?;
+        let (outcome, met) = self.propose().await?;
+        self.swapping.has_run_its_test |= matches!(met, Met::Tested(_));
+        let has_attempts = self.progress.first_attempt().is_some();
+        if let Some(ballot) = self.progress.may_be_closed.take() {
+            match self.objects.has_intent_over(&self.bucket, &self.place).await? {
+                true => self.progress.is_leaving = has_attempts,
+                false => self.progress.open_until = ballot,
+            }
+            return Ok(None);
+        }
+        let Decided { swapped, found, lineage } = match outcome {
+            Outcome::Done(decided) => decided,
+            Outcome::NotSent(obstacle) => return Ok(Some(Outcome::NotSent(obstacle))),
+            Outcome::InDoubt(stamp, doubt) => return Ok(Some(Outcome::InDoubt(stamp, doubt))),
+        };
+        if Access::of(found.seal) == Access::Frozen && self.is_cleared().await? {
+            return if has_attempts { Err(MovedMeanwhile.into()) } else { Ok(None) };
+        }
+        self.swapping.lineage = Some(lineage);
+        let shows = match (swapped, met) {
+            (Swapped::Made(stamp), _) => {
+                return Ok(Some(Outcome::Done(Verdict::Made(Written { stamp, seal: found.seal }))));
+            }
+            (Swapped::Fenced, _) => return Ok(Some(Outcome::NotSent(Obstacle::Fenced))),
+            (Swapped::Unknown, _) => return Err(Error::Contended),
+            (Swapped::Refused, _) if self.progress.is_leaving => None,
+            (Swapped::Refused, Met::Unsighted(it)) => {
+                reached("swap_met_a_provisional_object");
+                self.objects.record_sighting(&self.bucket, &self.place, &it).await?;
+                self.change.sighted = Some(it.permit);
+                None
+            }
+            (Swapped::Refused, Met::Tested(shows)) => Some(shows),
+            (Swapped::Refused, Met::Nothing) if self.swapping.has_run_its_test => Some(Shows::NoObject),
+            // Only a completion's bounds refuse a swap before its test.
+            (Swapped::Refused, Met::Nothing) => return Err(Error::PreconditionFailed),
+        };
+        self.progress.forget_attempts();
+        Ok(shows.map(|shows| Outcome::Done(Verdict::Refused { seal: found.seal, shows })))
+    }
+
+    async fn propose(&mut self) -> Result<(Outcome<Decided>, Met)> {
+        let Change { ref new, claims, test, sighted, .. } = self.change;
+        let (place, met) = (&self.place, Mutex::new(Met::Nothing));
+        let test_if_sighted = |current: Option<(Stamp, &Bytes)>| {
+            let unsighted = current.filter(|_| test.is_some()).and_then(|(_, head)| Provisional::of(place, head));
+            let unsighted = unsighted.filter(|it| sighted != Some(it.permit) && rule("swap_records_a_sighting"));
+            let passes = unsighted.is_none() && test.is_none_or(|test| test(current));
+            *met.lock() = unsighted.map_or(Met::Tested(Shows::an_object_if(current.is_some())), Met::Unsighted);
+            passes
+        };
+        let remake = if let New::Remake(remake) = *new { Some(remake) } else { None };
+        let knows_of_versions = self.made_by.fence.is_some() && test.is_some();
+        let adds_or_removes_a_version = knows_of_versions && place.kind() == Kind::OBJECT && !claims.are_kept();
+        self.change.least = self.change.least.max(self.bucket.least_stamp());
+        let swap = Swap {
+            remake,
+            keeps_blocks: claims.are_kept(),
+            frees_room: claims.frees_room(),
+            passes_fence: knows_of_versions || remake.is_some(),
+            base: claims.bounds().map(|it| it.latest_base).filter(|_| rule("completion_keeps_to_its_permit")),
+            least: self.change.least.max(claims.bounds().map(|it| it.above).unwrap_or_default()),
+            latest_step: (adds_or_removes_a_version && rule("step_heeds_a_later_seal"))
+                .then(|| self.made_by.state.step()),
+            requester: self.requester,
+            ..Swap::new(self.change.new.content(), &test_if_sighted)
+        };
+        // A set of shards that is newer than a change of the lock has no seal that tells of it.
+        let has_new_lock = self.bucket.settings.lock != self.made_by.settings.lock && rule("step_heeds_a_later_record");
+        if (swap.latest_step.is_some() && has_new_lock) || (!swap.passes_fence && self.bucket.is_fenced_against(place))
+        {
+            self.progress.meet_fence();
+        }
+        let outcome = match self.redirected.as_deref().or(claims.upload()) {
+            Some(upload) => upload.swap(swap, &mut self.progress).await,
+            None => self.objects.cluster.swap(place, &swap, &mut self.progress).await,
+        };
+        match outcome {
+            Err(Overloaded) if self.progress.first_attempt().is_none() && self.progress.is_outbid() => {
+                Err(Error::Conflict)
+            }
+            outcome => Ok((outcome?, met.into_inner())),
         }
     }
 
-    pub(crate) fn are_kept(self) -> bool {
-        matches!(self, Self::Kept | Self::Amended)
+    /// Whether the entries of the set of its place may have been erased by now. It brings its record up to date.
+    pub(super) async fn is_cleared(&mut self) -> Result<bool> {
+        *self.bucket.to_mut() = self.objects.current(&self.bucket).await?;
+        let whole = self.bucket.overlay().filter(|moving| !moving.erases_early());
+        let mut used = [&self.bucket.shards].into_iter().chain(whole.map(|moving| &moving.other));
+        Ok(used.all(|set| self.place.bucket() != Some(set.prefix)) && rule("swap_heeds_the_clearing"))
+    }
+
+    /// Chooses where a swap without attempts begins. Says whether it has, and otherwise it has to look again.
+    async fn choose_set(&mut self) -> Result<bool> {
+        let Some((place, shard)) = self.find_set().await? else { return Ok(false) };
+        let old_set = place.bucket().filter(|&set| set != self.bucket.shards.prefix);
+        if replace(&mut self.swapping.old_set, old_set) != old_set || old_set.is_none() {
+            self.progress.open_until = old_set.and(self.bucket.overlay()).map(Move::above_copies).unwrap_or_default();
+        }
+        (self.place, self.progress.shard, self.progress.is_leaving, self.swapping.seeks_since) =
+            (place, shard, false, None);
+        let permitted = self.change.claims.upload().filter(|_| self.change.claims.bounds().is_some());
+        if permitted.is_some_and(|it| *it.key() != self.place) && rule("permit_holds_in_one_set") {
+            return Err(Error::PreconditionFailed);
+        }
+        Ok(true)
+    }
+
+    /// It costs a trip only while the bucket moves.
+    async fn find_set(&mut self) -> Result<Option<(Key, ShardIs)>> {
+        let (objects, bucket, new) = (self.objects, &*self.bucket, self.bucket.current_place(&self.place));
+        let Some(moving) = bucket.overlay() else { return Ok(Some((new, ShardIs::Current))) };
+        let (old, began) =
+            (bucket.place(&moving.other, &new.name), *self.swapping.seeks_since.get_or_insert_with(Instant::now));
+        let deletes = !matches!(self.change.new, New::Put(_)) || self.change.claims.frees_room();
+        let rank = if deletes && rule("deletion_copies_without_room") { Rank::Deletion } else { Rank::Successor };
+        let read = async { Ok(objects.cluster.read(&new).await?) };
+        let intent = async { Ok(!bucket.has_frozen(&old) && objects.has_intent(&new).await?) };
+        let (found, has_intent, ()) =
+            try_join3(read, intent, objects.have_sealed(bucket, moving, old.partition)).await?;
+        let signs = Signs { seal: found.seal, resolved: found.resolved, ..Signs::default() };
+        if let Some(newer) = objects.superseding(bucket, signs).await? {
+            *self.bucket.to_mut() = *newer;
+            return Ok(None);
+        } else if found.entry.is_some() || !rule("swap_looks_under_the_new_set") {
+            return Ok(Some((new, ShardIs::Current)));
+        } else if has_intent {
+            // The write shows soon if it is under way. One that has failed is buried once the old entry is final.
+            reached("swap_waits_for_an_intent");
+            let closed = match began.elapsed() > INTENT_PATIENCE {
+                true => regardless(objects.close_key(bucket, moving, &old, rank)).await,
+                false => Ok(false),
+            };
+            if matches!(closed, Err(Error::Cluster(Moved | MovedMeanwhile))) {
+                *self.bucket.to_mut() = objects.end_freezing(bucket, &old).await?;
+                return Ok(None);
+            } else if !closed? {
+                if began.elapsed() > INTENT_TIMEOUT + objects.cluster.stamp_term() {
+                    return Err(Error::Contended);
+                }
+                sleep(INTENT_PAUSE).await;
+                self.refresh();
+                return Ok(None);
+            }
+        } else if !bucket.has_frozen(&old) {
+            reached("swap_in_the_old_set");
+            return Ok(Some((old, ShardIs::Owner)));
+        }
+        objects.copy_entry(bucket, moving, &old, rank).await?;
+        Ok(Some((new, ShardIs::Current)))
     }
 }
 
 impl Objects {
-    /// Replaces the key's entry if that passes `test`. Returns the new stamp. `None` means that it did not pass, and
-    /// that nobody will ever see `content`. So does [`Error::Conflict`]. After any other error it may yet take effect.
-    /// If `bucket` has a [fence](crate::schema::versioning::Fence), the caller answers for the key's versions.
-    pub(crate) async fn swap_entry(
-        &self,
-        bucket: &Bucket,
-        key: &Key,
-        (content, claims): (Option<Content>, Claims<'_>),
-        test: Test<'_>,
-    ) -> Result<Option<Stamp>> {
-        let bounds = if let Claims::Within(_, bounds) = claims { Some(bounds) } else { None };
-        let was_tested = AtomicBool::new(false);
-        let test = |held: Option<(Stamp, &Bytes)>| {
-            was_tested.store(true, Relaxed);
-            test(held)
-        };
-        let adds_or_removes_a_version = bucket.fence.is_some() && key.kind() == Kind::OBJECT && !claims.are_kept();
-        let swap = Swap {
-            keeps_blocks: claims.are_kept(),
-            frees_room: matches!(claims, Claims::Kept | Claims::Promoted(_)),
-            passes_fence: bucket.fence.is_some(),
-            base: bounds.map(|it| it.latest_base).filter(|_| rule("completion_keeps_to_its_permit")),
-            least: bounds.map(|it| it.above).unwrap_or_default(),
-            latest_step: (adds_or_removes_a_version && rule("step_heeds_a_later_seal")).then(|| bucket.state.step()),
-            ..Swap::new(content, &test)
-        };
-        match self.swap_in_turn(bucket, key, swap, claims.upload()).await? {
-            None if bounds.is_some() && !was_tested.into_inner() => Err(Error::PreconditionFailed),
-            made => Ok(made),
-        }
-    }
-
-    /// The same for any `swap`.
-    pub(crate) async fn swap_in_turn(
-        &self,
-        bucket: &Bucket,
-        key: &Key,
-        swap: Swap<'_>,
-        upload: Option<&Upload>,
-    ) -> Result<Option<Stamp>> {
-        self.swap_after_sighting(bucket, key, swap, upload, None).await
-    }
-
-    /// The same. No provisional object is put to the test but that of the permit which has been `sighted`.
-    async fn swap_after_sighting(
-        &self,
-        bucket: &Bucket,
-        key: &Key,
-        swap: Swap<'_>,
-        upload: Option<&Upload>,
-        sighted: Option<UploadId>,
-    ) -> Result<Option<Stamp>> {
-        let (is_live, test) = (swap.content.is_some() || swap.remake.is_some(), swap.test);
-        let (has_met_an_object, sighted, unsighted) = (AtomicBool::new(false), Mutex::new(sighted), Mutex::new(None));
-        let test = |current: Option<(Stamp, &Bytes)>| {
-            has_met_an_object.store(current.is_some(), Relaxed);
-            let met = current.and_then(|(_, head)| Provisional::of(key, head));
-            let met = met.filter(|it| *sighted.lock() != Some(it.permit) && rule("swap_records_a_sighting"));
-            unsighted.lock().clone_from(&met);
-            met.is_none() && test(current)
-        };
-        let mut swap = Swap { test: &test, ..swap };
-        let mut progress = SwapProgress::default();
-        loop {
-            let (place, SwapOutcome { swapped, found, .. }) =
-                self.swap_anywhere(bucket, key, (&mut swap, &mut progress), upload).await?;
-            let (met, seal) = (unsighted.lock().take(), found.seal);
-            match (swapped, met) {
-                (Swapped::Made(stamp), _) => {
-                    return self.conclude(bucket, &place, is_live, Written { stamp, seal }).await.map(Some);
-                }
-                (Swapped::Refused, Some(it)) => {
-                    reached("swap_met_a_provisional_object");
-                    Box::pin(self.record_sighting(bucket, key, &it)).await?;
-                    *sighted.lock() = Some(it.permit);
-                    progress.forget_attempts();
-                }
-                (Swapped::Refused, None) => {
-                    let shows = Shows::an_object_if(has_met_an_object.load(Relaxed));
-                    return self.confirm(bucket, shard_move::number(seal), shows).await.map(|()| None);
-                }
-                (Swapped::Fenced, _) => return Err(Fenced.into()),
-                (Swapped::Unknown, _) => return Err(Error::Contended),
-            }
-        }
-    }
-
-    /// Stores the key's object again under a new stamp, and says whether there was one. With `confirming`, it must be that
-    /// provisional object, which has been sighted or answered for, and is then provisional no longer.
+    /// Stores the key's object again, if there is one, under a new stamp that passes `least`. With `confirming`, it must be
+    /// that provisional object, which has been sighted or answered for, and is then provisional no longer.
     pub(crate) async fn renew_object(
         &self,
         bucket: &Bucket,
         key: &str,
         confirming: Option<Arc<Provisional>>,
-    ) -> Result<bool> {
-        self.renew_object_above(bucket, key, confirming, Watermark::default()).await
-    }
-
-    /// The same, under a stamp that passes `least`.
-    pub(crate) async fn renew_object_above(
-        &self,
-        bucket: &Bucket,
-        key: &str,
-        confirming: Option<Arc<Provisional>>,
         least: Watermark,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let key = bucket.object_key(key);
         let test = |current: Option<(Stamp, &Bytes)>| {
             current.is_some_and(|(_, head)| confirming.is_none() || Provisional::of(&key, head) == confirming)
@@ -198,175 +241,16 @@ impl Objects {
             let Content { head, body } = content?;
             Some(Content { head: Head { provisional: None, ..Head::decode(&head).ok()?.dated(stamp) }.encode(), body })
         };
-        let swap = Swap {
-            remake: Some(&remake),
-            keeps_blocks: true,
-            frees_room: true,
-            passes_fence: true,
-            least,
-            ..Swap::new(None, &test)
-        };
         let sighted = confirming.as_ref().map(|it| it.permit);
-        Ok(regardless(self.swap_after_sighting(bucket, &key, swap, None, sighted)).await?.is_some())
+        let change = Change { least, sighted, ..Change::of(New::Remake(&remake), Claims::Kept).only_if(&test) };
+        self.commit(bucket, &key, change, None).await.map(drop)
     }
 
     /// Where the key's entry lies, and the versions that led to it.
     pub(crate) async fn lineage(&self, bucket: &Bucket, key: &Key) -> Result<(Key, Lineage)> {
-        let inquiry = (&mut Swap::idle(), &mut SwapProgress::of_inquiry());
-        self.swap_anywhere(bucket, key, inquiry, None).await.map(|(place, outcome)| (place, outcome.lineage))
-    }
-
-    /// Finishes a plain write that was late at `place`: it has taken effect under its stamp, or does now under another.
-    pub(crate) async fn finish_late(
-        &self,
-        bucket: &Bucket,
-        (place, write): (&Key, LateWrite),
-        content: Option<Content>,
-        upload: Option<&Upload>,
-    ) -> Result<Written> {
-        reached("late_write_is_finished");
-        let finishing = (&mut Swap::new(content, &|_| true), &mut SwapProgress::of_late_write(write));
-        let (_, SwapOutcome { swapped, found, .. }) = self.swap_anywhere(bucket, place, finishing, upload).await?;
-        match swapped {
-            Swapped::Made(stamp) => Ok(Written { stamp, seal: found.seal }),
-            Swapped::Fenced => Err(Fenced.into()),
-            _ => Err(Error::Contended),
-        }
-    }
-
-    /// If the swap has attempts already, they were made at `key`.
-    async fn swap_anywhere(
-        &self,
-        bucket: &Bucket,
-        key: &Key,
-        (swap, progress): (&mut Swap<'_>, &mut SwapProgress),
-        upload: Option<&Upload>,
-    ) -> Result<(Key, SwapOutcome)> {
-        let judged_by = bucket.settings.lock;
-        let (mut bucket, mut place, mut redirected) = (self.latest(bucket).into_owned(), key.clone(), None);
-        let mut old_set = None;
-        loop {
-            if progress.first_attempt().is_none() {
-                progress.is_leaving = false;
-                let deletes = (swap.content.is_none() || swap.frees_room) && rule("deletion_copies_without_room");
-                let rank = if deletes { Rank::Deletion } else { Rank::Successor };
-                (place, progress.shard) = self.place_of_swap(&mut bucket, key, rank).await?;
-                if bucket.current_place(key) != place {
-                    let above_copies = bucket.overlay().map(Move::above_copies).unwrap_or_default();
-                    let is_same_set = replace(&mut old_set, place.bucket()) == place.bucket();
-                    progress.open_until = if is_same_set { progress.open_until } else { above_copies };
-                } else {
-                    (old_set, progress.open_until) = Default::default();
-                }
-                if swap.base.is_some() && upload.is_some_and(|it| *it.key() != place) && rule("permit_holds_in_one_set")
-                {
-                    return Err(Error::PreconditionFailed);
-                }
-            }
-            // A set of shards that is newer than a change of the lock has no seal that tells of it.
-            let is_stale =
-                swap.latest_step.is_some() && bucket.settings.lock != judged_by && rule("step_heeds_a_later_record");
-            if is_stale || (!swap.passes_fence && bucket.is_fenced_against(&place)) {
-                progress.meet_fence();
-            }
-            swap.least = swap.least.max(bucket.least_stamp());
-            if let Some(upload) = redirected.as_ref().or(upload).filter(|upload| *upload.key() != place) {
-                redirected = Some(Box::pin(upload.redirect(place.clone())).await?);
-            }
-            let outcome = match redirected.as_ref().or(upload) {
-                Some(upload) => upload.swap(swap, progress).await,
-                None => self.cluster.swap(&place, swap, progress).await,
-            };
-            if let Some(ballot) = progress.may_be_closed.take() {
-                match Box::pin(self.has_intent_over(&bucket, &place)).await? {
-                    true => progress.is_leaving = progress.first_attempt().is_some(),
-                    false => progress.open_until = ballot,
-                }
-                continue;
-            }
-            match (outcome, progress.shard, progress.first_attempt()) {
-                (Ok(outcome), _, attempt) => {
-                    if Access::of(outcome.found.seal) < Access::Frozen || !self.is_cleared(&mut bucket, &place).await? {
-                        if outcome.swapped != Swapped::Refused || !progress.is_leaving {
-                            return Ok((place, outcome));
-                        }
-                        progress.forget_attempts();
-                    } else if let Some(attempt) = attempt {
-                        return Err(MovedMeanwhile(attempt).into());
-                    }
-                }
-                (Err(Moved), ShardIs::Current, Some(attempt)) => {
-                    self.require_unwritten_in_new_set(&bucket, &place, attempt).await?;
-                    progress.shard = ShardIs::Owner;
-                }
-                (Err(Moved), ShardIs::Current, None) => bucket = self.record_after_move(&bucket).await?,
-                (Err(Moved), ShardIs::Owner, _) => {
-                    bucket = Box::pin(self.end_freezing(&bucket, &place)).await?;
-                    progress.shard = if bucket.has_frozen(&place) { ShardIs::Final } else { ShardIs::Owner };
-                    if !rule("swap_stays_with_its_attempts") {
-                        progress.forget_attempts();
-                    }
-                }
-                (Err(Moved), ShardIs::Final, Some(attempt)) if self.is_cleared(&mut bucket, &place).await? => {
-                    return Err(MovedMeanwhile(attempt).into());
-                }
-                (Err(Moved), ShardIs::Final, _) => progress.forget_attempts(),
-                (Err(Overloaded), _, None) if progress.is_outbid() => return Err(Error::Conflict),
-                (Err(error), ..) => return Err(error.into()),
-            }
-        }
-    }
-
-    /// Whether the entries of the set of `place` may have been erased by now. It brings `bucket` up to date.
-    async fn is_cleared(&self, bucket: &mut Bucket, place: &Key) -> Result<bool> {
-        *bucket = self.current(bucket).await?;
-        let whole = bucket.overlay().filter(|moving| !moving.erases_early());
-        let mut used = [&bucket.shards].into_iter().chain(whole.map(|moving| &moving.other));
-        Ok(used.all(|set| place.bucket() != Some(set.prefix)) && rule("swap_heeds_the_clearing"))
-    }
-
-    /// It costs a trip only while the bucket moves.
-    async fn place_of_swap(&self, bucket: &mut Bucket, key: &Key, rank: Rank) -> Result<(Key, ShardIs)> {
-        let began = Instant::now();
-        loop {
-            let new = bucket.current_place(key);
-            let Some(moving) = bucket.overlay() else { return Ok((new, ShardIs::Current)) };
-            let old = bucket.place(&moving.other, &new.name);
-            let read = async { Ok(self.cluster.read(&new).await?) };
-            let intent = async { Ok(!bucket.has_frozen(&old) && self.has_intent(&new).await?) };
-            let (found, has_intent, ()) =
-                try_join3(read, intent, self.have_sealed(bucket, moving, old.partition)).await?;
-            let signs = Signs { seal: found.seal, resolved: found.resolved, ..Signs::default() };
-            if let Some(newer) = self.superseding(bucket, signs).await? {
-                *bucket = *newer;
-                continue;
-            }
-            if found.entry.is_none() && rule("swap_looks_under_the_new_set") {
-                if has_intent {
-                    // The write shows soon if it is under way. One that has failed is buried once the old entry is final.
-                    reached("swap_waits_for_an_intent");
-                    let closed = match began.elapsed() > INTENT_PATIENCE {
-                        true => Box::pin(regardless(self.close_key(bucket, moving, &old, rank))).await,
-                        false => Ok(false),
-                    };
-                    if matches!(closed, Err(Error::Cluster(Moved))) {
-                        *bucket = Box::pin(self.end_freezing(bucket, &old)).await?;
-                        continue;
-                    } else if !closed? {
-                        if began.elapsed() > INTENT_TIMEOUT + self.cluster.stamp_term() {
-                            return Err(Error::Contended);
-                        }
-                        sleep(INTENT_PAUSE).await;
-                        *bucket = self.latest(bucket).into_owned();
-                        continue;
-                    }
-                } else if !bucket.has_frozen(&old) {
-                    reached("swap_in_the_old_set");
-                    return Ok((old, ShardIs::Owner));
-                }
-                Box::pin(self.copy_entry(bucket, moving, &old, rank)).await?;
-            }
-            return Ok((new, ShardIs::Current));
-        }
+        let mut inquiry = Commit::new(self, bucket, key, Change::idle(), None);
+        inquiry.progress = SwapProgress::of_inquiry();
+        Box::pin(inquiry.run()).await?;
+        Ok((inquiry.place, inquiry.swapping.lineage.ok_or(Error::Contended)?))
     }
 }

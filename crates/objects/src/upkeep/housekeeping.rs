@@ -10,7 +10,6 @@
 
 use std::{collections::BTreeSet, iter::repeat, sync::Arc, time::Duration};
 
-use cobble_cluster::Error::Fenced;
 use cobble_cluster::Times;
 use cobble_model::{BucketId, Kind, PartitionId, mutation::rule, skipped_time::Proven};
 use parking_lot::Mutex;
@@ -22,6 +21,7 @@ use tokio::{
 use super::first_pass::Unregistered;
 use crate::{
     Bucket, Condition, Error, MultipartId, Object, Objects, Result, Summary,
+    entries::change::Change,
     entries::scan::Row,
     schema::{
         names::{self, BUCKET_PREFIX, MULTIPART, PART},
@@ -228,8 +228,8 @@ impl Objects {
             return Ok(());
         };
         let is_unchanged = Condition { original: Some(self.original(&object)), ..Condition::default() };
-        match self.replace_unversioned(bucket, &object.place, (None, None), &is_unchanged).await {
-            Ok(_) | Err(Error::Conflict | Error::PreconditionFailed | Error::Cluster(Fenced)) => Ok(()),
+        match self.replace_unversioned(bucket, &object.place, Change::delete(), &is_unchanged).await {
+            Ok(_) | Err(Error::Conflict | Error::PreconditionFailed) => Ok(()),
             Err(error) => Err(error),
         }
     }

@@ -16,9 +16,9 @@ use cobble_model::{
 use crate::{
     Bucket, BucketSettings, Error, ListRequest, ListedVersion, Object, Objects, Result, Summary, Tag, VersionPage,
     entries::{
+        change::Claims,
         pace::{Feed, size_of_entry},
         scan::Row,
-        swap::Claims,
     },
     schema::{names, note::Target, object::Head, versioning::History},
     upkeep::notice::concerns_one_key,

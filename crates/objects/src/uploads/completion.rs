@@ -9,10 +9,10 @@ use std::{ops::ControlFlow, sync::Arc, time::Duration};
 use cobble_cluster::{
     Error::MissingBlock,
     Upload,
-    requester::{last_look, once_told, regardless},
+    requester::{last_look, once_told},
 };
 use cobble_model::{
-    BlockRef, Date, Stamp,
+    BlockRef, Date, Stamp, Watermark,
     completion::Permit,
     mutation::{reached, rule},
 };
@@ -21,7 +21,7 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     Attributes, Condition, Error, Etag, Multipart, Object, Objects, Part, Receipt, Result, Segment, Summary,
-    entries::swap::Bounds,
+    entries::change::{Bounds, Change},
     schema::{
         object::{Began, Data, Head, Manifest, Provisional},
         table,
@@ -241,7 +241,7 @@ impl<'a> Completion<'a> {
             Arc::new(Provisional { upload: upload.summary.id, permit: permit.id, receipt: self.receipt(None) })
         });
         let head = Head { provisional: provisional.clone(), ..self.head.clone() };
-        let new = (Some(self.data.content(&head, &self.attributes)), Some(&*self.references));
+        let new = Change::put(self.data.content(&head, &self.attributes)).naming(&self.references);
         let condition = Condition { bounds: Some(self.bounds(seen, permit)), ..self.condition.clone() };
         let (is_made, go) = oneshot::channel();
         let swap = async {
@@ -251,8 +251,8 @@ impl<'a> Completion<'a> {
         };
         // A version's answer is not known beforehand.
         let answer = async {
-            let answer = objects.swap_upload(upload, Some(Progress::Answered(self.receipt(None))));
-            seen.bucket.fence.is_none() && once_told(go, answer).await.unwrap_or(false)
+            let answer = objects.swap_upload(upload, Some(Progress::Answered(self.receipt(None))), Some(once_told(go)));
+            seen.bucket.fence.is_none() && answer.await.unwrap_or(false)
         };
         let (made, is_answered) = futures::join!(Box::pin(swap), Box::pin(answer));
         let made = match made {
@@ -268,8 +268,7 @@ impl<'a> Completion<'a> {
         let answered = Progress::Answered(receipt.clone());
         if is_versioned {
             // A version counts as soon as it is made, so no rival can have decided otherwise.
-            regardless(objects.write_entry(&seen.bucket, &upload.place, Some(upload.content_with(answered, 0))))
-                .await?;
+            objects.commit(&seen.bucket, &upload.place, Change::put(upload.content_with(answered, 0)), None).await?;
             self.wind_up(receipt.clone(), None).await;
         } else if is_answered || objects.change_upload(upload, Some(answered)).await? {
             self.wind_up(receipt.clone(), provisional).await;
@@ -286,7 +285,7 @@ impl<'a> Completion<'a> {
         let work = async move {
             let end = async {
                 if provisional.is_some() {
-                    objects.renew_object(&bucket, &key, provisional).await?;
+                    objects.renew_object(&bucket, &key, provisional, Watermark::default()).await?;
                 }
                 objects.finish(&bucket, (&key, summary.id), &receipt).await
             };

@@ -4,6 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use cobble_cluster::requester;
 use cobble_model::{
     BucketId, Content, Date, Entry, Stamp, UploadId, Watermark, completion::Permit, format::encoded_len, mutation::rule,
 };
@@ -11,6 +12,7 @@ use cobble_model::{
 use crate::{
     Attributes, Bucket, Checksum, Draft, Error, Etag, ListRequest, Multipart, Nonce, Objects, Page, Result, Segment,
     Usage,
+    entries::change::Change,
     entries::seals::Shows,
     reads::listing::spell,
     schema::{
@@ -47,7 +49,10 @@ impl PartDraft {
             let modified = objects.times().await?.date_beside_stamp();
             let listed = Some(blocks.clone());
             let content = Content { head: head_of_part(segment, etag, modified, listed), body: BLOCKS.encode(&blocks) };
-            let stamp = objects.commit_entry(bucket, &upload, content).await?;
+            let stamp = objects
+                .commit(bucket, upload.key(), Change::put(content).naming(&upload), requester::current())
+                .await?
+                .stamp()?;
             Ok(Part {
                 segment: segment.clone(),
                 etag,
@@ -90,7 +95,7 @@ impl Objects {
             0,
         );
         let content = Content { head, body: encode_body(attributes) };
-        room.spend(self.write_entry(bucket, &key, Some(content))).await?;
+        room.spend(self.commit(bucket, &key, Change::put(content), requester::current())).await?;
         Ok(id)
     }
 

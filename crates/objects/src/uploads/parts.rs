@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_cluster::requester::note_progress;
+use cobble_cluster::requester::{self, note_progress};
 use cobble_model::{
     Entry, Key,
     mutation::{Limit, rule},
@@ -12,6 +12,7 @@ use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     Bucket, Multipart, Objects, Result,
+    entries::change::Change,
     schema::{
         names::PART,
         part::{BLOCKS, MultipartId, Part},
@@ -103,7 +104,9 @@ impl Objects {
     pub(crate) async fn remove_parts(&self, bucket: &Bucket, id: MultipartId) -> Result<()> {
         let mut scan = self.scan_bucket(bucket, PART, &id.0);
         while let Some(rows) = scan.page().await? {
-            let remove = |key: Key| async move { self.write_entry(bucket, &key, None).await.map(drop) };
+            let remove = |key: Key| async move {
+                self.commit(bucket, &key, Change::delete(), requester::current()).await.map(drop)
+            };
             stream::iter(rows).map(|row| Ok(row.key)).try_for_each_concurrent(PARTS_AT_ONCE, remove).await?;
         }
         Ok(())

@@ -3,10 +3,13 @@
 //! Invariant: the upload's entry is read first, then the key, and then the sighting. What is concluded from them takes
 //! effect by a swap of the upload's entry as it was read.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_cluster::{Error::MovedMeanwhile, requester::regardless};
+use cobble_cluster::{
+    Error::MovedMeanwhile,
+    requester::{self, Requester, regardless},
+};
 use cobble_model::{
     BucketId, Stamp,
     mutation::{reached, rule},
@@ -15,7 +18,7 @@ use tokio::time::sleep;
 
 use crate::{
     Error, Multipart, Objects, Receipt, Result,
-    entries::swap::Claims,
+    entries::change::{Change, Claims, Committed, New},
     schema::upload::{Progress, decode_head},
     versions::archive::Seen,
 };
@@ -49,7 +52,7 @@ impl Seen<'_> {
 /// For a step that may have lost to a rival, or lost track of itself. The next turn reads what became of it.
 pub(super) fn or_next_turn<T: Default>(outcome: Result<T>) -> Result<T> {
     match outcome {
-        Err(Error::Contended | Error::Conflict | Error::Cluster(MovedMeanwhile(_))) => Ok(T::default()),
+        Err(Error::Contended | Error::Conflict | Error::Cluster(MovedMeanwhile)) => Ok(T::default()),
         outcome => outcome,
     }
 }
@@ -85,20 +88,25 @@ impl Objects {
     /// Replaces the upload's progress, if that is still as it was read. `None` aborts it, and only that takes a last
     /// look. Unless it returns true, the entry must be read again.
     pub(crate) async fn change_upload(&self, upload: &Multipart, progress: Option<Progress>) -> Result<bool> {
-        let (is_abort, change) = (progress.is_none(), Box::pin(self.swap_upload(upload, progress)));
-        if is_abort { change.await } else { regardless(change).await }
+        let requester = requester::current().filter(|_| progress.is_none());
+        self.swap_upload(upload, progress, requester).await
     }
 
-    /// The same, with the last look of whoever calls it.
-    pub(super) async fn swap_upload(&self, upload: &Multipart, progress: Option<Progress>) -> Result<bool> {
-        let content = progress.map(|progress| upload.content_with(progress, self.cluster.random()));
+    /// The same, with the last look of `requester`.
+    pub(super) async fn swap_upload(
+        &self,
+        upload: &Multipart,
+        progress: Option<Progress>,
+        requester: Option<Arc<dyn Requester>>,
+    ) -> Result<bool> {
+        let new =
+            progress.map_or(New::Delete, |progress| New::Put(upload.content_with(progress, self.cluster.random())));
         let is_as_read = |held: Option<(Stamp, &Bytes)>| {
             held.is_some_and(|(_, head)| decode_head(head).is_ok_and(|(_, held)| held == upload.progress))
                 || !rule("upload_changes_as_it_was_read")
         };
-        let new = (content, Claims::Kept);
-        let made = self.swap_entry(&upload.bucket, &upload.place, new, &is_as_read).await;
-        Ok(or_next_turn(made)?.is_some())
+        let change = Change::of(new, Claims::Kept).only_if(&is_as_read);
+        or_next_turn(self.commit(&upload.bucket, &upload.place, change, requester).await.map(Committed::is_made))
     }
 
     /// Says whether the upload's entry is still there.

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cobble_cluster::{
-    Error::{Expired, Fenced},
+    Error::Expired,
     Rank,
-    requester::regardless,
+    requester::{self, regardless},
 };
 use cobble_model::{
     Content, Date, Entry, Key, Stamp, Watermark,
@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use crate::{
     Bucket, Error, Object, Objects, Result, Summary, VersionId,
-    entries::swap::Claims,
+    entries::change::{Change, Claims, New},
     schema::{
         body,
         names::{self, ARCHIVED},
@@ -258,7 +258,7 @@ impl Objects {
         // No version of the key can be deleted until its amendment is written.
         let is_due = matches!(write, Write::Amend(..)) && rule("amendment_needs_no_room");
         let rank = if is_due { Rank::Deletion } else { Rank::New };
-        Ok(self.cluster.store_ranked_copy(&key, entry, &blocks, rank).await.map(drop)?)
+        Ok(self.cluster.store_copy(&key, entry, &blocks, rank).await?.done().map(drop)?)
     }
 
     /// Replaces the head, if it is still the one `seen`, and says whether it did.
@@ -268,11 +268,13 @@ impl Objects {
         next: Option<(&Version, History)>,
         claims: Claims<'_>,
     ) -> Result<bool> {
-        let content = next.map(|(Version { head, body, .. }, history)| Content {
-            head: Head { history: Some(history.into()), ..head.clone() }.encode(),
-            body: body.clone(),
+        let new = next.map_or(New::Delete, |(Version { head, body, .. }, history)| {
+            New::Put(Content {
+                head: Head { history: Some(history.into()), ..head.clone() }.encode(),
+                body: body.clone(),
+            })
         });
-        self.replace_head(seen, content, claims).await
+        self.replace_head(seen, new, claims).await
     }
 
     /// For a step that changes nothing which a member can see, so that it does not matter what became of it.
@@ -285,18 +287,15 @@ impl Objects {
 
     /// Stores the head again under a new stamp, if it is still the one `seen`. That buries every write which has failed so far.
     pub(crate) async fn store_again(&self, seen: &Seen<'_>) -> Result<bool> {
-        let current = seen.head.clone().zip(seen.current.as_ref());
-        let content = current.map(|(head, (version, _))| Content { head, body: version.body.clone() });
-        let claims = if content.is_some() { Claims::Kept } else { Claims::None };
-        self.replace_head(seen, content, claims).await
+        match seen.head.clone().zip(seen.current.as_ref()) {
+            Some((head, (version, _))) => {
+                self.replace_head(seen, New::Put(Content { head, body: version.body.clone() }), Claims::Kept).await
+            }
+            None => self.replace_head(seen, New::Delete, Claims::None).await,
+        }
     }
 
-    pub(crate) async fn replace_head(
-        &self,
-        seen: &Seen<'_>,
-        content: Option<Content>,
-        claims: Claims<'_>,
-    ) -> Result<bool> {
+    pub(crate) async fn replace_head(&self, seen: &Seen<'_>, new: New<'_>, claims: Claims<'_>) -> Result<bool> {
         let is_seen = |held: Option<(Stamp, &Bytes)>| {
             let held = held.map(|(stamp, head)| dated_head(head, stamp)).transpose();
             held.is_ok_and(|held| held == seen.head) || !rule("step_follows_the_head_that_it_read")
@@ -308,9 +307,9 @@ impl Objects {
             Box::pin(self.finish_upload_of(seen)).await?;
         }
         let key = seen.bucket.object_key(seen.key);
-        match self.swap_entry(&seen.bucket, &key, (content, claims), &is_seen).await {
-            Err(Error::Conflict | Error::Cluster(Fenced)) => Ok(false),
-            made => Ok(made?.is_some()),
+        match self.commit(&seen.bucket, &key, Change::of(new, claims).only_if(&is_seen), requester::current()).await {
+            Err(Error::Conflict) => Ok(false),
+            committed => Ok(committed?.is_made()),
         }
     }
 

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_cluster::{Swap, Upload, requester::note_progress};
+use cobble_cluster::{Upload, requester::note_progress};
 use cobble_model::{
     Key, Stamp, Watermark,
     lock::{Authority, Locked},
@@ -16,11 +16,14 @@ use cobble_model::{
 };
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::OwnedMutexGuard,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Attributes, Bucket, Error, Etag, Object, Objects, Result, Summary, VersionId, Versioning,
-    entries::swap::Claims,
+    entries::change::{Change, Claims, New},
     schema::{body, object::Head, versioning::History},
     versions::archive::{Seen, Version},
 };
@@ -47,22 +50,26 @@ pub enum Removal {
 }
 
 /// How one attempt at a change ended.
-pub(crate) enum Attempt<T> {
+pub(crate) enum Attempt<'a, T> {
     Done(T),
-    /// The head must be read again, since it was renewed, say.
+    /// The head must be read again: another request's step came first, or it was renewed.
     Again,
-    /// Another request's step came first.
-    Lost,
+    /// The same, after the request has left the queue to wait for these blocks.
+    GivesWay(&'a Upload),
 }
 
-impl<T> Attempt<T> {
+impl<T> Attempt<'_, T> {
     pub(crate) fn done_if(is_made: bool, outcome: T) -> Self {
-        if is_made { Self::Done(outcome) } else { Self::Lost }
+        if is_made { Self::Done(outcome) } else { Self::Again }
     }
 }
 
-/// A version that was added, unless the bucket has no versioning, and whether its step frees room.
-type Added = (Option<Summary>, bool);
+/// A request's turn among those for its key on this gateway.
+struct Turn {
+    _guard: OwnedMutexGuard<()>,
+    queued: Instant,
+    began: Instant,
+}
 
 fn queue_of(bucket: &Bucket, key: &str) -> Key {
     bucket.archived_key(key, Number::default())
@@ -71,19 +78,16 @@ fn queue_of(bucket: &Bucket, key: &str) -> Key {
 impl Objects {
     /// Repeats `attempt` on the key's latest head until it is done. It keeps its place at the key's replicas meanwhile.
     /// Requests through one gateway queue there, since each would archive the same version.
-    pub(crate) async fn change_versions<'k, T, F: Future<Output = Result<Attempt<T>>>>(
+    pub(crate) async fn change_versions<'k, 'u, T, F: Future<Output = Result<Attempt<'u, T>>>>(
         &self,
         bucket: &Bucket,
         key: &'k str,
         attempt: impl Fn(Seen<'k>) -> F,
     ) -> Result<T> {
-        let queue = self.queues.of(&queue_of(bucket, key));
-        let deadline = Instant::now() + CONTENTION_TIMEOUT;
         let attempts = async move {
-            let _turn = timeout(CONTENTION_TIMEOUT, queue.lock()).await.map_err(|_| Error::Contended)?;
-            let (mut bucket, began) = (bucket.clone(), Instant::now());
-            for attempts in 1.. {
-                let seen = Seen { age: began.elapsed(), ..self.read_head(&bucket, key).await? };
+            let (mut bucket, mut turn, mut attempts) = (bucket.clone(), self.queue_for(bucket, key).await?, 0);
+            while attempts <= MIN_ATTEMPTS || turn.queued.elapsed() <= CONTENTION_TIMEOUT {
+                let seen = Seen { age: turn.began.elapsed(), ..self.read_head(&bucket, key).await? };
                 bucket = seen.bucket.clone();
                 let place = seen.place.clone();
                 let outcome = attempt(seen).await;
@@ -96,13 +100,23 @@ impl Objects {
                         note_progress();
                         return Ok(outcome);
                     }
-                    _ if Instant::now() > deadline && attempts > MIN_ATTEMPTS => break,
-                    Attempt::Lost | Attempt::Again => {}
+                    Attempt::Again => attempts += 1,
+                    Attempt::GivesWay(upload) => {
+                        drop(turn);
+                        Box::pin(upload.await_blocks()).await?;
+                        (turn, attempts) = (self.queue_for(&bucket, key).await?, 0);
+                    }
                 }
             }
             Err(Error::Contended)
         };
         self.cluster.keeping_its_place(attempts).await
+    }
+
+    async fn queue_for(&self, bucket: &Bucket, key: &str) -> Result<Turn> {
+        let (queue, queued) = (self.queues.of(&queue_of(bucket, key)), Instant::now());
+        let guard = timeout(CONTENTION_TIMEOUT, queue.lock_owned()).await.map_err(|_| Error::Contended)?;
+        Ok(Turn { _guard: guard, queued, began: Instant::now() })
     }
 
     pub(crate) fn token_after(&self, seen: &Seen<'_>) -> Token {
@@ -117,65 +131,59 @@ impl Objects {
         (new, claims): (Version, Claims<'_>),
         check: impl Fn(&Seen<'_>) -> Result<()>,
     ) -> Result<Option<Summary>> {
-        let (new, check, queue) = (&new, &check, &queue_of(bucket, key));
-        let mut awaited = claims.upload().filter(|_| rule("slow_blocks_leave_the_queue"));
-        loop {
-            let attempt = |seen| async move {
-                check(&seen)?;
-                self.try_to_add(&seen, (new, claims), awaited.map(|upload| (upload, queue))).await
-            };
-            if let Some((summary, frees_room)) = self.change_versions(bucket, key, attempt).await? {
-                if frees_room {
-                    self.follow_up(bucket, key).await;
-                }
-                return Ok(summary);
-            }
-            // It gives way only once, since its blocks must be counted again after each long wait in the queue.
-            if let Some(upload) = awaited.take() {
-                Box::pin(upload.await_blocks()).await?;
-            }
+        // It gives way only once, since its blocks must be counted again after each long wait in the queue.
+        let awaited = Mutex::new(claims.upload().filter(|_| rule("slow_blocks_leave_the_queue")));
+        let (new, check, awaited) = (&new, &check, &awaited);
+        let attempt = |seen| async move {
+            check(&seen)?;
+            self.try_to_add(&seen, (new, claims), awaited).await
+        };
+        let (summary, frees_room) = self.change_versions(bucket, key, attempt).await?;
+        if frees_room {
+            self.follow_up(bucket, key).await;
         }
+        Ok(summary)
     }
 
-    /// Waits for an upload's blocks, unless they are slow and another request waits in its queue. Says whether it gave up.
-    async fn gives_way(&self, awaited: Option<(&Upload, &Key)>) -> Result<bool> {
-        let Some((upload, queue)) = awaited else { return Ok(false) };
+    /// Waits for an upload's blocks. It returns the upload instead if they are slow and another request waits in its queue.
+    async fn gives_way<'u>(&self, seen: &Seen<'_>, awaited: &Mutex<Option<&'u Upload>>) -> Result<Option<&'u Upload>> {
+        let Some(upload) = *awaited.lock() else { return Ok(None) };
         let mut blocks = pin!(upload.await_blocks());
         loop {
             match timeout(BLOCKS_PATIENCE, &mut blocks).await {
-                Ok(awaited) => return Ok(awaited.map(|()| false)?),
-                Err(_) if self.queues.has_waiters(queue) => return Ok(true),
+                Ok(awaited) => return Ok(awaited.map(|()| None)?),
+                Err(_) if self.queues.has_waiters(&queue_of(&seen.bucket, seen.key)) => {
+                    return Ok(awaited.lock().take());
+                }
                 Err(_) => {}
             }
         }
     }
 
-    /// One attempt at adding a version. It ends with `None`, and takes no step, if it [gives way](Self::gives_way).
-    async fn try_to_add(
+    /// One attempt at adding a version. It yields that, unless the bucket has no versioning, and whether its step frees room.
+    async fn try_to_add<'u>(
         &self,
         seen: &Seen<'_>,
         (new, claims): (&Version, Claims<'_>),
-        awaited: Option<(&Upload, &Key)>,
-    ) -> Result<Attempt<Option<Added>>> {
+        awaited: &Mutex<Option<&'u Upload>>,
+    ) -> Result<Attempt<'u, (Option<Summary>, bool)>> {
         // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
         let now =
             if rule("version_is_dated_by_the_later_time") { self.times().await?.of_new_objects() } else { self.now() };
         let mut new = Version { head: Head { modified: Some(now), ..new.head.clone() }, ..new.clone() };
         let settings = self.settings_to_add(seen, &new).await?;
-        if settings.versioning.is_none() && seen.history().is_none_or(|it| *it == History::unversioned()) {
-            if Box::pin(self.gives_way(awaited)).await? {
-                return Ok(Attempt::Done(None));
-            }
-            // If the fence is up, the attempt to enable versioning has not ended, or has failed.
-            let plain = Some(&new).filter(|new| !new.head.is_marker);
-            let outcome = Some((plain.map(|new| new.head.summary(Stamp::default())), false));
-            return Ok(Attempt::done_if(self.replace_head(seen, plain.map(Version::content), claims).await?, outcome));
-        }
+        // If the fence is up, the attempt to enable versioning has not ended, or has failed.
+        let is_plain = settings.versioning.is_none() && seen.history().is_none_or(|it| *it == History::unversioned());
         let is_null = settings.versioning != Some(Versioning::Enabled);
-        if !self.update_archive(seen, seen.history().is_some_and(|history| history.keeps_current(is_null))).await? {
+        if !is_plain && !self.update_archive(seen, seen.history().is_some_and(|it| it.keeps_current(is_null))).await? {
             return Ok(Attempt::Again);
-        } else if Box::pin(self.gives_way(awaited)).await? {
-            return Ok(Attempt::Done(None));
+        } else if let Some(upload) = Box::pin(self.gives_way(seen, awaited)).await? {
+            return Ok(Attempt::GivesWay(upload));
+        } else if is_plain {
+            let plain = Some(&new).filter(|new| !new.head.is_marker);
+            let is_made =
+                self.replace_head(seen, plain.map_or(New::Delete, |it| New::Put(it.content())), claims).await?;
+            return Ok(Attempt::done_if(is_made, (plain.map(|new| new.head.summary(Stamp::default())), false)));
         }
         let (token, random) = (self.token_after(seen), self.cluster.random());
         let locked_at = self.known_times().of_new_locks();
@@ -192,7 +200,7 @@ impl Objects {
         };
         // A null version that was never archived leaves nothing behind that would take room.
         let frees_room = history.removed.iter().any(|&it| Some(it) != seen.history().map(|it| it.current));
-        let outcome = Some((Some(new.summary(history.current, &history)), frees_room));
+        let outcome = (Some(new.summary(history.current, &history)), frees_room);
         Ok(Attempt::done_if(self.step(seen, Some((&new, history)), claims).await?, outcome))
     }
 
@@ -210,12 +218,12 @@ impl Objects {
     }
 
     /// For a request that finds nothing to change, and is acknowledged as a write all the same.
-    async fn bury_failed_writes<T>(&self, seen: &Seen<'_>, outcome: T) -> Result<Attempt<T>> {
+    async fn bury_failed_writes<T>(&self, seen: &Seen<'_>, outcome: T) -> Result<Attempt<'static, T>> {
         if !rule("idle_change_buries_failed_writes") {
             return Ok(Attempt::Done(outcome));
         }
         match self.store_again(seen).await {
-            Err(Error::Contended) => Ok(Attempt::Lost),
+            Err(Error::Contended) => Ok(Attempt::Again),
             is_stored => Ok(Attempt::done_if(is_stored?, outcome)),
         }
     }
@@ -288,7 +296,7 @@ impl Objects {
 
     /// Takes up the place among rivals that the request's last step has ended, by a swap that is refused.
     async fn queue_again(&self, bucket: &Bucket, key: &str) -> Result<()> {
-        self.swap_in_turn(bucket, &bucket.object_key(key), Swap::idle(), None).await.map(drop)
+        self.commit(bucket, &bucket.object_key(key), Change::idle(), None).await.map(drop)
     }
 
     /// A version without an outcome needs another attempt. `doubted` are those that an earlier step may have removed.
@@ -299,7 +307,7 @@ impl Objects {
         authorities: &[Authority],
         count: usize,
         condition: &(impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync),
-    ) -> Result<Attempt<Vec<Option<Removal>>>> {
+    ) -> Result<Attempt<'static, Vec<Option<Removal>>>> {
         let seen = &seen;
         let doubt = |id| doubted.lock().iter().copied().find(|it| it.version == id);
         let gone = |id| doubt(id).map_or(Removal::Absent, |it| Removal::Removed { was_marker: it.is_marker });
@@ -360,14 +368,14 @@ impl Objects {
             // The step has been made or never will be, and the next head shows whether the versions are gone.
             Err(Error::Contended) if rule("removal_in_doubt_looks_again") => {
                 doubted.lock().extend(judged.iter().filter_map(|(_, version)| Some(version.as_ref()?.1)));
-                Ok(Attempt::Lost)
+                Ok(Attempt::Again)
             }
             is_made => Ok(Attempt::done_if(is_made?, outcomes)),
         }
     }
 
     /// For an answer that takes no step, and may rest on a version's absence from the archive.
-    pub(crate) async fn unless_moved<T>(&self, seen: &Seen<'_>, outcome: T) -> Result<Attempt<T>> {
+    pub(crate) async fn unless_moved<T>(&self, seen: &Seen<'_>, outcome: T) -> Result<Attempt<'static, T>> {
         let later = self.read_head(&seen.bucket, seen.key).await?;
         let has_moved = |(seen, later): (&History, &History)| seen.may_have_promoted(later) || seen.null != later.null;
         Ok(if seen.history().zip(later.history()).is_some_and(has_moved) {

@@ -2,11 +2,11 @@
 //!
 //! Invariant: a [receipt](crate::uploads::receipt) is stored before its upload's entry is deleted.
 
-use cobble_cluster::requester::regardless;
-use cobble_model::{Content, mutation::rule};
+use cobble_model::{Content, Watermark, mutation::rule};
 
 use crate::{
     Bucket, MultipartId, Objects, Result,
+    entries::change::Change,
     schema::{
         body,
         object::Provisional,
@@ -35,10 +35,9 @@ impl Objects {
     ) -> Result<()> {
         if rule("completion_leaves_a_receipt") {
             let content = Content { head: RECEIPT.encode(receipt), ..Content::default() };
-            regardless(self.cluster.write(&bucket.receipt_key(key, id, self.cluster.partitions()), Some(content)))
-                .await?;
+            self.cluster.write(&bucket.receipt_key(key, id, self.cluster.partitions()), Some(content)).await?;
         }
-        regardless(self.write_entry(bucket, &bucket.multipart_key(key, id), None)).await.map(drop)
+        self.commit(bucket, &bucket.multipart_key(key, id), Change::delete(), None).await.map(drop)
     }
 
     /// Ends the upload that the current version came from, unless its own gateway has. An upload that is still there
@@ -56,7 +55,7 @@ impl Objects {
     /// Makes a provisional object an ordinary one. Once its upload is gone, nobody would see to that.
     pub(crate) async fn confirm_object(&self, seen: &Seen<'_>) -> Result<()> {
         match seen.head.as_ref().and_then(|head| Provisional::of(&seen.place, head)) {
-            Some(it) => self.renew_object(&seen.bucket, seen.key, Some(it)).await.map(drop),
+            Some(it) => self.renew_object(&seen.bucket, seen.key, Some(it), Watermark::default()).await,
             None => Ok(()),
         }
     }

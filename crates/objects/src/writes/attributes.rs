@@ -6,14 +6,14 @@
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_cluster::Swap;
+use cobble_cluster::requester;
 use cobble_model::{Content, Entry, Stamp, format::encoded_len};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
     Attributes, Bucket, Error, Object, Objects, Result, Tag, Usage, VersionId,
-    entries::swap::Claims,
+    entries::change::{Change, Claims, Committed, New},
     schema::{body, object::Head, versioning::Amendment},
     versions::{
         archive::{Seen, Version},
@@ -126,10 +126,10 @@ impl Objects {
                 if growth > covered { Err(Obstacle::Quota(growth)) } else { Ok(content) }
             };
             let remake = |entry| changed(entry).map_err(|why| *obstacle.lock() = why).ok();
-            let swap = Swap { remake: Some(&remake), keeps_blocks: true, passes_fence: true, ..Swap::new(None, &test) };
-            match room.spend(self.swap_in_turn(bucket, &entry_key, swap, None)).await {
-                Ok(Some(_)) => return Ok(ControlFlow::Break(())),
-                Ok(None) => match obstacle.into_inner() {
+            let change = Change::of(New::Remake(&remake), Claims::Amended).only_if(&test);
+            match room.spend(self.commit(bucket, &entry_key, change, requester::current())).await {
+                Ok(Committed::Made(_)) => return Ok(ControlFlow::Break(())),
+                Ok(_) => match obstacle.into_inner() {
                     Obstacle::Versions => return Ok(ControlFlow::Continue(())),
                     Obstacle::Quota(growth) => covered = growth,
                     Obstacle::Failure(error) => return Err(error),

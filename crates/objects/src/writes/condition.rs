@@ -3,23 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_cluster::{
-    Error::{Fenced, Late, Moved, MovedMeanwhile},
-    Upload,
-};
-use cobble_model::{BlockRef, Content, Date, Entry, Key, Stamp};
+use cobble_cluster::{LastLook, Start, Upload, requester};
+use cobble_model::{BlockRef, Content, Date, Key, Stamp};
 use parking_lot::Mutex;
 
 use crate::{
     Bucket, Error, Etag, Object, Objects, Removal, Result, Summary, Usage, VersionId, Versioning,
-    entries::swap::{Bounds, Claims},
+    entries::change::{Bounds, Change, Claims, Committed, New},
     lock::Authority,
     schema::{
         names,
         object::{Head, Provisional},
     },
     versions::archive::{Seen, Version},
-    writes::copy::Original,
+    writes::{copy::Original, draft::following_moves},
 };
 
 /// What must be true of a key's object for a request to replace it. The default is always true.
@@ -72,8 +69,8 @@ impl Condition {
         *self == Self::default()
     }
 
-    fn claims<'a>(&self, upload: Option<&'a Upload>) -> Claims<'a> {
-        upload.map_or(Claims::None, |it| self.bounds.map_or(Claims::New(it), |bounds| Claims::Within(it, bounds)))
+    fn bound<'a>(&self, claims: Claims<'a>) -> Claims<'a> {
+        claims.upload().zip(self.bounds).map_or(claims, |(upload, bounds)| Claims::Within(upload, bounds))
     }
 
     /// The same where `current` may be a delete marker. To a write that is no object. A deletion fails, as in S3.
@@ -141,7 +138,9 @@ impl Objects {
         condition: &Condition,
     ) -> Result<Option<Summary>> {
         self.note_request(bucket);
-        self.admit(self.replace(bucket, &bucket.object_key(key), (None, None), condition)).await.map(Replaced::version)
+        self.admit(self.replace(bucket, &bucket.object_key(key), Change::delete(), condition))
+            .await
+            .map(Replaced::version)
     }
 
     /// Deletes versions of one key for good, each on its condition. The outcomes are in the same order.
@@ -165,8 +164,11 @@ impl Objects {
         self.note_request(bucket);
         // Without versioning, the null version is just the object.
         if let ([(VersionId::Null, condition, _)], None) = (versions, bucket.fence) {
-            match self.admit(self.replace_unversioned(bucket, &bucket.object_key(key), (None, None), condition)).await {
-                Err(Error::Cluster(Fenced)) => {}
+            match self
+                .admit(self.replace_unversioned(bucket, &bucket.object_key(key), Change::delete(), condition))
+                .await
+            {
+                Ok(None) => {}
                 Err(Error::NoSuchKey) => return Ok(vec![Removal::Absent]),
                 Err(Error::PreconditionFailed) => return Ok(vec![Removal::Kept]),
                 deleted => return deleted.map(|_| vec![Removal::Removed { was_marker: false }]),
@@ -178,77 +180,49 @@ impl Objects {
         self.admit(Box::pin(self.remove_versions_with(bucket, key, &ids, 0, holds))).await
     }
 
-    /// Makes `content` the key's object, or deletes that. `upload` has brought the blocks, if there are any.
+    /// Puts or deletes the key's object, with or without versions. `change` has no test but the `condition`.
     pub(crate) async fn replace(
         self: &Arc<Self>,
         bucket: &Bucket,
         key: &Key,
-        new: (Option<Content>, Option<&Upload>),
+        change: Change<'_>,
         condition: &Condition,
     ) -> Result<Replaced> {
-        if bucket.fence.is_none() {
-            match self.replace_unversioned(bucket, key, new.clone(), condition).await {
-                Err(Error::Cluster(Fenced)) => {}
-                replaced => return replaced.map(Replaced::Plain),
-            }
+        let new = (change.new.clone(), condition.bound(change.claims));
+        if bucket.fence.is_none()
+            && let Some(stamp) = self.replace_unversioned(bucket, key, change, condition).await?
+        {
+            return Ok(Replaced::Plain(stamp));
         }
         Box::pin(self.replace_behind_fence(bucket, key, new, condition)).await
     }
 
     /// Stores the one block of an upload, and its entry. While the bucket is at rest, the two may take one trip.
-    pub(crate) async fn commit_one_block(
+    pub(crate) async fn replace_with_block(
         self: &Arc<Self>,
         bucket: &Bucket,
-        upload: Upload,
+        mut upload: Upload,
         bytes: Bytes,
         content: impl Fn(BlockRef) -> Content + Sync,
         condition: &Condition,
     ) -> Result<Replaced> {
-        let (latest, mut upload) = (self.latest(bucket), upload.movable());
-        let is_moving = bucket.overlay().is_some() || latest.route() != bucket.route();
-        if !condition.is_none() || latest.fence.is_some() || is_moving || self.expects_seal(&latest, upload.key()) {
-            return self.commit_stored_block(bucket, &upload, upload.put(bytes).await?, &content, condition).await;
-        }
-        let (named, key) = (Mutex::new(None), &upload.key().clone());
-        let remember = |block| content(*named.lock().insert(block));
-        let outcome = self.heeding_the_record(bucket, key, upload.put_and_commit(bytes.clone(), remember)).await;
-        let mut named = named.into_inner();
-        if let (true, Some(block)) = (outcome.is_err() && upload.follow_moves(named.as_mut_slice()), named) {
-            return Box::pin(self.commit_stored_block(bucket, &upload, block, &content, condition)).await;
-        }
-        let content = match (named, &outcome) {
-            // The last look may come before the block.
-            (None, Err(Moved | Fenced)) => Some(content(Box::pin(upload.put(bytes)).await?)),
-            (named, _) => named.map(content),
+        let (latest, key, requester) = (self.latest(bucket), &upload.key().clone(), requester::current());
+        let is_moving =
+            bucket.overlay().is_some() || latest.route() != bucket.route() || self.expects_seal(&latest, key);
+        let (block, start) = if condition.is_none() && latest.fence.is_none() && !is_moving {
+            let record = || self.judge_plain_write(bucket, key, requester.as_deref());
+            upload
+                .put_with_entry(bytes, &content, LastLook { requester: requester.as_deref(), record: Some(&record) })
+                .await?
+        } else {
+            (upload.put(bytes).await?, Start::Ask(None))
         };
-        let written = match outcome {
-            Err(MovedMeanwhile(stamp)) => {
-                self.finish_in_old_set(bucket, key, Entry { stamp, content: content.clone() }, Some(&upload)).await
-            }
-            Err(Late(late)) => Box::pin(self.finish_late(bucket, (key, late), content.clone(), Some(&upload))).await,
-            Err(Moved) => return self.replace(bucket, key, (content, Some(&upload)), condition).await,
-            written => written.map_err(Error::from),
+        let mut first_start = Some(start);
+        let replace = |stored: Vec<BlockRef>| {
+            let start = first_start.take().unwrap_or(Start::Ask(None));
+            self.replace(bucket, key, Change { start, ..Change::put(content(stored[0])).naming(&upload) }, condition)
         };
-        match written {
-            Err(Error::Cluster(Fenced)) => {
-                Box::pin(self.replace_behind_fence(bucket, key, (content, Some(&upload)), condition)).await
-            }
-            written => self.conclude(bucket, key, true, written?).await.map(Replaced::Plain),
-        }
-    }
-
-    async fn commit_stored_block(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        upload: &Upload,
-        block: BlockRef,
-        content: &(impl Fn(BlockRef) -> Content + Sync),
-        condition: &Condition,
-    ) -> Result<Replaced> {
-        let commit = |stored: Vec<BlockRef>| {
-            self.replace(bucket, upload.key(), (Some(content(stored[0])), Some(upload)), condition)
-        };
-        super::draft::following_moves(upload, vec![block], commit).await
+        following_moves(&upload, vec![block], replace).await
     }
 
     /// In a bucket that has a [fence](crate::schema::versioning::Fence), which `bucket` may be too old to show.
@@ -256,7 +230,7 @@ impl Objects {
         self: &Arc<Self>,
         bucket: &Bucket,
         place: &Key,
-        (content, upload): (Option<Content>, Option<&Upload>),
+        (new, claims): (New<'_>, Claims<'_>),
         condition: &Condition,
     ) -> Result<Replaced> {
         let bucket = &match bucket.fence {
@@ -264,19 +238,20 @@ impl Objects {
             None => self.record_that(bucket, |newer| newer.fence.is_some()).await?,
         };
         let key = &names::parse_object(&place.name)?;
-        let is_deletion = content.is_none();
+        let is_deletion = !new.is_live();
         let check = |seen: &Seen<'_>| condition.check_head(seen, is_deletion);
-        let made = match content {
-            Some(content) => {
+        let made = match new {
+            New::Put(content) => {
                 // Behind a fence the bucket may still be without versioning, and stay so.
                 let provisional = Provisional::of(place, &content.head);
                 let mut new = Version::decode(Stamp::default(), content)?.0;
                 new.head.provisional = provisional;
-                self.add_version(bucket, key, (new, condition.claims(upload)), check).await?
+                self.add_version(bucket, key, (new, claims), check).await?
             }
-            None if names::is_fit(key) => self.add_marker(bucket, (key, place), check).await?,
+            New::Remake(_) => unreachable!("a remade object keeps its versions, and passes no condition"),
+            New::Delete if names::is_fit(key) => self.add_marker(bucket, (key, place), check).await?,
             // No such object can have been stored.
-            None => condition.check(None).map(|()| None)?,
+            New::Delete => condition.check(None).map(|()| None)?,
         };
         Ok(made.map_or(Replaced::Plain(Stamp::default()), Replaced::Versioned))
     }
@@ -303,30 +278,15 @@ impl Objects {
         }
     }
 
+    /// `None` if the bucket has turned out to have a fence. Nothing has changed then.
     pub(crate) async fn replace_unversioned(
         &self,
         bucket: &Bucket,
         key: &Key,
-        (content, upload): (Option<Content>, Option<&Upload>),
+        change: Change<'_>,
         condition: &Condition,
-    ) -> Result<Stamp> {
-        if !condition.is_none() {
-            return Box::pin(self.replace_if(bucket, key, (content, condition.claims(upload)), condition)).await;
-        }
-        match (content, upload) {
-            (Some(content), Some(upload)) => self.commit_entry(bucket, upload, content).await,
-            (content, _) => self.write_entry(bucket, key, content).await,
-        }
-    }
-
-    async fn replace_if(
-        &self,
-        bucket: &Bucket,
-        key: &Key,
-        new: (Option<Content>, Claims<'_>),
-        condition: &Condition,
-    ) -> Result<Stamp> {
-        let (why_not, is_deletion) = (Mutex::new(None), new.0.is_none());
+    ) -> Result<Option<Stamp>> {
+        let (why_not, is_deletion) = (Mutex::new(None), !change.new.is_live());
         let test = |current: Option<(Stamp, &Bytes)>| {
             let summary = current.map(|(stamp, head)| Summary::decode(head, stamp)).transpose();
             let is_original = |()| condition.original.as_ref().map_or(Ok(()), |original| original.check(current));
@@ -334,7 +294,12 @@ impl Objects {
             *why_not = summary.and_then(|it| condition.check_version(it, is_deletion)).and_then(is_original).err();
             why_not.is_none()
         };
-        let made = self.swap_entry(bucket, key, new, &test).await?;
-        made.ok_or_else(|| why_not.into_inner().unwrap_or(Error::PreconditionFailed))
+        let change = Change { claims: condition.bound(change.claims), ..change };
+        let change = if condition.is_none() { change } else { change.only_if(&test) };
+        match self.commit(bucket, key, change, requester::current()).await? {
+            Committed::Made(stamp) => Ok(Some(stamp)),
+            Committed::Refused => Err(why_not.into_inner().unwrap_or(Error::PreconditionFailed)),
+            Committed::Fenced => Ok(None),
+        }
     }
 }

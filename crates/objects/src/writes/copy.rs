@@ -8,6 +8,7 @@ use cobble_model::{BlockRef, Stamp, mutation::rule};
 
 use crate::{
     Attributes, Bucket, Condition, Error, Object, Objects, Result, Summary, Usage,
+    entries::change::Change,
     schema::{
         body,
         object::{Data, Head, Manifest},
@@ -68,7 +69,7 @@ impl Objects {
         let replaced = match &source.data {
             Data::Inline(_) => {
                 let content = source.data.content(&head, attributes);
-                self.admit(room.spend(self.replace(bucket, &key, (Some(content), None), condition))).await?
+                self.admit(room.spend(self.replace(bucket, &key, Change::put(content), condition))).await?
             }
             Data::Blocks(manifest) => {
                 let upload = self.cluster.begin_upload(key.clone(), bucket.salt());
@@ -77,7 +78,7 @@ impl Objects {
                 let commit = |blocks: Vec<BlockRef>| async move {
                     let data = self.adopt(upload, &blocks, manifest).await?;
                     let content = data.content(head, attributes);
-                    self.replace(bucket, key, (Some(content), Some(upload)), condition).await
+                    self.replace(bucket, key, Change::put(content).naming(upload), condition).await
                 };
                 room.spend(following_moves(upload, blocks, commit)).await?
             }

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::{
     Attributes, Bucket, Condition, Error, Etag, Objects, Result, Summary, Usage,
+    entries::change::Change,
     quota::Reservation,
     schema::{
         object::{Data, Head, INLINE_LIMIT, Manifest},
@@ -26,7 +27,7 @@ const MAX_COMMITS: usize = 4;
 pub(crate) async fn following_moves<T, F: Future<Output = Result<T>>>(
     upload: &Upload,
     mut stored: Vec<BlockRef>,
-    commit: impl Fn(Vec<BlockRef>) -> F,
+    mut commit: impl FnMut(Vec<BlockRef>) -> F,
 ) -> Result<T> {
     let mut commits = 0;
     loop {
@@ -194,7 +195,7 @@ impl Draft {
             let bytes = Bytes::from(mem::take(&mut self.buffer));
             let kept = self.keep(&bytes);
             let content = Data::Inline(bytes).content(&head, attributes);
-            let write = self.objects.replace(&self.bucket, &self.key, (Some(content), None), &self.condition);
+            let write = self.objects.replace(&self.bucket, &self.key, Change::put(content), &self.condition);
             self.objects.admit(self.room.spend(write)).await.inspect_err(|_| self.buffer = kept.into())?
         } else if self.transfer.is_none() {
             Box::pin(self.commit_one_block(&head, attributes)).await?
@@ -221,7 +222,7 @@ impl Draft {
         let unsent = self.objects.outflow.add(self.buffer.len());
         let bytes = Bytes::from(mem::take(&mut self.buffer));
         let kept = self.keep(&bytes);
-        let commit = self.objects.commit_one_block(&self.bucket, upload, bytes, content, &self.condition);
+        let commit = self.objects.replace_with_block(&self.bucket, upload.movable(), bytes, content, &self.condition);
         let committed = self.room.spend(outlasting_its_stamps(commit)).await;
         committed.inspect(|_| unsent.note_stored()).inspect_err(|_| self.buffer = kept.into())
     }
@@ -231,7 +232,7 @@ impl Draft {
         let commit = |upload: Arc<Upload>, blocks| async move {
             let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
             let content = data.content(head, attributes);
-            objects.replace(bucket, upload.key(), (Some(content), Some(&upload)), condition).await
+            objects.replace(bucket, upload.key(), Change::put(content).naming(&upload), condition).await
         };
         self.flush(commit).await
     }

@@ -13,15 +13,11 @@ use cobble_model::{
     mutation::{reached, rule},
     shard_move::turns_writes_away,
 };
-use cobble_peers::{DiskWork, Error, LateWrite, Result, Status, requester};
+use cobble_peers::{DiskWork, Error, Result, Status};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tokio::time::Instant;
 
-use super::{
-    Votes, is_short,
-    quorum::Fanout,
-    write::{Heard, Written},
-};
+use super::{Doubt, Heard, LastLook, Outcome, Votes, Written, is_short, quorum::Fanout};
 use crate::{
     Table,
     replica::{
@@ -32,7 +28,7 @@ use crate::{
     },
 };
 
-/// A stamp that has passed its [last look](requester).
+/// A stamp that has passed its [last look](LastLook).
 #[derive(Clone, Copy)]
 pub struct FastStamp {
     stamp: Stamp,
@@ -83,26 +79,27 @@ impl Table {
     }
 
     /// A fast write's stamp, if its last look passes without a wait.
-    pub fn stamp_at_once(&self, key: &Key, writer: u64) -> Option<FastStamp> {
-        self.fast_stamp(key, writer).filter(|_| requester::passes_at_once())
+    pub fn stamp_at_once(&self, key: &Key, writer: u64, look: LastLook<'_>) -> Option<FastStamp> {
+        self.fast_stamp(key, writer).filter(|_| look.passes_at_once())
     }
 
     /// A fast write's stamp, if its last look has to ask the client, and nobody else.
-    pub async fn stamp_and_probe(&self, key: &Key, writer: u64) -> Result<Option<FastStamp>> {
+    pub async fn stamp_and_probe(&self, key: &Key, writer: u64, look: LastLook<'_>) -> Result<Option<FastStamp>> {
         let Some(stamp) = self.fast_stamp(key, writer) else { return Ok(None) };
         // The lease may have run out meanwhile.
-        Ok((requester::passes_a_probe().await? && self.may_stamp_alone(key.partition)).then_some(stamp))
+        Ok((look.passes_a_probe().await? && self.may_stamp_alone(key.partition)).then_some(stamp))
     }
 
     /// Stamps the content in either of those ways.
-    pub async fn begin_fast_write(
+    pub(super) async fn begin_fast_write(
         &self,
         key: &Key,
         content: Option<Content>,
         writer: u64,
+        look: LastLook<'_>,
     ) -> Result<Option<PendingWrite>> {
-        let stamp = match self.stamp_at_once(key, writer) {
-            None => self.stamp_and_probe(key, writer).await?,
+        let stamp = match self.stamp_at_once(key, writer, look) {
+            None => self.stamp_and_probe(key, writer, look).await?,
             stamp => stamp,
         };
         Ok(stamp.and_then(|stamp| self.fast_write_under(stamp, key, content)))
@@ -132,14 +129,17 @@ impl Table {
     }
 
     /// Finishes the write, or returns what a first trip would have heard, once no reader can ever see the fast write.
-    pub async fn fast_write(self: &Arc<Self>, write: PendingWrite) -> Result<ControlFlow<Written, Heard>> {
+    pub(super) async fn fast_write(self: &Arc<Self>, write: PendingWrite) -> Result<ControlFlow<Outcome, Heard>> {
         let stamp = write.stamp();
-        self.try_fast_write(write)
-            .await
-            .map_err(|error| error.of_write(LateWrite { stamp, has_passed_a_quorum: false }))
+        match self.try_fast_write(write).await {
+            Err(Error::Undecided) => {
+                Ok(ControlFlow::Break(Outcome::InDoubt(stamp, Doubt::Late { has_passed_a_quorum: false })))
+            }
+            tried => tried,
+        }
     }
 
-    async fn try_fast_write(self: &Arc<Self>, write: PendingWrite) -> Result<ControlFlow<Written, Heard>> {
+    async fn try_fast_write(self: &Arc<Self>, write: PendingWrite) -> Result<ControlFlow<Outcome, Heard>> {
         let PendingWrite { key, entry, mut votes, asked_at } = write;
         let key = &key;
         let first_priority =
@@ -167,15 +167,18 @@ impl Table {
             }
             // Only a replica that took it proves that it began before its bucket left this shard.
             if holders.votes.is_empty() && turns_writes_away(heard.seal) && rule("doubtful_fast_write_is_not_spread") {
-                return Err(Error::MovedMeanwhile(entry.stamp));
+                return Ok(ControlFlow::Break(Outcome::InDoubt(entry.stamp, Doubt::Moved)));
             }
         }
-        if !holders.is_saved_by(|_| true) {
-            Box::pin(self.store_fresh(&mut holders, key, &entry)).await?;
+        if !holders.is_saved_by(|_| true)
+            && let late @ Outcome::InDoubt(..) =
+                Box::pin(self.store_as(Source::Writer, &mut holders, key, &entry)).await?
+        {
+            return Ok(ControlFlow::Break(late));
         }
         let written = Written { stamp: entry.stamp, seal: holders.seal() };
         self.follow_up(key, entry, &votes, &holders);
-        Ok(ControlFlow::Break(written))
+        Ok(ControlFlow::Break(Outcome::Done(written)))
     }
 
     /// How urgent the nearest replica's sync is. It need not hurry if its vote would then wait for the next one's.
@@ -240,7 +243,7 @@ impl Table {
         greater: Entry,
         tentative: &Votes<FastWriteVote>,
         heard: Heard,
-    ) -> Result<ControlFlow<Written, Heard>> {
+    ) -> Result<ControlFlow<Outcome, Heard>> {
         let request = |_| Abort { name: key.name.clone(), fast_write, greater: greater.clone() };
         let (mut votes, mut forgetful) = (self.no_votes(key.partition)?, Vec::new());
         // One that has held the fast write is left out of the next quorum, but a second holder makes a quorum with it.
@@ -264,7 +267,7 @@ impl Table {
                 AbortOutcome::TooLate => {
                     reached("fast_write_aborted_too_late");
                     let seal = votes.answers().map(|aborted| aborted.seal).max().unwrap_or(0);
-                    return Ok(ControlFlow::Break(Written { stamp: fast_write, seal }));
+                    return Ok(ControlFlow::Break(Outcome::Done(Written { stamp: fast_write, seal })));
                 }
                 AbortOutcome::Undecided => {
                     reached("fast_write_needs_third_trace");

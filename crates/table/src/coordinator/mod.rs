@@ -8,10 +8,12 @@ mod decide;
 mod fast_write;
 mod fence;
 mod forwarded_lookup;
+mod last_look;
 mod list;
 mod lookup;
 mod median;
 mod open_ballots;
+mod outcome;
 mod quorum;
 mod read;
 mod register;
@@ -41,14 +43,16 @@ use crate::Table;
 
 pub use self::{
     fast_write::{FastStamp, PendingWrite},
+    last_look::{LastLook, Record},
     list::{ListQuery, Listed, Listing},
+    outcome::{Doubt, Obstacle, Outcome, Written},
     quorum::Fanout,
     read::Found,
     register::{Agreed, Changed, Known},
-    swap::{Outcome, Progress, Restamp, ShardIs, Swap, Swapped, Test},
+    swap::{Decided, Progress, Remake, Restamp, ShardIs, Swap, Swapped, Test},
     tally::ShardTally,
     votes::{Vote, Votes},
-    write::{Heard, Written},
+    write::{Heard, References, Start, Write},
 };
 
 const SHORT_BODY: usize = 256;

@@ -14,7 +14,10 @@ use tokio::time::timeout;
 use super::{Fanout, Votes, tally::Count};
 use crate::{
     Table,
-    replica::calls::{At, QuorumRequest, Range, Source, Store},
+    replica::{
+        Rank,
+        calls::{At, QuorumRequest, Range, Source, Store},
+    },
 };
 
 /// A hold is placed once and lifted once, so a late placing loses.
@@ -28,7 +31,7 @@ fn sealing(shard: PartitionId, prefix: BucketId, seal: u64) -> Store {
 impl Table {
     /// Resolves once a quorum has this seal or a later one.
     pub async fn seal_shard(self: &Arc<Self>, shard: PartitionId, prefix: BucketId, seal: u64) -> Result<()> {
-        self.store(&Key::new(shard, Kind::SEAL, &[&prefix.0]), Entry::seal(seal)).await.map(drop)
+        self.store(&Key::new(shard, Kind::SEAL, &[&prefix.0]), Entry::seal(seal), Rank::New).await?.done().map(drop)
     }
 
     /// Seals all three replicas. Returns a digest of the live entries of each that afterwards has that very seal, or
@@ -100,12 +103,14 @@ impl Table {
     /// behalf.
     pub async fn hold(self: &Arc<Self>, shard: PartitionId, prefix: BucketId, label: Bytes) -> Result<Watermark> {
         let key = Key::new(shard, Kind::HOLD, &[&prefix.0]);
-        self.store(&key, Entry { stamp: PLACED, content: Some(Content { head: label, body: Bytes::new() }) }).await?;
+        let placed = Entry { stamp: PLACED, content: Some(Content { head: label, body: Bytes::new() }) };
+        self.store(&key, placed, Rank::New).await?.done()?;
         Ok(self.ask(&key).await?.announced)
     }
 
     pub async fn lift_hold(self: &Arc<Self>, shard: PartitionId, prefix: BucketId) -> Result<()> {
-        self.store(&Key::new(shard, Kind::HOLD, &[&prefix.0]), Entry { stamp: LIFTED, content: None }).await.map(drop)
+        let key = Key::new(shard, Kind::HOLD, &[&prefix.0]);
+        self.store(&key, Entry { stamp: LIFTED, content: None }, Rank::New).await?.done().map(drop)
     }
 
     /// Deletes an entry that no request can use any more, even from a frozen shard.

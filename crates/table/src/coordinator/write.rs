@@ -2,20 +2,22 @@
 //! after the first, by way of a [fast write](super::fast_write).
 //!
 //! A write that failed is never undone and never sent again under another stamp, since it may have landed.
-//! After [`Error::Late`], a [swap](super::swap) can find out whether it has, and finish it.
 
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use cobble_model::{
-    Content, Date, Entry, Key, NodeId, Stamp, Watermark, mutant,
+    Content, Date, Entry, Key, NodeId, Stamp, UploadId, Watermark, mutant,
     mutation::rule,
     shard_move::{refuses_plain_writes, turns_writes_away},
 };
-use cobble_peers::{Error, LateWrite, Result, requester};
-use futures::{FutureExt, future::join};
+use cobble_peers::{Error, Result};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join},
+};
 use tokio::time::{Instant, sleep};
 
-use super::{Votes, quorum::Fanout};
+use super::{Doubt, LastLook, Obstacle, Outcome, PendingWrite, Votes, Written, quorum::Fanout};
 use crate::{
     Table,
     replica::{
@@ -25,14 +27,45 @@ use crate::{
     },
 };
 
-/// That of release 0.3. Only wrong clocks put a ballot further ahead.
+/// The longest that a write waits for a ballot dated in the future. Beyond this, a clock is wrong.
 const LONGEST_LEAD: Duration = Duration::from_millis(2800);
 
-#[derive(Clone, Copy, Debug)]
-pub struct Written {
-    pub stamp: Stamp,
-    /// The latest attempt to delete the key's bucket that one of the replicas had seen, or 0.
-    pub seal: u64,
+/// One plain write.
+pub struct Write<'a> {
+    /// `None` deletes.
+    pub content: Option<Content>,
+    /// What its stamp must pass.
+    pub least: Watermark,
+    pub start: Start,
+    pub look: LastLook<'a>,
+    pub references: Option<&'a dyn References>,
+}
+
+impl Write<'_> {
+    pub fn new(content: Option<Content>) -> Self {
+        Self { content, least: Watermark::default(), start: Start::Fast, look: LastLook::default(), references: None }
+    }
+}
+
+/// How a write takes its first trip.
+pub enum Start {
+    /// As a fast write, if the key is quiet.
+    Fast,
+    /// It has left already, as a fast write.
+    Sent(Box<PendingWrite>),
+    /// It only asks, unless that has been done.
+    Ask(Option<Heard>),
+}
+
+/// The references that keep the blocks which an entry names.
+pub trait References: Sync {
+    fn upload(&self) -> UploadId;
+
+    /// The part of [`Self::cover`] that may take long.
+    fn prepare(&self, stamp: Stamp) -> BoxFuture<'_, Result<()>>;
+
+    /// Resolves once an entry with this stamp may leave.
+    fn cover(&self, stamp: Stamp) -> BoxFuture<'_, Result<()>>;
 }
 
 /// What a write's first trip learned: the highest stamps of a quorum.
@@ -57,108 +90,120 @@ impl Heard {
         }
     }
 
-    /// Fails if the write belongs in other shards, or has to be a swap. Otherwise its stamp will also pass `least`.
-    pub fn cleared_above(self, key: &Key, least: Watermark) -> Result<Self> {
-        if turns_writes_away(self.seal) {
-            Err(Error::Moved)
-        } else if refuses_plain_writes(self.seal, key.kind()) {
-            Err(Error::Fenced)
-        } else {
-            Ok(Self { announced: self.announced.max(least), ..self })
-        }
+    fn obstacle(&self, key: &Key) -> Option<Obstacle> {
+        let fenced = || refuses_plain_writes(self.seal, key.kind()).then_some(Obstacle::Fenced);
+        turns_writes_away(self.seal).then_some(Obstacle::Moved).or_else(fenced)
     }
 
     /// A stamp above every write that was acknowledged before the first trip began. `now` is the stamp clock's.
-    pub fn next_stamp(&self, now: Date, writer: u64) -> Stamp {
+    pub(super) fn next_stamp(&self, now: Date, writer: u64) -> Stamp {
         let held = self.held.filter(|_| rule("stamp_above_what_was_heard")).unwrap_or_default();
         Stamp::after(self.announced.last_stamp().max(held), now.micros(), writer)
     }
 }
 
 impl Table {
-    /// `None` deletes. Resolves once the entry is synced in two sites.
-    pub async fn write(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
-        self.write_above(key, content, Watermark::default()).await
-    }
-
-    /// The same, with no attempt at a fast write.
-    pub async fn write_in_two_trips(self: &Arc<Self>, key: &Key, content: Option<Content>) -> Result<Written> {
-        self.write_after(self.ask(key).await?, key, content, Watermark::default()).await
-    }
-
-    /// The same, under a stamp above `least`.
-    pub async fn write_above(
-        self: &Arc<Self>,
-        key: &Key,
-        content: Option<Content>,
-        least: Watermark,
-    ) -> Result<Written> {
-        let written = self.write_once(key, content.clone(), least).await?;
-        if let Some(cache_node) = self.cache_node_of(key) {
-            self.lend(cache_node, key, Entry { stamp: written.stamp, content }, written.seal);
+    /// It is done once the entry is synced in two sites.
+    pub async fn write(self: &Arc<Self>, key: &Key, write: Write<'_>) -> Result<Outcome> {
+        let to_lend = write.references.is_none().then(|| write.content.clone());
+        let outcome = self.write_either_way(key, write).await?;
+        if let (&Outcome::Done(Written { stamp, seal }), Some(content)) = (&outcome, to_lend)
+            && let Some(cache_node) = self.cache_node_of(key)
+        {
+            self.lend(cache_node, key, Entry { stamp, content }, seal);
         }
-        Ok(written)
+        Ok(outcome)
     }
 
-    async fn write_once(self: &Arc<Self>, key: &Key, content: Option<Content>, least: Watermark) -> Result<Written> {
-        let fast = match self.should_write_fast(key) {
-            true => self.begin_fast_write(key, content.clone(), Stamp::writer(self.peers.random())).await?,
-            false => None,
+    async fn write_either_way(self: &Arc<Self>, key: &Key, write: Write<'_>) -> Result<Outcome> {
+        let Write { content, least, start, look, references } = write;
+        let writer = || references.map_or_else(|| Stamp::writer(self.peers.random()), |it| it.upload().writer());
+        let (fast, heard) = match start {
+            Start::Fast if self.should_write_fast(key) => (
+                self.begin_fast_write(key, content.clone(), writer(), look).await?.filter(|it| it.stamp() > least),
+                None,
+            ),
+            Start::Fast => (None, None),
+            Start::Sent(sent) => (Some(*sent), None),
+            Start::Ask(heard) => (None, heard),
         };
-        let heard = if let Some(write) = fast.filter(|write| write.stamp() > least) {
-            match self.fast_write(write).await? {
-                ControlFlow::Break(written) => return Ok(written),
+        if let Some((fast, references)) = fast.as_ref().zip(references) {
+            references.cover(fast.stamp()).await?;
+        }
+        let heard = match (fast, heard) {
+            (Some(fast), _) => match self.fast_write(fast).await? {
+                ControlFlow::Break(outcome) => return Ok(outcome),
                 ControlFlow::Continue(heard) => heard,
-            }
-        } else {
-            self.ask(key).await?
+            },
+            (None, Some(heard)) => heard,
+            (None, None) => self.ask(key).await?,
         };
-        self.write_after(heard, key, content, least).await
+        let mut heard = self.clear_the_way(key, heard, least).await?;
+        if let (Ok(first), Some(references)) = (heard, references) {
+            // As in S3, of two uploads that overlap the one that ends last wins, so the stamp has the time of the end.
+            references.prepare(first.next_stamp(self.peers.now(), writer())).await?;
+            heard = Box::pin(self.clear_the_way(key, first, least)).await?;
+        }
+        let heard = match heard {
+            Ok(heard) => heard,
+            Err(obstacle) => return Ok(Outcome::NotSent(obstacle)),
+        };
+        let entry = Entry { stamp: heard.next_stamp(self.peers.now(), writer()), content };
+        if let Some(references) = references {
+            references.cover(entry.stamp).await?;
+        }
+        self.second_trip(key, entry, &heard, look).await
     }
 
-    async fn write_after(
+    /// What the write's stamp must pass, unless it belongs in other shards or has to be a swap. It waits until no swap of the
+    /// key has a ballot ahead of the clock: a write that was stamped above one, and then given up, could beat a later write.
+    async fn clear_the_way(
         self: &Arc<Self>,
-        mut heard: Heard,
         key: &Key,
-        content: Option<Content>,
+        mut heard: Heard,
         least: Watermark,
-    ) -> Result<Written> {
-        if self.has_grown_old(&heard) {
+    ) -> Result<Result<Heard, Obstacle>> {
+        // A closed watermark that was not yet announced in that trip may be enforced before the second one ends.
+        if heard.asked_at.elapsed() > self.settings.collection_delay / 2 {
             heard = Box::pin(self.ask(key)).await?;
         }
-        let heard = self.wait_out_leads(key, heard, least).await?;
-        let stamp = heard.next_stamp(self.peers.now(), Stamp::writer(self.peers.random()));
-        self.store_after(&heard, key, Entry { stamp, content }).await
-    }
-
-    /// Does what [`Heard::cleared_above`] does, once no swap of the key has a ballot ahead of the clock. A write that was stamped
-    /// above one, and then given up, could beat a write that began later.
-    pub async fn wait_out_leads(&self, key: &Key, heard: Heard, least: Watermark) -> Result<Heard> {
-        let heard = heard.cleared_above(key, least)?;
+        if let Some(obstacle) = heard.obstacle(key) {
+            return Ok(Err(obstacle));
+        }
         let ballot = heard.held.filter(|held| held.is_swapped()).map_or(0, |held| held.time).max(heard.promised);
         let lead = Duration::from_micros(ballot.saturating_sub(self.peers.now().micros()));
         if !lead.is_zero() && lead <= LONGEST_LEAD && key.swap_promise().is_some() && rule("write_waits_out_a_lead") {
             sleep(lead).await;
         }
-        Ok(heard)
+        Ok(Ok(Heard { announced: heard.announced.max(least), ..heard }))
     }
 
-    /// A write's second trip, after a first that learned `heard`.
-    pub async fn store_after(self: &Arc<Self>, heard: &Heard, key: &Key, entry: Entry) -> Result<Written> {
+    async fn second_trip(
+        self: &Arc<Self>,
+        key: &Key,
+        entry: Entry,
+        heard: &Heard,
+        look: LastLook<'_>,
+    ) -> Result<Outcome> {
         self.cover(key.partition, entry.stamp).await?;
-        if !requester::passes_at_once() && !requester::passes_a_probe().await? {
+        if !look.passes_at_once() && !look.passes_a_probe().await? {
             // The first trip may be from before whatever has held the request up.
-            let Heard { held, announced, .. } = Box::pin(self.ask(key)).await?.cleared_above(key, heard.announced)?;
-            requester::last_look_before_plain_write(self.unchanged_for(held, announced)).await?;
+            let again = Box::pin(self.ask(key)).await?;
+            let obstacle = match again.obstacle(key) {
+                None => look.take(self.unchanged_for(again.held, again.announced.max(heard.announced))).await?,
+                obstacle => obstacle,
+            };
+            if let Some(obstacle) = obstacle {
+                return Ok(Outcome::NotSent(obstacle));
+            }
         }
-        let written = self.store(key, entry.clone()).await?;
-        // Remembering a busy key spares the next write a fast write that would be refused, and the next read the
-        // content.
-        if self.settings.quiet_after.is_some() && heard.held.is_some_and(|held| !self.is_quiet(held, entry.stamp.time))
-        {
+        let outcome = self.store(key, entry.clone(), Rank::New).await?;
+        // Remembering a busy key spares the next write a fast write that would be refused, and the next read the content.
+        let is_busy = |held| self.settings.quiet_after.is_some() && !self.is_quiet(held, entry.stamp.time);
+        if matches!(outcome, Outcome::Done(_)) && heard.held.is_some_and(is_busy) {
             self.coordinator.settled.insert(key.clone(), entry);
         }
-        Ok(written)
+        Ok(outcome)
     }
 
     /// How long ago a key was last written. Where nothing is `held`, a tombstone may have been purged below `watermark`,
@@ -185,43 +230,20 @@ impl Table {
         Ok(Heard::of(&votes, asked_at))
     }
 
-    /// Whether a closed watermark that was not yet announced in that first trip may be enforced before a second one
-    /// ends.
-    pub fn has_grown_old(&self, heard: &Heard) -> bool {
-        heard.asked_at.elapsed() > self.settings.collection_delay / 2
-    }
-
-    /// A write's second trip.
-    pub async fn store(self: &Arc<Self>, key: &Key, entry: Entry) -> Result<Written> {
-        self.store_ranked(key, entry, Rank::New).await
-    }
-
-    /// The same, for an entry that full replicas may take.
-    pub async fn store_ranked(self: &Arc<Self>, key: &Key, entry: Entry, rank: Rank) -> Result<Written> {
-        let mut holders = self.no_votes(key.partition)?;
+    /// Stores an entry whose stamp is fixed already. Its `rank` says whether full replicas may take it.
+    pub async fn store(self: &Arc<Self>, key: &Key, entry: Entry, rank: Rank) -> Result<Outcome> {
         let source = if rank != Rank::New { Source::Ranked(rank) } else { Source::Writer };
-        self.store_as(source, &mut holders, key, &entry).await?;
-        assert!(holders.is_quorum() || !rule("two_copies"), "a write is acknowledged before a quorum has it");
-        Ok(Written { stamp: entry.stamp, seal: holders.seal() })
+        self.store_as(source, &mut self.no_votes(key.partition)?, key, &entry).await
     }
 
     /// Gets a write that is yet to be acknowledged from its `holders` onto a quorum.
-    pub(super) async fn store_fresh(
-        self: &Arc<Self>,
-        holders: &mut Votes<Stored>,
-        key: &Key,
-        entry: &Entry,
-    ) -> Result<()> {
-        self.store_as(Source::Writer, holders, key, entry).await
-    }
-
-    async fn store_as(
+    pub(super) async fn store_as(
         self: &Arc<Self>,
         source: Source,
         holders: &mut Votes<Stored>,
         key: &Key,
         entry: &Entry,
-    ) -> Result<()> {
+    ) -> Result<Outcome> {
         let request = |source| {
             self.note_sent(key.partition, entry.stamp);
             Store { name: key.name.clone(), entry: entry.clone(), source }
@@ -233,7 +255,12 @@ impl Table {
             stored = Box::pin(self.complete_quorum(holders, Fanout::All, &[], insist)).await;
         }
         mutant! { crate::mutants::undo_if_failed(self, key, entry.stamp, &stored); }
-        stored.map_err(|error| error.of_write(LateWrite { stamp: entry.stamp, has_passed_a_quorum: true }))
+        if matches!(stored, Err(Error::Undecided)) {
+            return Ok(Outcome::InDoubt(entry.stamp, Doubt::Late { has_passed_a_quorum: true }));
+        }
+        stored?;
+        assert!(holders.is_quorum() || !rule("two_copies"), "a write is acknowledged before a quorum has it");
+        Ok(Outcome::Done(Written { stamp: entry.stamp, seal: holders.seal() }))
     }
 
     /// Gets `entry` from its `holders` onto a quorum, past their closed watermarks if need be. A full replica gets it only

@@ -19,7 +19,11 @@ fn a_forged_stamp_freezes_no_key() {
                 let ([thief, honest, other], [first, second, third]) = (w.replicas("k"), ["k"; 3].map(|k| w.key(k)));
                 let stamp = Stamp { time: forged_times(w, thief)[which], writer: u64::MAX };
                 let forged = Entry { stamp, content: None };
-                let stored = w.on(thief, move |it| async move { it.store_copy(&first, forged, &[]).await }).await;
+                let stored = w
+                    .on(thief, move |it| async move {
+                        it.store_copy(&first, forged, &[], cobble_cluster::Rank::New).await?.done()
+                    })
+                    .await;
                 assert!(stored.is_ok() || which == 0, "{stored:?}");
                 w.wait(5).await;
                 w.on(honest, |it| async move { it.write(&second, Some(Default::default())).await }).await.unwrap();

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cobble_cluster::Error;
-use cobble_model::{BlockRef, Content, NodeId, id::short_hash};
+use cobble_model::{BlockRef, NodeId, id::short_hash};
 use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::{join_all, try_join_all};
 
@@ -25,7 +25,7 @@ async fn upload(w: &World, through: NodeId) -> Vec<BlockRef> {
     let upload = w.on(through, |cluster| async move {
         let upload = cluster.begin_upload(key, [0; 32]);
         let blocks = try_join_all((0..BLOCKS).map(|number| upload.put(block(number)))).await?;
-        upload.commit(Content { head: Bytes::new(), body: Bytes::new() }).await?;
+        crate::blocks::commit_upload(&upload).await?;
         Ok::<_, Error>(blocks)
     });
     upload.await.unwrap()

@@ -464,7 +464,11 @@ fn a_swap_that_arrives_very_late_under_a_stamp_in_the_future_still_has_its_block
             s.until_equal(&s.replicas).await;
             let (key, Entry { stamp, content }) = s.held(s.replicas[0]).await.unwrap();
             let ahead = Entry { stamp: Stamp { time: stamp.time + 3_600_000_000, ..stamp }, content };
-            s.w.on(x, |cluster| async move { cluster.store_copy(&key, ahead, &[]).await }).await.unwrap();
+            s.w.on(x, |cluster| async move {
+                cluster.store_copy(&key, ahead, &[], cobble_cluster::Rank::New).await?.done()
+            })
+            .await
+            .unwrap();
 
             let stalled = s.hold("AcceptSwap", x, &[]);
             s.store(x, BLOCK_SIZE - 1, Condition::matching(Etag::default())).await.unwrap_err();

@@ -1,7 +1,7 @@
 //! Replacing whatever a key holds if that passes a test, in two trips: prepare and accept. The rules, and why they are
 //! safe, are in [`cobble_model::swap`].
 //!
-//! A [`Swap`] is the request, its [`Progress`] what its ballots have done so far, and an [`Outcome`] its result.
+//! A [`Swap`] is the request, its [`Progress`] what its ballots have done so far, and [`Decided`] its result.
 //!
 //! Invariant: a swap takes effect at most once, directly after a version that passed its test. It is said to be refused
 //! only if none of its attempts has taken effect or ever will.
@@ -9,19 +9,19 @@
 mod proposer;
 mod survey;
 
-use std::{future::ready, sync::Arc};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_model::{
-    Content, Entry, Key, Stamp, UploadId, Watermark,
+    Content, Entry, Key, Stamp, Watermark,
     mutation::rule,
     swap::{FirstAttempt, Lineage},
 };
-use cobble_peers::{Error, LateWrite, Result};
+use cobble_peers::{Error, Result, requester::Requester};
 use futures::FutureExt;
 
 use self::proposer::Proposer;
-use super::{Found, ticket::Ticket};
+use super::{Doubt, Found, Obstacle, Outcome, References, ticket::Ticket};
 use crate::{Table, replica::Rank};
 
 /// A condition on the stamp and head of a key's live entry. It may be asked several times. Settling changes the stamp.
@@ -34,6 +34,7 @@ pub type Remake<'a> = &'a (dyn Fn(Entry) -> Option<Content> + Sync);
 pub type Restamp = fn(&[u8], Stamp) -> Option<Bytes>;
 
 /// One request to swap.
+#[derive(Clone)]
 pub struct Swap<'a> {
     /// `None` deletes.
     pub content: Option<Content>,
@@ -53,16 +54,32 @@ pub struct Swap<'a> {
     pub least: Watermark,
     /// The step of the bucket's record by whose settings it was made. A later seal refuses it, as a failed test does.
     pub latest_step: Option<u64>,
+    /// It gets a [last look](cobble_peers::requester) before each attempt.
+    pub requester: Option<&'a dyn Requester>,
+    pub references: Option<&'a dyn References>,
 }
 
 impl<'a> Swap<'a> {
     pub fn new(content: Option<Content>, test: Test<'a>) -> Self {
-        let (remake, base, keeps_blocks, frees_room, passes_fence, least) = Default::default();
-        Self { content, test, remake, base, keeps_blocks, frees_room, passes_fence, least, latest_step: None }
+        let (remake, base, keeps_blocks, frees_room, passes_fence, least, latest_step, requester, references) =
+            Default::default();
+        Self {
+            content,
+            test,
+            remake,
+            base,
+            keeps_blocks,
+            frees_room,
+            passes_fence,
+            least,
+            latest_step,
+            requester,
+            references,
+        }
     }
 
     /// One that changes nothing, and so only finds out what the key holds.
-    pub fn idle() -> Self {
+    fn idle() -> Self {
         Self { passes_fence: true, ..Self::new(None, &|_| false) }
     }
 }
@@ -95,13 +112,13 @@ enum Purpose {
     Close(Rank),
 }
 
-/// How far one request has come. It outlives a call that has failed because the bucket is moving.
+/// How far one request has come. It outlives a call that has met a move of the bucket.
 #[derive(Default)]
 pub struct Progress {
     pub shard: ShardIs,
     /// No entry up to this time has [closed](Table::close_key) the key.
     pub open_until: Watermark,
-    /// Set with [`Error::Moved`] if a later one may have. Whoever closes the key from now on passes this time.
+    /// Set if a call has ended because a later one may have. Whoever closes the key from now on passes this time.
     pub may_be_closed: Option<Watermark>,
     /// While it is set the request makes no new attempt, as if its test had failed.
     pub is_leaving: bool,
@@ -116,7 +133,7 @@ pub struct Progress {
 
 impl Progress {
     /// That of a plain write which was late. Its swap's test must pass everything.
-    pub fn of_late_write(LateWrite { stamp, has_passed_a_quorum }: LateWrite) -> Self {
+    pub fn of_late_write(stamp: Stamp, has_passed_a_quorum: bool) -> Self {
         // Only a first trip shows that the write began before its bucket left the shard.
         let shard = if stamp.is_tentative() { ShardIs::Current } else { ShardIs::Owner };
         let first = if has_passed_a_quorum { FirstAttempt::Blind } else { FirstAttempt::Unexplored };
@@ -130,6 +147,10 @@ impl Progress {
 
     pub fn first_attempt(&self) -> Option<Stamp> {
         self.attempts.first().copied()
+    }
+
+    fn moved(&self) -> Outcome<Decided> {
+        self.first_attempt().map_or(Outcome::NotSent(Obstacle::Moved), |stamp| Outcome::InDoubt(stamp, Doubt::Moved))
     }
 
     /// Only for attempts that are known to have failed for good.
@@ -162,7 +183,7 @@ pub enum Swapped {
 
 /// How a request has ended.
 #[derive(Debug)]
-pub struct Outcome {
+pub struct Decided {
     pub swapped: Swapped,
     /// What the key held then. Its body is there only if the request needed that.
     pub found: Found,
@@ -176,42 +197,34 @@ impl Table {
         let _ = self.coordinator.restamp.set(restamp);
     }
 
-    /// After [`Error::Moved`] it may be called again with the same `progress`.
-    pub async fn swap(self: &Arc<Self>, key: &Key, swap: &Swap<'_>, progress: &mut Progress) -> Result<Outcome> {
-        self.swap_upload(key, swap, progress, (UploadId::new(self.peers.random()), |_| ready(Ok(())))).await
-    }
-
-    /// The same, for content that names the blocks of an `upload`. That comes with a way to make its references last,
-    /// which is awaited with the time of each attempt.
-    pub async fn swap_upload<F: Future<Output = Result<()>> + Send>(
+    /// Unless it is done, it may be called again with the same `progress`.
+    pub async fn swap(
         self: &Arc<Self>,
         key: &Key,
         swap: &Swap<'_>,
         progress: &mut Progress,
-        upload: (UploadId, impl Fn(u64) -> F + Send + Sync),
-    ) -> Result<Outcome> {
+    ) -> Result<Outcome<Decided>> {
         self.pass_failed_writes(key.partition).await?;
-        Proposer::new(self, key, swap, progress, upload).run().await
+        Proposer::new(self, key, swap, progress).run().await
     }
 
     /// Reads a key that is late at too many replicas.
     pub(super) async fn settle(self: &Arc<Self>, key: &Key, shard: ShardIs) -> Result<Found> {
         let mut progress = Progress { shard, purpose: Purpose::Read, ..Progress::default() };
-        let upload = (UploadId::new(self.peers.random()), |_| ready(Ok(())));
-        Ok(Proposer::new(self, key, &Swap::idle(), &mut progress, upload).run().await?.found)
+        Ok(Proposer::new(self, key, &Swap::idle(), &mut progress).run().await?.done()?.found)
     }
 
     /// Stores whatever the key holds, or its absence, under a stamp that passes `least`.
     pub async fn restamp(self: &Arc<Self>, key: &Key, least: Watermark, rank: Rank) -> Result<()> {
         let mut progress = Progress { purpose: Purpose::Restamp(rank), ..Progress::default() };
-        self.swap(key, &Swap { least, ..Swap::idle() }, &mut progress).await.map(drop)
+        self.swap(key, &Swap { least, ..Swap::idle() }, &mut progress).await?.done().map(drop)
     }
 
     /// **Closes** a key in a shard that its bucket is leaving: settles it under a stamp that passes `least`. Every other swap
     /// has then taken effect, or never will, or is told by [`Progress::may_be_closed`] before its next attempt.
     pub async fn close_key(self: &Arc<Self>, key: &Key, least: Watermark, rank: Rank) -> Result<()> {
         let mut progress = Progress { shard: ShardIs::Owner, purpose: Purpose::Close(rank), ..Progress::default() };
-        self.swap(key, &Swap { least, ..Swap::idle() }, &mut progress).await.map(drop)
+        self.swap(key, &Swap { least, ..Swap::idle() }, &mut progress).await?.done().map(drop)
     }
 
     /// Reads a key in a shard that will never change again, where no promise can be kept or broken any more.

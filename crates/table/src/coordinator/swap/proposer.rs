@@ -12,19 +12,19 @@ use cobble_model::{
 use cobble_peers::{
     Error, Result,
     paxos::{Decision, Phase, Stop},
-    requester::last_look,
+    requester::last_look_of,
 };
 use futures::{FutureExt, future::join_all};
 use tokio::time::timeout;
 
 use super::{
-    Outcome, Progress, Purpose, ShardIs, Swap, Swapped,
+    Decided, Progress, Purpose, ShardIs, Swap, Swapped,
     survey::{Survey, first_attempt},
 };
 use crate::{
     Table,
     coordinator::{
-        Fanout, Found, Votes,
+        Fanout, Found, Outcome, Votes,
         ticket::{Precedence, Ticket},
     },
     replica::{
@@ -42,15 +42,13 @@ const MAX_LEAD: Duration = Duration::from_millis(400);
 const LEEWAY: Duration = Duration::from_secs(1);
 
 /// One gateway's part in deciding a key's next entry.
-pub(super) struct Proposer<'a, C> {
+pub(super) struct Proposer<'a> {
     table: &'a Arc<Table>,
     key: &'a Key,
     swap: &'a Swap<'a>,
     progress: &'a mut Progress,
     ticket: Arc<Ticket>,
     upload: UploadId,
-    /// Makes the upload's references last until this time.
-    cover: C,
     wants_body: bool,
     /// Whether a plain write has outbid it.
     is_overtaken: bool,
@@ -72,14 +70,9 @@ pub(super) struct Proposed {
     outcome: Option<Swapped>,
 }
 
-impl<'a, C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Proposer<'a, C> {
-    pub(super) fn new(
-        table: &'a Arc<Table>,
-        key: &'a Key,
-        swap: &'a Swap<'a>,
-        progress: &'a mut Progress,
-        (upload, cover): (UploadId, C),
-    ) -> Self {
+impl<'a> Proposer<'a> {
+    pub(super) fn new(table: &'a Arc<Table>, key: &'a Key, swap: &'a Swap<'a>, progress: &'a mut Progress) -> Self {
+        let upload = swap.references.map_or_else(|| UploadId::new(table.peers.random()), |it| it.upload());
         let wants_body = swap.remake.is_some() || progress.purpose == Purpose::Read;
         let ticket = progress.ticket.get_or_insert_with(|| match progress.purpose {
             Purpose::Change | Purpose::Explain | Purpose::Restamp(_) | Purpose::Close(_) => table.ticket_for(key),
@@ -94,7 +87,6 @@ impl<'a, C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> P
             progress,
             ticket,
             upload,
-            cover,
             wants_body,
             is_overtaken,
             has_doubted,
@@ -104,7 +96,7 @@ impl<'a, C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> P
         }
     }
 
-    pub(super) async fn run(self) -> Result<Outcome> {
+    pub(super) async fn run(self) -> Result<Outcome<Decided>> {
         let (table, least) = (self.table, Ballot::last_below(self.swap.least));
         table.peers.propose(self, least).await
     }
@@ -114,7 +106,7 @@ fn holds_more(answer: &Prepared, than: Option<Stamp>) -> bool {
     matches!(answer.holding, Holding::Version(version) if Some(version.stamp) > than)
 }
 
-impl<C: Sync> Proposer<'_, C> {
+impl Proposer<'_> {
     /// What the next ballot must exceed. Watermarks that are ahead of the clock keep rising, so a ballot just above them
     /// could be too low again at every attempt.
     fn outbid<T>(&self, votes: &Votes<Prepared>) -> Stop<T> {
@@ -195,9 +187,13 @@ impl<C: Sync> Proposer<'_, C> {
         }
     }
 
-    fn end(&self, swapped: Swapped, found: Found, base: Survey) -> Outcome {
+    fn end(&self, swapped: Swapped, found: Found, base: Survey) -> Outcome<Decided> {
         let is_fenced = swapped == Swapped::Refused && self.progress.has_met_fence;
-        Outcome { swapped: if is_fenced { Swapped::Fenced } else { swapped }, found, lineage: base.lineage }
+        Outcome::Done(Decided {
+            swapped: if is_fenced { Swapped::Fenced } else { swapped },
+            found,
+            lineage: base.lineage,
+        })
     }
 
     /// A second ballot may tell more: a replica may have answered too early, or have still held the request's fast write.
@@ -272,9 +268,9 @@ impl<C: Sync> Proposer<'_, C> {
     }
 }
 
-impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decision for Proposer<'_, C> {
+impl Decision for Proposer<'_> {
     type Value = Proposed;
-    type Outcome = Outcome;
+    type Outcome = Outcome<Decided>;
     const IS_OF_AN_ENTRY: bool = true;
 
     async fn prepare(&mut self, Ballot { round: time, .. }: Ballot) -> Phase<Proposed, Self> {
@@ -295,7 +291,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
             && base.stamp().is_none_or(|stamp| stamp.time < time);
         if self.progress.shard == ShardIs::Current {
             if turns_writes_away(base.seal) && rule("swap_heeds_the_move") {
-                return Err(Error::Moved.into());
+                return Err(Stop::Done(self.progress.moved()));
             }
             self.progress.shard = ShardIs::Owner;
         }
@@ -321,7 +317,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
                 });
             }
             Some(_) if is_final => return Err(self.outbid(&votes)),
-            _ if is_final || refuses_writes(base.seal) => return Err(Error::Moved.into()),
+            _ if is_final || refuses_writes(base.seal) => return Err(Stop::Done(self.progress.moved())),
             _ if !has_promises => {
                 reached("swap_loses_a_ballot");
                 self.progress.is_outbid = true;
@@ -332,7 +328,7 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
                 && rule("swap_heeds_a_closed_key") =>
             {
                 self.progress.may_be_closed = Some(Watermark::at(time));
-                return Err(Error::Moved.into());
+                return Err(Stop::Done(self.progress.moved()));
             }
             _ => {}
         }
@@ -360,8 +356,10 @@ impl<C: Fn(u64) -> F + Send + Sync, F: Future<Output = Result<()>> + Send> Decis
         };
         let kept = base.live().filter(|_| self.swap.keeps_blocks).map(|(stamp, _)| stamp.upload());
         let stamp = Stamp::swapped(time, kept.unwrap_or(self.upload));
-        (self.cover)(time).await?;
-        last_look(table.unchanged_for(base.stamp(), base.resolved)).await?;
+        if let Some(references) = self.swap.references {
+            references.cover(stamp).await?;
+        }
+        last_look_of(self.swap.requester, table.unchanged_for(base.stamp(), base.resolved)).await?;
         Ok(Proposed { entry: Entry { stamp, content }, base, outcome })
     }
 

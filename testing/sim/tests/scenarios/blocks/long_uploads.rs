@@ -138,7 +138,7 @@ fn claims_are_resumed_only_until_an_entry_may_have_left() {
                     let upload = cluster.begin_upload(key.clone(), SALT).resuming(&blocks).await;
                     upload.adopt(&blocks).await?;
                     if commits {
-                        upload.commit(Content::default()).await?;
+                        commit_upload(&upload).await?;
                     }
                     ids.push(upload.id());
                 }

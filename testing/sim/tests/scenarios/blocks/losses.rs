@@ -34,8 +34,9 @@ fn a_long_upload_is_in_two_sites_although_a_disk_was_lost_during_it() {
 fn so_is_one_that_ends_in_a_swap() {
     lose_a_disk_before(async |draft| {
         let upload = draft.upload.clone();
-        let swap =
-            |_| async move { upload.swap(&Swap::new(Some(Content::default()), &|_| true), &mut <_>::default()).await };
+        let swap = |_| async move {
+            upload.swap(Swap::new(Some(Content::default()), &|_| true), &mut <_>::default()).await?.done()
+        };
         draft.w.on(draft.node, swap).await.unwrap();
     });
 }

@@ -22,7 +22,7 @@ mod verdicts;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_cluster::{Error, Tuning, Upload};
+use cobble_cluster::{Error, Start, Tuning, Upload, Write};
 use cobble_model::{BlockRef, Content, NodeId, Salt};
 use cobble_sim::{Setup, Started, World};
 use futures::future::try_join_all;
@@ -71,7 +71,7 @@ impl Draft {
 
     fn commit(&self) -> impl Started<()> + use<> {
         let upload = self.upload.clone();
-        self.w.on(self.node, |_| async move { upload.commit(Content::default()).await.map(drop) })
+        self.w.on(self.node, |_| async move { commit_upload(&upload).await })
     }
 }
 
@@ -145,4 +145,9 @@ impl Stored {
     fn size(&self) -> f64 {
         self.body.iter().map(Bytes::len).sum::<usize>() as f64
     }
+}
+
+/// Writes an empty entry for the upload, in two trips.
+pub async fn commit_upload(upload: &Upload) -> cobble_cluster::Result<()> {
+    upload.write(Write { start: Start::Ask(None), ..Write::new(Some(Content::default())) }).await?.done().map(drop)
 }

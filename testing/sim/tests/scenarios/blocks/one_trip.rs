@@ -1,5 +1,6 @@
 //! Objects of one block: where they lie, and how their entry travels with the block.
 
+use cobble_cluster::LastLook;
 use cobble_model::{BLOCK_SIZE, BlockHash, Site, mutation};
 use cobble_objects::Bucket;
 use cobble_sim::{Calls, needs_rule};
@@ -39,7 +40,9 @@ fn put(w: &World, node: NodeId, key: &str, bytes: Bytes) -> impl Started<()> + u
     let key = w.key(key);
     let content = |block| Content { head: Bytes::new(), body: postcard::to_stdvec(&block).unwrap().into() };
     w.on(node, move |cluster| async move {
-        cluster.begin_short_upload(key, SALT).put_and_commit(bytes, content).await.map(drop)
+        let mut upload = cluster.begin_short_upload(key, SALT);
+        let (block, start) = upload.put_with_entry(bytes, content, LastLook::default()).await?;
+        upload.write(Write { start, ..Write::new(Some(content(block))) }).await?.done().map(drop)
     })
 }
 

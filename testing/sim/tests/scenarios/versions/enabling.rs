@@ -17,9 +17,9 @@ impl Scene<'_> {
         let _lost = missing_writes(self.w, &self.w.nodes_except(&[replica]));
         let key = Key::new(PartitionId(0), Kind::OBJECT, &[&self.bucket.id.0, b"k"]);
         let stamp = Stamp::after(Stamp::default(), self.w.cluster(replica).now().micros() + 60_000_000, 1 << 40);
-        let stored = self
-            .w
-            .on(self.far, move |it| async move { it.store_copy(&key, Entry { stamp, content: None }, &[]).await });
+        let stored = self.w.on(self.far, move |it| async move {
+            it.store_copy(&key, Entry { stamp, content: None }, &[], cobble_cluster::Rank::New).await?.done()
+        });
         assert!(stored.await.is_err());
     }
 }
