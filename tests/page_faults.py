@@ -32,3 +32,27 @@ class Outage:
 
     def writes_since(self) -> list[str]:
         return list(self.member.script("return outage.writes"))
+
+
+HOLD_LAST_STEP = """const [arrives, { open, send }] = [arguments[0], XMLHttpRequest.prototype];
+    XMLHttpRequest.prototype.open = function (method, url) {
+        const query = new URL(url).searchParams;
+        this.isLast = method === "PUT" ? !query.has("uploadId") : method === "POST" && query.has("uploadId");
+        open.call(this, method, url);
+    };
+    XMLHttpRequest.prototype.send = function (body) {
+        if (!this.isLast) return send.call(this, body);
+        [this.abort, this.onloadend, window.isLastStepHeld] = [this.onloadend, null, true];
+        if (arrives) send.call(this, body);
+    }"""
+
+
+class LastStep:
+    """The request that stores a file gets no answer. The store has received it only if it `arrives`."""
+
+    def __init__(self, member: Member, arrives: bool) -> None:
+        self.member = member
+        member.script(HOLD_LAST_STEP, arrives)
+
+    def wait(self) -> None:
+        wait_for("the last request", lambda: self.member.script("return window.isLastStepHeld"))

@@ -176,7 +176,7 @@ def test_a_bucket_is_made_filled_emptied_and_deleted_by_keyboard(ada, bucket):
     ]:
         ada.tab_to(button)
         ada.keys(Keys.ENTER)
-        ada.wait_for("dialog", verb)
+        ada.wait_for("dialog button:enabled", verb)
         ada.tab_to(verb)
         ada.keys(Keys.ENTER)
         ada.wait_for("main", then)

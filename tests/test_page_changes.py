@@ -1,12 +1,13 @@
 """The members' page replaces and erases only what it showed and the member agreed to, and nothing after Cancel."""
 
 import os
+import re
 import time
 import uuid
 
 import pytest
 from harness import wait_for
-from page_faults import Outage
+from page_faults import LastStep, Outage
 from wire import read, send
 
 
@@ -131,6 +132,67 @@ def test_files_show_as_they_arrive_and_those_that_were_stopped_still_count(perso
     assert person.stored() == {"quick": b"q"}
 
 
+@pytest.mark.parametrize("size", [10, 9_000_000], ids=["whole", "in parts"])
+@pytest.mark.parametrize("arrives", [True, False], ids=["arrived", "under way"])
+def test_stop_does_not_pass_off_a_file_that_was_sent_as_one_that_was_spared(person, drop, size, arrives):
+    person.put({"plan": b"old"})
+    person.enter_bucket()
+    drop({"plan": (new := os.urandom(size))})
+    person.wait_for(".uploads", "already in use")
+    last_step = LastStep(person, arrives)
+    person.press("Replace")
+    last_step.wait()
+    if arrives:
+        wait_for("the file", lambda: person.stored() == {"plan": new})
+    person.press("Stop")
+    if arrives:
+        wait_for("a true count", lambda: person.texts(".uploads output") == ["1 of 1 file uploaded"])
+    else:
+        person.wait_for(".uploads section", "1 stopped file", "may still be stored or replace", "plan")
+        person.keep_picture("page-stopped-late")
+
+
+def test_giving_up_does_not_pass_off_a_failed_replacement_as_undone(person, drop):
+    fail_to_replace(person, drop)
+    person.press("Give up")
+    person.wait_for(".uploads section", "may still be stored or replace", "plan")
+
+
+def test_a_file_that_has_changed_since_it_was_chosen_is_not_blamed_on_the_connection(person, tmp_path):
+    person.put({"plan": b"old"})
+    person.enter_bucket()
+    (file := tmp_path / "plan").write_bytes(b"new")
+    person.drop(file)
+    person.wait_for(".uploads", "already in use")
+    file.write_bytes(b"saved again")
+    os.utime(file, (0, 10**9))
+    person.press("Replace")
+    person.wait_for(".uploads", "1 file failed", "has changed or gone")
+    assert person.stored() == {"plan": b"old"}
+
+
+def test_no_picture_beneath_the_panel_of_uploads_takes_a_tap(person, drop):
+    person.put({f"{number:02}.jpg": b"old" for number in range(60)})
+    phone = {"width": 390, "height": 720, "deviceScaleFactor": 1, "mobile": True}
+    person.devtools("Emulation.setDeviceMetricsOverride", phone)
+    person.enter_bucket()
+    person.wait_for(".grid", "59.jpg")
+    drop({"00.jpg": b"new"})
+    person.wait_for(".uploads", "already in use")
+    beneath, reached = person.script("""const [panel, found] = [document.querySelector(".uploads"), [0, 0]];
+        for (let y = 0; y < 400; y += 10) {
+            scrollTo(0, y);
+            for (const box of document.querySelectorAll(".grid input")) {
+                const { left, top } = box.getBoundingClientRect();
+                const layers = document.elementsFromPoint(left + 10, top + 10);
+                if (layers.includes(panel)) found[0]++, found[1] += layers[0] === box;
+            }
+        }
+        return found""")
+    assert beneath > 0 and reached == 0
+    person.keep_picture("page-replacing-a-picture")
+
+
 def test_restore_asks_before_it_erases_the_current_file(person):
     set_versioning(person, "Enabled")
     person.put({"plan": b"last year"})
@@ -200,6 +262,28 @@ def test_deleting_a_folder_spares_what_was_stored_after_the_question(person):
     assert person.stored() == later
 
 
+def test_nothing_can_be_deleted_until_it_has_been_counted(person):
+    store_two_versions(person, "Enabled")
+    person.put({"trip/a": b"a"})
+    person.enter_bucket()
+    person.select("trip")
+    person.press("Delete")
+    person.wait_for("dialog", "in 1 file")
+    outage = Outage(person)
+    person.devtools("Network.setBlockedURLs", {"urls": ["*versions=*"]})
+    person.click("dialog [name=versions]")
+    person.wait_for("dialog [role=alert]", "does not answer")
+    person.keep_picture("page-not-counted")
+    outage.end()
+    person.devtools("Network.setBlockedURLs", {"urls": []})
+    person.put({"trip/later": b"b"})
+    assert "Delete" not in person.texts("dialog button:enabled")
+    person.press("Try again")
+    person.wait_for("dialog", "in 2 versions")
+    person.confirm("Delete")
+    assert kept(person) == {b"first", b"second"}
+
+
 def test_a_deletion_whose_answer_was_lost_counts_as_done(person):
     store_two_versions(person, "Enabled")
     person.enter_bucket()
@@ -254,6 +338,32 @@ def test_the_switch_says_what_is_not_protected_and_what_is_still_erased(person):
     person.press("Protect my backups")
     person.confirm("Turn off")
     person.wait_for(".protection", "Turned off", "older version is not protected beyond", "erased after 30 days")
+
+
+def test_the_switch_tells_of_a_longer_protection_that_still_runs(person):
+    person.put({"plan": b"first"})
+    person.enter_bucket()
+    person.press("Protect my backups")
+    person.confirm("Protect", days="365 days")
+    person.wait_for(".protection", "On.")
+    assert "earlier" not in person.texts(".protection")[0]
+    person.press("Protect my backups")
+    person.confirm("Turn off")
+    person.wait_for(".protection", "Turned off")
+    until = re.search(r"until (.+?)\. An older", person.texts(".protection")[0])[1]
+    person.press("Protect my backups")
+    person.wait_for("dialog", f"runs until {until}")
+    person.confirm("Protect", days="7 days")
+    person.wait_for(".protection", "On.", "7 days", f"still runs: until {until}")
+    person.keep_picture("page-longer-protection")
+    person.press("Protect my backups")
+    person.wait_for("dialog", f"takes until {until}")
+    person.press("Cancel")
+
+    person.put({"plan": b"second"})
+    for button in ("plan", "Erase", "Erase for good"):
+        person.press(button)
+    person.wait_for("dialog [role=alert]", f"cannot be erased before {until}")
 
 
 @pytest.mark.parametrize(

@@ -42,3 +42,18 @@ def test_an_empty_folder_that_is_dropped_is_made(person, tmp_path):
     person.drop(tmp_path / "later")
     person.shows("later")
     assert person.stored() == {"later/": b""}
+
+
+def test_back_leads_to_the_same_page_of_the_same_search(person):
+    person.put({f"log{number:03}": b"" for number in range(100)} | {"logs/old": b"", "other": b""})
+    person.enter_bucket()
+    person.type("[type=search]", "Log")
+    person.wait_for(".empty", "Capital letters matter")
+    person.type("[type=search]", "log")
+    person.wait_for(".entries", "log099")
+    person.press("Next")
+    person.press("logs")
+    person.shows("old")
+    person.driver.back()
+    person.shows("logs")
+    assert person.script("return document.querySelector('[type=search]').value") == "log"

@@ -108,6 +108,80 @@ def test_a_full_quota_keeps_no_withdrawn_file_public(person, site):
     assert keys(person.s3, site) == ["index.html"]
 
 
+def test_publishing_that_is_cut_short_tells_what_is_live_and_holds_pages_back(person, site):
+    person.wait_for("dialog", "has the same files")
+    person.put({"blog/index.html": b"see the film", "blog/video": bytes(2_000_000)})
+    person.cluster.nodes[0].cli("bucket", "quota", site, "--size", "1MB")
+    person.press("Publish")
+    person.wait_for("dialog", "quota", "lacks 1 file", "another version of 1 file")
+    person.keep_picture("page-published-in-part")
+    assert person.texts("dialog .names li") == ["video", "index.html"] and visit(person, site).body == b"home"
+    person.cluster.nodes[0].cli("bucket", "quota", site, "--size", "1GB")
+    person.press("Publish")
+    person.wait_for("dialog", "has the same files", "Copying finished")
+    assert visit(person, site).body == b"see the film"
+
+
+@pytest.mark.parametrize("through", ["its bucket", "the folder above"])
+def test_a_folder_is_said_to_be_public_through_what_holds_it(person, through):
+    person.put({"blog/drafts/plan": b"plan"})
+    person.enter_bucket()
+
+    def look_at_drafts():
+        person.script("location.hash = arguments[0]", f"bucket={person.bucket}&folder=blog/drafts/")
+        person.wait_for("h1", "drafts")
+        person.press("Website")
+        person.wait_for("dialog form", "Publish")
+
+    look_at_drafts()
+    assert person.texts("dialog [role=alert]") == []
+    person.press("Cancel")
+    person.press(above := person.bucket if through == "its bucket" else "blog")
+    wait_for("the folder above", lambda: person.texts("h1") == [above])
+    person.press("Website")
+    publish(person)
+    person.press("Close")
+    look_at_drafts()
+    place = f"its bucket {person.bucket}" if through == "its bucket" else "the website of the folder blog/"
+    person.wait_for("dialog [role=alert]", "This folder is public through", place)
+    assert person.texts("dialog .names li") == ["plan"]
+    person.keep_picture(f"page-public-through-{through.split()[1]}")
+
+
+def test_a_large_private_bucket_is_not_said_to_have_a_public_file(person):
+    person.put({str(number): b"" for number in range(21)})
+    open_website(person)
+    person.wait_for("dialog", "The website is off", "Only the first 20 files were checked")
+    assert "is still public" not in person.texts("dialog")[0]
+
+
+def test_a_key_for_a_public_bucket_comes_with_a_warning(person, site):
+    for button in ("Close", "Keys", "New key"):
+        person.press(button)
+    person.wait_for("dialog [name=bucket]", site)
+    person.type("dialog [name=bucket]", site)
+    person.wait_for("dialog [role=alert]", "open to the public")
+    person.type("dialog [name=bucket]", person.bucket)
+    wait_for("the warning to go", lambda: not person.texts("dialog [role=alert]"))
+    person.confirm("Make key", name="viewer", access="Only read", secret=person.key["secret_access_key"])
+    person.wait_for("dialog", "password", "--no-lock")
+
+
+def test_a_suspended_website_is_called_suspended(person, site):
+    person.wait_for("dialog", "It is published")
+    person.press("Close")
+    person.cluster.nodes[0].cli("bucket", "suspend", site)
+    person.press("Website")
+    person.wait_for("dialog", f"has suspended {site}")
+    person.type("dialog [name=name]", site)
+    person.press("Publish")
+    person.wait_for("dialog [role=alert]", f"has suspended the bucket {site}")
+    person.keep_picture("page-suspended-website")
+    person.press("Cancel")
+    person.press("Your buckets")
+    person.wait_for(".buckets li:has(small)", site, "Suspended")
+
+
 def test_publishing_again_passes_on_a_corrected_content_type(person, site):
     person.put({"blog/index.html": b"home"}, ContentType="text/html")
     person.type("dialog [name=name]", site)

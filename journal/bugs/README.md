@@ -300,3 +300,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-1002-full-amid-a-flush.md](bug-1002-full-amid-a-flush.md): a disk that filled amid a flush cost its whole replica
 - [bug-1041-1042-quotas.md](bug-1041-1042-quotas.md): a disk at its quota counted as having room
 - [unreadable-is-not-absent-on-disk.md](unreadable-is-not-absent-on-disk.md): where the disk's code took "cannot read" for "absent"
+- [bug-1060-1077-what-the-page-claimed.md](bug-1060-1077-what-the-page-claimed.md): the page replaced more than it said, and was untrue about links, locks and websites

@@ -25,8 +25,11 @@ export const nameWithin = (folder: string, key: string) =>
 
 export const foldersAbove = (key: string) => [...key.matchAll(/\//g)].map((slash) => key.slice(0, slash.index + 1));
 
-/** The store words many refusals for a terminal, with no capital and no full stop. */
+const RETAINED = /it is retained until (\d{4}-\d\d-\d\dT[\d:.]+Z), in \w+ mode\.$/;
+
+/** The store words many refusals for a terminal: with no capital, no full stop, or a date in UTC. */
 export function messageOf(error: unknown) {
-  const message = error instanceof Error ? error.message : String(error);
+  const raw = error instanceof Error ? error.message : String(error);
+  const message = raw.replace(RETAINED, (_, until) => `it cannot be erased before ${date(until)}.`);
   return message.endsWith(".") ? message : `${message.charAt(0).toUpperCase()}${message.slice(1)}.`;
 }

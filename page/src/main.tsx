@@ -124,7 +124,10 @@ function SignedIn({ session, onEnd }: { session: Session; onEnd(notice: string):
           action={async () => leave()}
           onClose={() => setLeaving(false)}
         >
-          <p>{count(queue.unfinished.length, "file")} will not be uploaded.</p>
+          <p>
+            {count(queue.unfinished.length, "file")} will not be uploaded, except any that the store has already
+            received in full.
+          </p>
         </Ask>
       )}
     </>

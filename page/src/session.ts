@@ -32,10 +32,8 @@ export interface Member extends Session {
 }
 
 const STORED_AS = "cobble-session";
-/** Nodes know a sign-in by this name, and let it make no keys after ten minutes. */
+/** Nodes know a sign-in by this name. They keep five, and let none make keys after ten minutes. */
 const KEY_NAME = "members-page";
-/** Closed tabs leave their keys behind, and must not use up the account's 20. */
-const MOST_SESSIONS = 5;
 const HOUR_MS = 3600_000;
 const FRESH_MS = 600_000;
 
@@ -62,12 +60,10 @@ export function explainBadKey(error: unknown): never {
     : error;
 }
 
-async function trade(client: Client, keys: KeyInfo[]) {
-  const others = keys.filter((it) => isSessionKey(it) && it.works && it.id !== client.key?.id);
+async function trade(client: Client) {
   // Keys end at midnight, so this one lasts for 12 to 36 hours.
   const until = new Date(Date.now() + 36 * HOUR_MS).toISOString().slice(0, 10);
   try {
-    for (const old of others.slice(0, 1 - MOST_SESSIONS)) await deleteKey(client, old.id);
     return await createKey(client, { name: KEY_NAME, access: "full", only: [], except: [], until });
   } catch (error) {
     if (isRefusal(error, 403)) return "is being replaced";
@@ -82,7 +78,7 @@ export async function signIn(typed: Key): Promise<Session> {
   const client = new Client(typed);
   const [account, keys] = await Promise.all([accountName(client), listKeys(client)]).catch(explainBadKey);
   const own = keys.find((it) => it.id === typed.id);
-  const outcome = own && isUnlimited(own) ? await trade(client, keys) : "is limited";
+  const outcome = own && isUnlimited(own) ? await trade(client) : "is limited";
   const [mayManageKeys, traded] = typeof outcome === "string" ? [false, undefined] : [true, outcome];
   const session = { key: traded ?? typed, account, signedInWith: typed.id, mayManageKeys, only: own?.only ?? [] };
   if (traded) sessionStorage.setItem(STORED_AS, JSON.stringify(session));

@@ -36,7 +36,10 @@ export function Pending({ of }: { of: Loaded<unknown> }) {
   if (of.error === undefined) return of.value === undefined ? <output class="quiet">Loading…</output> : null;
   return (
     <p role="alert">
-      {of.error} <button onClick={of.reload}>Try again</button>
+      {of.error}{" "}
+      <button type="button" onClick={of.reload}>
+        Try again
+      </button>
     </p>
   );
 }
@@ -60,6 +63,8 @@ interface FormProps {
   danger?: boolean;
   /** For a second choice. */
   plain?: boolean;
+  /** Until the form can show what it would do. */
+  disabled?: boolean;
   /** `field` gives "" for a box that is not ticked. `signal` tells that the form has been closed: write only through `client.until(signal)`. */
   action(field: (name: string) => string, signal: AbortSignal): Promise<unknown>;
   onCancel?(): void;
@@ -73,7 +78,7 @@ export function useClosed() {
   return closed.signal;
 }
 
-export function Form({ verb, danger, plain, action, onCancel, children }: FormProps) {
+export function Form({ verb, danger, plain, disabled, action, onCancel, children }: FormProps) {
   const [{ isBusy, error }, setState] = useState({ isBusy: false, error: "" });
   const closed = useClosed();
   async function submit(event: Event) {
@@ -94,7 +99,7 @@ export function Form({ verb, danger, plain, action, onCancel, children }: FormPr
             Cancel
           </button>
         )}
-        <button class={danger ? "danger" : plain ? "" : "primary"} aria-disabled={isBusy}>
+        <button class={danger ? "danger" : plain ? "" : "primary"} disabled={disabled} aria-disabled={isBusy}>
           {isBusy ? "Working…" : verb}
         </button>
       </div>

@@ -61,7 +61,7 @@ function keyRow(key) {
   return [
     make("bdi", key.name),
     make("code", key.access_key_id),
-    badge(works ? "good" : "idle", works && key.expires ? `until ${day(key.expires)}` : key.state),
+    badge(works ? "good" : "idle", works && key.expires ? ["until ", day(key.expires)] : key.state),
     describeScope(key.scope),
     key.last_used ? day(key.last_used) : "never",
     make("span.buttons", 
@@ -113,6 +113,7 @@ function askToRotate(key) {
     title: ["Rotate the key ", make("bdi", key.name), "?"],
     body: [
       make("p", "A new key takes its place, with the same rights and buckets."),
+      make("p", "Whoever has signed in to the members' page with the old one is signed out at once. Until it stops, the old one can read and write as before, but not manage keys, links or settings. Its shared links end with it."),
       choice("The old one stops working", "seconds", [[7 * DAY, "in a week"], [DAY, "in a day"], [0, "at once"]]),
     ],
     verb: "Rotate",
@@ -123,7 +124,7 @@ function askToRotate(key) {
 function askToRevoke(key) {
   ask({
     title: ["Revoke the key ", make("bdi", key.name), "?"],
-    body: make("p", "It stops working for good. The buckets stay, but are not served to the public while the account has no key that works, no passkey and no other way to sign in. To take a website down, suspend its bucket."),
+    body: make("p", "It stops working for good, and so do its sign-ins and shared links. The buckets stay, but are not served to the public while the account has no key that works, no passkey and no other way to sign in. To take a website down, suspend its bucket."),
     verb: "Revoke",
     isGrave: true,
     act: async () => void (await post(path`keys/${key.access_key_id}/revoke`)),

@@ -23,7 +23,8 @@ const VIEWS = {
   audit: { tab: "audit", show: showAudit },
 };
 
-let lastHeard = null;
+/** The address of the view that is on the screen, and when it was fetched. */
+let shown = null;
 /** Counts refreshes, so that a slow answer never draws over a later one. */
 let latest = 0;
 let inProgress = 0;
@@ -44,6 +45,24 @@ function route() {
   return Object.hasOwn(VIEWS, name) ? [name, subject] : ["overview"];
 }
 
+function decoded(subject) {
+  try {
+    return decodeURIComponent(subject);
+  } catch {
+    throw new Refused("This address names no account or bucket.");
+  }
+}
+
+/** Says why the view is not current. An old one stays, with its age, only if it is the one that was asked for and `mayStay`. */
+function warn(words, mayStay) {
+  if (!mayStay || shown?.hash !== location.hash) {
+    shown = null;
+    for (const view of Object.keys(VIEWS)) byId(`${view}-view`).hidden = true;
+  }
+  fill("stale", prose(words), shown && ` What you see is from ${shown.time.toLocaleTimeString()}.`);
+  byId("stale").hidden = byId("tabs").hidden = false;
+}
+
 /** `isAsked` if a person has just opened the view or done something. */
 async function refresh(isAsked) {
   const isSignedIn = Boolean(sessionStorage.token);
@@ -52,14 +71,9 @@ async function refresh(isAsked) {
   const [[name, subject = ""], turn] = [route(), ++latest];
   inProgress++;
   byId("dashboard").ariaBusy = isAsked;
-  const since = lastHeard ? ` What you see is from ${lastHeard.toLocaleTimeString()}.` : "";
-  const slow = setTimeout(() => {
-    if (turn !== latest) return;
-    fill("stale", `Still waiting for this node.${since}`);
-    byId("stale").hidden = false;
-  }, SLOW_MS);
+  const slow = setTimeout(() => turn === latest && warn("Still waiting for this node.", true), SLOW_MS);
   try {
-    const [draw] = await Promise.all([VIEWS[name].show({ subject: decodeURIComponent(subject), isAsked }), introduce()]);
+    const [draw] = await Promise.all([VIEWS[name].show({ subject: decoded(subject), isAsked }), introduce()]);
     clearTimeout(slow);
     await released;
     if (turn !== latest) return;
@@ -68,12 +82,12 @@ async function refresh(isAsked) {
     byId("dashboard").hidden = byId("tabs").hidden = byId("session").hidden = false;
     byId("stale").hidden = true;
     draw();
-    lastHeard = new Date();
+    shown = { hash: location.hash, time: new Date() };
   } catch (error) {
     if (turn !== latest) return;
     if (error instanceof Unauthorized) return signOut(error.message);
-    fill("stale", error instanceof Refused ? prose(error.message) : `This node does not answer.${since} Every other node serves this page too.`);
-    byId("stale").hidden = byId("tabs").hidden = false;
+    // The buttons of one account or bucket must not outlive what they act on.
+    warn(error instanceof Refused ? error.message : "This node does not answer. Every other node serves this page too.", !subject);
     if (!(error instanceof Refused)) console.warn(error);
   } finally {
     clearTimeout(slow);

@@ -2,7 +2,7 @@
 
 import { get, path } from "./api.js";
 import { Pages, against, restrictions } from "./controls.js";
-import { badge, count, counted, day, facts, fill, link, make, standing, table } from "./draw.js";
+import { badge, count, counted, day, facts, fill, link, make, prose, standing, table } from "./draw.js";
 
 const pages = new Pages("buckets", "bucket-search");
 const owner = (bucket) => link(path`#account/${bucket.owner}`, bucket.account);
@@ -33,6 +33,7 @@ export async function showBucket({ subject }) {
         ["Stored", against(usage.bytes, quota.bytes)],
         ["Objects", against(usage.objects, quota.objects, count)],
         ["Home", `${bucket.home ?? "none"}, in ${counted(bucket.shards.count, "shard")}`],
+        ["Object lock", bucket.object_lock ? prose("on, so deleting the bucket takes `cobble bucket delete --even-if-locked`") : "off"],
         ["Domains", domains.join(", ") || "none"],
         ["Made", day(bucket.created)],
       ])),

@@ -6,6 +6,8 @@ import { byId, bytes, count, counted, fill, make, prose } from "./draw.js";
 const ROWS = 50;
 const TYPING_PAUSE_MS = 250;
 const GB = 1e9;
+/** In bytes, it still fits the node's 64 bits. */
+const MOST_GB = 1e10;
 
 /** Has the present view fetched and drawn again. */
 export const refresh = () => dispatchEvent(new Event("refresh"));
@@ -98,8 +100,8 @@ export function restrictions({ place, name, state, quota, suspending, deleting, 
 }
 
 export const quotaFields = (quota) => [
-  field("Size, in GB", "size", { type: "number", min: 0, step: "any", value: quota.bytes == null ? "" : quota.bytes / GB }),
-  field("Objects", "objects", { type: "number", min: 0, value: quota.objects ?? "" }),
+  field("Size, in GB", "size", { type: "number", min: 0, max: MOST_GB, step: "any", value: quota.bytes == null ? "" : quota.bytes / GB }),
+  field("Objects", "objects", { type: "number", min: 0, max: Number.MAX_SAFE_INTEGER, value: quota.objects ?? "" }),
 ];
 
 /** To the node, null lifts a limit and undefined leaves it. */

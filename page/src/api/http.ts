@@ -45,6 +45,17 @@ export class Refusal extends Error {
   }
 }
 
+/** It is no `Refusal`, so that it never passes for a setting that this key may not read, or for one that is absent. */
+export class Suspension extends Error {
+  constructor(bucket?: string) {
+    super(`An operator has suspended the bucket ${bucket}, or its owner's account.`);
+  }
+}
+
+/** For `catch`. */
+export const ifSuspended = (error: unknown) =>
+  error instanceof Suspension ? ("suspended" as const) : Promise.reject(error);
+
 export const isRefusal = (error: unknown, ...statuses: number[]): error is Refusal =>
   error instanceof Refusal && statuses.includes(error.status);
 
@@ -186,6 +197,8 @@ const isRead = ({ method }: Request) => method === "GET" || method === "HEAD";
 
 /** Adds what a failure of the store means for the member. */
 function explained(error: unknown, request: Request) {
+  if (isRefusal(error, 403) && error.code === "AllAccessDisabled" && !request.service)
+    return new Suspension(request.path.split("/")[0]);
   if (!isRefusal(error, 0, 500, 502, 503, 504) || request.service) return error;
   const lead = error.status ? "The store cannot do this just now. " : "";
   const doubt = isRead(request) ? "" : " The change may have been made, or may still happen.";

@@ -3,7 +3,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex, utf8ToBytes } from "@noble/hashes/utils.js";
 import { copy, deleteEntries, isSame } from "./changes";
-import { children, type Client, eachOf, type Fields, text, unless } from "./http";
+import { children, type Client, eachOf, type Fields, ifSuspended, text, unless } from "./http";
 import { element, type Entry, head, listAll, listBuckets, setting } from "./s3";
 import { publishBucket } from "./website";
 
@@ -33,12 +33,18 @@ async function markOf(client: Client, path: string) {
   return text(tag, "Value");
 }
 
-/** The buckets to which any of these folders has been copied. */
+/** The buckets to which any of these folders has been copied, and the suspended ones, which do not tell. */
 export async function sitesOf(client: Client, bucket: string, folders: string[]) {
-  const marks = new Set(folders.map((folder) => folderMark(bucket, folder)));
-  const names = await listBuckets(client);
-  const found = await eachOf(names, async (name) => marks.has(await markOf(client, name)));
-  return names.filter((_, at) => found[at]);
+  const byMark = new Map(folders.map((folder) => [folderMark(bucket, folder), folder]));
+  const marked = await eachOf(await listBuckets(client), async (site) => ({
+    site,
+    mark: await markOf(client, site).catch(ifSuspended),
+  }));
+  const copies = marked.flatMap(({ site, mark }) => {
+    const folder = byMark.get(mark);
+    return folder === undefined ? [] : [{ site, folder }];
+  });
+  return { copies, suspended: marked.filter((it) => it.mark === "suspended").map((it) => it.site) };
 }
 
 async function takeBucket(client: Client, site: string, mark: string) {
@@ -57,6 +63,19 @@ async function filesIn(client: Client, bucket: string, prefix: string) {
   const files = (await listAll(client, { bucket, prefix })).filter((it) => !it.key.endsWith("/"));
   return new Map(files.map((it) => [it.key.slice(prefix.length), it]));
 }
+
+/** The names by which the copy in `site` differs from its folder. */
+export async function differences(client: Client, bucket: string, folder: string, site: string) {
+  const [wanted, held] = await Promise.all([filesIn(client, bucket, folder), filesIn(client, site, "")]);
+  const unlike = [...wanted].filter(([name, file]) => held.get(name)?.etag !== file.etag).map(([name]) => name);
+  return {
+    missing: unlike.filter((name) => !held.has(name)),
+    outdated: unlike.filter((name) => held.has(name)),
+    extra: [...held.keys()].filter((name) => !wanted.has(name)),
+  };
+}
+
+const isPage = (name: string) => /\.html?$/i.test(name);
 
 interface Mirror {
   bucket: string;
@@ -97,13 +116,19 @@ export async function publishFolder(client: Client, { bucket, folder, site, choi
   const withdrawn = [...held.values()].filter((it) => !wanted.has(it.key));
   await deleteEntries(client, site, withdrawn);
   let left = wanted.size;
-  await eachOf([...wanted], async ([key, source]) => {
+  const update = async ([key, source]: [string, Entry]) => {
     const { all, redirect } = await contentOf(client, bucket, source);
     const mark = fileMark(site, key, all);
     const headers = { ...redirect, "x-amz-tagging-directive": "REPLACE", "x-amz-tagging": `${TAG}=${mark}` };
     await copy(client, bucket, source, { bucket: site, key, replaces: held.get(key)?.etag, headers });
     onProgress(--left);
-  });
+  };
+  // Pages go last, so that none is live before the pictures and styles that it needs.
+  for (const arePages of [false, true])
+    await eachOf(
+      [...wanted].filter(([key]) => isPage(key) === arePages),
+      update,
+    );
   await publishBucket(client, site);
   return [];
 }

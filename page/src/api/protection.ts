@@ -7,7 +7,7 @@ const RULE = "ProtectedBackups";
 export interface Protection {
   /** For how long a replaced or deleted file stays, while protection is on. */
   days?: number;
-  /** When it ends, if it was turned off lately. */
+  /** Until when an earlier protection keeps each current file, if that outlasts `days`. */
   until?: string;
   /** Whether another tool has set a default retention, which turning this on would replace. */
   hasOtherDefault: boolean;
@@ -28,9 +28,9 @@ export async function protection(client: Client, bucket: string): Promise<Protec
     const erasesAfter = Number(text(rule, "NoncurrentDays"));
     const state = answer?.header("x-cobble-rolling-retention");
     const days = Number(text(answer?.xml, "Days")) + 365 * Number(text(answer?.xml, "Years"));
-    return state === "on"
-      ? { days, hasOtherDefault: false, erasesAfter }
-      : { until: state || undefined, hasOtherDefault: days > 0, erasesAfter };
+    if (state !== "on") return { until: state || undefined, hasOtherDefault: days > 0, erasesAfter };
+    const until = answer?.header("x-cobble-earlier-retention") || undefined;
+    return { days, until, hasOtherDefault: false, erasesAfter };
   } catch (error) {
     if (isRefusal(error, 403)) return null;
     throw error;

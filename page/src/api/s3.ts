@@ -1,7 +1,7 @@
 // The calls of S3 that the page makes.
 import { md5 } from "@noble/hashes/legacy.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { children, type Client, escapeUrl, isRefusal, text, unless } from "./http";
+import { children, type Client, escapeUrl, isRefusal, Refusal, text, unless } from "./http";
 
 /** An object, or one version of it. */
 export interface Name {
@@ -144,6 +144,9 @@ export async function versionsOf(client: Client, bucket: string, key: string) {
 
 export function head(client: Client, bucket: string, name: Name) {
   return client.send({ method: "HEAD", path: `${bucket}/${name.key}`, query: versionOf(name) }).catch((error) => {
+    // An answer to HEAD gives no reason.
+    if (isRefusal(error, 403))
+      throw new Refusal(403, "", "You may not read this file. Your link or key may have ended.");
     throw isRefusal(error, 404, 405) ? new Error("This file has been deleted.") : error;
   });
 }

@@ -6,7 +6,7 @@ import { currentEntry, element, onePage, set, setting } from "./s3";
 const STATEMENT = "PublishedWebsite";
 const [INDEX, MISSING] = ["index.html", "404.html"];
 /** Each file can be public by an ACL of its own, and to learn that takes a request. */
-const MOST_FILES_TRIED = 20;
+export const MOST_FILES_TRIED = 20;
 
 /** It keeps the policy's other statements. */
 async function setPublic(client: Client, bucket: string, isOpen: boolean) {
@@ -41,7 +41,18 @@ function ownRules(website: Awaited<ReturnType<typeof setting>>) {
   return isUsual ? undefined : body;
 }
 
-/** It asks for files as a stranger would, since policies, ACLs and blocks all have a say. */
+/** It asks as a stranger would, since policies, ACLs and blocks all have a say. */
+const mayAnybodyRead = async (bucket: string, key: string) =>
+  Boolean(await new Client().send({ method: "HEAD", path: `${bucket}/${key}` }).catch(unless(400, 403, 404)));
+
+/** Those of the first files under `prefix` that anybody can read, by their names within it. */
+export async function exposedIn(client: Client, bucket: string, prefix: string) {
+  const { entries } = await onePage(client, { bucket, prefix, size: MOST_FILES_TRIED });
+  const files = entries.filter((it) => !it.key.endsWith("/"));
+  const areReadable = await eachOf(files, (it) => mayAnybodyRead(bucket, it.key));
+  return files.filter((_, at) => areReadable[at]).map((it) => it.key.slice(prefix.length));
+}
+
 export async function siteState(client: Client, site: string): Promise<SiteState> {
   const [website, policy, { entries, next }] = await Promise.all([
     setting(client, site, "website"),
@@ -51,8 +62,7 @@ export async function siteState(client: Client, site: string): Promise<SiteState
   const allowed = [JSON.parse(policy?.body ?? "{}").Statement ?? []].flat().filter((it) => it.Effect === "Allow");
   const index = await currentEntry(client, site, text(website?.xml, "Suffix") || INDEX);
   const keys = [...new Set([...(index ? [index] : []), ...entries].map((it) => it.key))];
-  const isReadable = async (key: string) =>
-    Boolean(await new Client().send({ method: "HEAD", path: `${site}/${key}` }).catch(unless(400, 403, 404)));
+  const isReadable = (key: string) => mayAnybodyRead(site, key);
   async function isVisited() {
     if (text(website?.xml, "RedirectAllRequestsTo")) return true;
     if (keys[0]) return isReadable(keys[0]);

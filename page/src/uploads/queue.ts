@@ -10,6 +10,9 @@ const FILES_AT_ONCE = 2;
 const REDRAW_MS = 100;
 /** How soon a folder shows a file that has arrived while others are still being sent. */
 const RELIST_MS = 3000;
+/** The pauses before each look at a file that was stopped on its way. */
+const LOOK_AFTER_MS = [300, 1000, 3000, 10_000, 30_000];
+const UNREADABLE = "The file has changed or gone since you chose it. Choose it again.";
 
 export interface Upload {
   transfer: Transfer;
@@ -42,6 +45,11 @@ export class Queue {
 
   get unfinished() {
     return this.inState(...UNFINISHED);
+  }
+
+  /** Those that were stopped too late for the page to know that they will not be stored. */
+  get inDoubt() {
+    return this.inState("skipped").filter((it) => it.transfer.mayBeStored);
   }
 
   /** A file takes the place of an earlier drop of its name that is not stored yet. */
@@ -79,14 +87,28 @@ export class Queue {
     this.advance();
   }
 
-  /** They still count, as files that were not uploaded. */
+  /** They still count, as files that were not uploaded, unless they turn out to have arrived. */
   skip(uploads: Upload[]) {
     for (const upload of uploads.filter((it) => UNFINISHED.includes(it.state))) {
       upload.state = "skipped";
       upload.stop?.abort();
       void upload.transfer.discard();
+      if (upload.transfer.mayBeStored) void this.lookFor(upload);
     }
     this.changed();
+  }
+
+  /** Only finding the file ends the doubt, since a write that was broken off may take effect late. */
+  private async lookFor(upload: Upload) {
+    const { signal } = (upload.stop = new AbortController());
+    for (const pause of LOOK_AFTER_MS) {
+      await new Promise((resolve) => setTimeout(resolve, pause));
+      if (!this.uploads.includes(upload)) return;
+      if (await upload.transfer.isStored(signal).catch(() => false)) {
+        upload.state = "stored";
+        return this.relist();
+      }
+    }
   }
 
   hideFinished() {
@@ -132,7 +154,8 @@ export class Queue {
       upload.state = await upload.transfer.run({ isSuspended, signal: stop.signal, onProgress });
       if (upload.state !== "taken") void upload.transfer.discard();
     } catch (error) {
-      if (!stop.signal.aborted) Object.assign(upload, { state: "failed", error: messageOf(error) });
+      const why = (await upload.transfer.isReadable()) ? messageOf(error) : UNREADABLE;
+      if (!stop.signal.aborted) Object.assign(upload, { state: "failed", error: why });
       stop.abort();
       this.settings.clear();
     }

@@ -3,7 +3,7 @@
 import { md5 } from "@noble/hashes/legacy.js";
 import { bytesToHex, concatBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import { holding, nullVersion } from "../api/changes";
-import { type Client, isRefusal, text, unless } from "../api/http";
+import { type Client, isRefusal, Refusal, type Request, text, unless } from "../api/http";
 import {
   abortUpload,
   base64,
@@ -49,6 +49,8 @@ export class Transfer {
   /** The older version that storing this file would erase too, and the ETag of the one that may go. */
   erases?: Entry;
   private mayErase?: string;
+  /** The request that stores the file was sent, and not refused. Breaking it off does not take it back. */
+  mayBeStored = false;
 
   constructor(
     private readonly client: Client,
@@ -81,10 +83,26 @@ export class Transfer {
     } catch (error) {
       if (!isRefusal(error, 412)) throw error;
       // Either somebody else was quicker, or the answer to an earlier try of ours was lost.
-      const after = await this.current(signal);
-      this.found = after?.etag ?? UNREADABLE;
-      return after && (await this.isSameAs(after, signal)) ? "stored" : "taken";
+      return (await this.isStored(signal)) ? "stored" : "taken";
     }
+  }
+
+  /** Whether the name holds this file's bytes now. */
+  async isStored(signal: AbortSignal) {
+    const now = await this.current(signal);
+    this.found = now?.etag ?? UNREADABLE;
+    return now !== undefined && this.isSameAs(now, signal);
+  }
+
+  /** A browser reads no more of a file that has changed since it was chosen, and reports that as a broken connection. */
+  isReadable() {
+    return this.file
+      .slice(0, 1)
+      .arrayBuffer()
+      .then(
+        () => true,
+        () => false,
+      );
   }
 
   /** Lets it replace the file for which it was last "taken", and no other. */
@@ -150,9 +168,21 @@ export class Transfer {
     return { "content-type": this.file.type || "application/octet-stream" };
   }
 
+  private async commit(request: Request) {
+    const wasInDoubt = this.mayBeStored;
+    request.signal?.throwIfAborted();
+    this.mayBeStored = true;
+    try {
+      await this.client.send(request);
+    } catch (error) {
+      if (error instanceof Refusal && error.status >= 400 && error.status < 500) this.mayBeStored = wasInDoubt;
+      throw error;
+    }
+  }
+
   private async sendWhole(condition: Record<string, string>, { signal, onProgress }: Attempt) {
     const headers = { ...this.type, ...condition, "content-md5": base64(await this.digest(1, signal)) };
-    await this.client.send({ method: "PUT", path: this.path, headers, body: this.file, signal, onProgress });
+    await this.commit({ method: "PUT", path: this.path, headers, body: this.file, signal, onProgress });
   }
 
   /**
@@ -207,7 +237,7 @@ export class Transfer {
       (it) => `<Part>${element("PartNumber", it)}${element("ETag", parts.get(it) ?? "")}</Part>`,
     );
     const body = `<CompleteMultipartUpload>${list.join("")}</CompleteMultipartUpload>`;
-    await client.send({ method: "POST", path, query: { uploadId }, headers: condition, body, signal });
+    await this.commit({ method: "POST", path, query: { uploadId }, headers: condition, body, signal });
     this.uploadId = undefined;
   }
 }

@@ -1,5 +1,5 @@
 import { useEffect, useState } from "preact/hooks";
-import { eachOf } from "../api/http";
+import { eachOf, ifSuspended } from "../api/http";
 import { createBucket, listBuckets } from "../api/s3";
 import { isPublic } from "../api/website";
 import { checkBucketName, link } from "../route";
@@ -37,7 +37,10 @@ function placeOf(place: string) {
 export function Buckets({ member }: { member: Member }) {
   const places = useLoad(async () => (member.only.length ? member.only : listBuckets(member.client)), "buckets");
   const owned = member.only.length ? [] : (places.value ?? []);
-  const arePublic = useLoad((signal) => eachOf(owned, (it) => isPublic(member.client.until(signal), it)), owned);
+  const arePublic = useLoad(
+    (signal) => eachOf(owned, (it) => isPublic(member.client.until(signal), it).catch(ifSuspended)),
+    owned,
+  );
   const [hasDropped, setDropped] = useState(false);
   const [isMaking, setMaking] = useState(false);
   useEffect(() => {
@@ -69,7 +72,8 @@ export function Buckets({ member }: { member: Member }) {
               <Icon of="bucket" />
               <bdi>{place}</bdi>
             </a>
-            {arePublic.value?.[at] && <small>Open to the public</small>}
+            {arePublic.value?.[at] === true && <small>Open to the public</small>}
+            {arePublic.value?.[at] === "suspended" && <small>Suspended by an operator</small>}
           </li>
         ))}
       </ul>

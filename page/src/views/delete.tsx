@@ -1,4 +1,4 @@
-// Deleting files and folders. It takes what is there when the question is asked, and nothing that arrives later.
+// Deleting files and folders. It takes exactly what it has counted for the member, and nothing that arrives later.
 import { useState } from "preact/hooks";
 import { changed, deleteEntries, isSame } from "../api/changes";
 import { type Client, eachOf } from "../api/http";
@@ -6,7 +6,7 @@ import { sitesOf } from "../api/mirror";
 import { type Entry, listAll, versioning, versionsOf } from "../api/s3";
 import { isPublic } from "../api/website";
 import { count, foldersAbove, nameWithin, size } from "../format";
-import { Ask, type Loaded, Names, useLoad } from "../ui";
+import { Ask, type Loaded, Names, Pending, useLoad } from "../ui";
 
 interface Props {
   client: Client;
@@ -35,12 +35,15 @@ async function doomed(client: Client, { bucket, folders, files }: Props, version
 function PublishedCopies({ client, bucket, entries }: { client: Client; bucket: string; entries: Entry[] }) {
   const sites = useLoad(async (signal) => {
     const folders = [...new Set(entries.flatMap((it) => foldersAbove(it.key)))];
-    const all = folders.length ? await sitesOf(client.until(signal), bucket, folders) : [];
+    const all = folders.length
+      ? (await sitesOf(client.until(signal), bucket, folders)).copies.map((it) => it.site)
+      : [];
     const arePublic = await eachOf(all, (site) => isPublic(client, site));
     return all.filter((_, at) => arePublic[at]).join(", ");
-  }, bucket).value;
-  return sites ? (
-    <p>The published copies in your bucket {sites} stay public. Publish again, or delete them there.</p>
+  }, bucket);
+  if (sites.error) return <p>Any published copies stay public. The page could not look for them.</p>;
+  return sites.value ? (
+    <p>The published copies in your bucket {sites.value} stay public. Publish again, or delete them there.</p>
   ) : null;
 }
 
@@ -51,16 +54,16 @@ export function DeleteDialog(latest: Props) {
   const [deleted, setDeleted] = useState(0);
   const [withVersions, setWithVersions] = useState(false);
   const { setting } = latest;
-  const entries = useLoad((signal) => doomed(client.until(signal), props, withVersions), withVersions).value;
+  const counted = useLoad((signal) => doomed(client.until(signal), props, withVersions), withVersions);
+  const entries = counted.value;
   const hasWayBack = setting.value === "Enabled" && !withVersions;
   async function action(_: unknown, signal: AbortSignal) {
     const acting = client.until(signal);
-    const all = entries ?? (await doomed(acting, props, withVersions));
     if (hasWayBack && (await versioning(acting, bucket)) !== "Enabled") {
       setting.reload();
       throw new Error("Nothing was deleted, since the bucket has just stopped keeping older versions.");
     }
-    await deleteEntries(acting, bucket, all, setDeleted);
+    await deleteEntries(acting, bucket, entries ?? [], setDeleted);
     onDeleted();
   }
   const names = [
@@ -70,11 +73,23 @@ export function DeleteDialog(latest: Props) {
   const stored = entries?.filter((it) => !it.isDeletion && (it.size > 0 || !it.key.endsWith("/")));
   const bytes = stored?.reduce((sum, it) => sum + it.size, 0) ?? 0;
   return (
-    <Ask title={`Delete ${count(names.length, "item")}?`} verb="Delete" danger action={action} onClose={onClose}>
+    <Ask
+      title={`Delete ${count(names.length, "item")}?`}
+      verb="Delete"
+      danger
+      disabled={!entries || !setting.value}
+      action={action}
+      onClose={onClose}
+    >
       <Names names={names} />
-      <p class="quiet">
-        {stored ? `${size(bytes)} in ${count(stored.length, withVersions ? "version" : "file")}` : "Counting…"}
-      </p>
+      {counted.error && !counted.isStale ? (
+        <Pending of={counted} />
+      ) : (
+        <p class="quiet">
+          {stored ? `${size(bytes)} in ${count(stored.length, withVersions ? "version" : "file")}` : "Counting…"}
+        </p>
+      )}
+      <Pending of={setting} />
       {(setting.value === "Enabled" || setting.value === "Suspended") && (
         <label class="choice">
           <input type="checkbox" name="versions" onChange={(event) => setWithVersions(event.currentTarget.checked)} />

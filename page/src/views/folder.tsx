@@ -82,7 +82,10 @@ interface Props {
 
 export function Folder({ member, queue, bucket, folder, withDeleted, onShowDeleted }: Props) {
   const { client } = member;
-  const [where, setWhere] = useState({ start: "", cursors: [] as Cursor[] });
+  // It is kept in the browser's history, so that Back leads to the same page. A cursor fits only its kind of listing.
+  const [where, setWhere] = useState<{ start: string; cursors: Cursor[] }>(
+    history.state?.withDeleted === withDeleted ? history.state.where : { start: "", cursors: [] },
+  );
   const { start, cursors } = where;
   const [wantsGrid, setWantsGrid] = useState<boolean>();
   const [selected, setSelected] = useState<string[]>([]);
@@ -116,7 +119,9 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
   );
 
   function go(change: Partial<typeof where>) {
-    setWhere({ ...where, cursors: [], ...change });
+    const to = { ...where, cursors: [], ...change };
+    setWhere(to);
+    history.replaceState({ where: to, withDeleted }, "");
     setSelected([]);
     scrollTo(0, 0);
   }
@@ -200,6 +205,7 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
           aria-label="Names that begin with"
           placeholder="Names that begin with…"
           autocapitalize="none"
+          value={start}
           onInput={(event) => go({ start: event.currentTarget.value })}
         />
         {hasVersions && (
@@ -223,7 +229,9 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
       </div>
       <Pending of={page} />
       {isEmpty && (
-        <p class="empty">{isWhole ? "Nothing here yet. Drop files or folders on this page." : "No such files."}</p>
+        <p class="empty">
+          {isWhole ? "Nothing here yet. Drop files or folders on this page." : "No such files. Capital letters matter."}
+        </p>
       )}
       {hidden.value && (
         <p class="quiet">There are deleted files here. Tick “Show deleted files” to restore or erase them.</p>

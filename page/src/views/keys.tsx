@@ -1,8 +1,10 @@
 import { useState } from "preact/hooks";
 import { deleteKey, isUnlimited, type KeyInfo, listKeys } from "../api/iam";
-import { date } from "../format";
+import type { Client } from "../api/http";
+import { listLinks } from "../api/links";
+import { count, date } from "../format";
 import { isSessionKey, type Member } from "../session";
-import { Ask, Pending, Title, useLoad } from "../ui";
+import { Ask, Names, Pending, Title, useLoad } from "../ui";
 import { Methods } from "./methods";
 import { NewKey } from "./new-key";
 
@@ -13,6 +15,31 @@ const endOf = ({ until }: KeyInfo) => (until ? Date.parse(until) : Infinity);
 function nameOf(key: KeyInfo, member: Member) {
   if (!isSessionKey(key)) return key.name || member.account;
   return key.id === member.key.id ? "This sign-in" : "Another sign-in";
+}
+
+/** It promises the end only of links that the store ties to this sign-in. Those made under release 0.5 are tied to none. */
+function LinksOfSignIn({ client, id }: { client: Client; id: string }) {
+  const links = useLoad(() => listLinks(client), id);
+  const own = links.value?.filter((it) => it.signIn === id) ?? [];
+  const others = (links.value?.length ?? 0) - own.length;
+  return (
+    <>
+      <p>That browser is signed out. Your files stay.</p>
+      <Pending of={links} />
+      {own.length > 0 && (
+        <>
+          <p>These links, which it made, stop working:</p>
+          <Names names={own.map((it) => `${it.bucket}/${it.path}`)} />
+        </>
+      )}
+      {others > 0 && (
+        <p>
+          This does not end your {count(others, own.length ? "other link" : "link")}. Under Links, end any that you did
+          not make.
+        </p>
+      )}
+    </>
+  );
 }
 
 export function Keys({ member }: { member: Member }) {
@@ -74,7 +101,11 @@ export function Keys({ member }: { member: Member }) {
           action={(_, signal) => deleteKey(member.client.until(signal), doomed.id)}
           onClose={close}
         >
-          <p>Whatever uses this key stops working, and so do the links that were made with it. Your files stay.</p>
+          {isSessionKey(doomed) ? (
+            <LinksOfSignIn client={member.client} id={doomed.id} />
+          ) : (
+            <p>Whatever uses this key stops working, and so do the links that were made with it. Your files stay.</p>
+          )}
           {isUnlimited(doomed) && (
             <p>
               If it was stolen, also end every key and link, and remove every way to sign in, that you did not make.

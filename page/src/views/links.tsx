@@ -9,11 +9,13 @@ import { Ask, CloseButton, Copyable, Dialog, Form, Pending, Title, useLoad } fro
 const DAY = 86_400;
 const LIFETIMES = { "A week": 7 * DAY, "An hour": 3600, "A day": DAY, "A month": 31 * DAY, "A year": 365 * DAY };
 
-function LinkDialog({ url, onClose }: { url: string; onClose(): void }) {
+type Made = Pick<SharedLink, "url" | "expires">;
+
+function LinkDialog({ url, expires, onClose }: Made & { onClose(): void }) {
   return (
     <Dialog title="Your link" onClose={onClose}>
       <Copyable label="Send this" text={url} />
-      <p class="quiet">You can end it at any time, under Links.</p>
+      <p class="quiet">{expires && `It works until ${date(expires)}. `}You can end it at any time, under Links.</p>
       <CloseButton onClose={onClose} />
     </Dialog>
   );
@@ -30,13 +32,13 @@ export function ShareDialog({
   path: string;
   onClose(): void;
 }) {
-  const [url, setUrl] = useState("");
-  if (url) return <LinkDialog url={url} onClose={onClose} />;
+  const [made, setMade] = useState<Made>();
+  if (made) return <LinkDialog {...made} onClose={onClose} />;
   return (
     <Dialog title={`Share ${baseName(path || bucket)}`} onClose={onClose}>
       <Form
         verb="Make link"
-        action={(field, signal) => createLink(client.until(signal), bucket, path, field("lasts")).then(setUrl)}
+        action={(field, signal) => createLink(client.until(signal), bucket, path, field("lasts")).then(setMade)}
         onCancel={onClose}
       >
         <p>
@@ -60,7 +62,7 @@ export function ShareDialog({
 
 export function Links({ member: { client } }: { member: Member }) {
   const links = useLoad(() => listLinks(client), "links");
-  const [shown, setShown] = useState("");
+  const [shown, setShown] = useState<Made>();
   const [doomed, setDoomed] = useState<SharedLink>();
   return (
     <>
@@ -77,17 +79,17 @@ export function Links({ member: { client } }: { member: Member }) {
                 <bdi>
                   {link.bucket}/{link.path}
                 </bdi>
-                <small>until {date(link.expires)}</small>
+                <small>{link.obstacle ? `It does not work. ${link.obstacle}` : `until ${date(link.expires)}`}</small>
               </td>
               <td class="actions">
-                <button onClick={() => setShown(link.url)}>Show</button>
+                {!link.obstacle && <button onClick={() => setShown(link)}>Show</button>}
                 <button onClick={() => setDoomed(link)}>End</button>
               </td>
             </tr>
           ))}
         </tbody>
       </table>
-      {shown && <LinkDialog url={shown} onClose={() => setShown("")} />}
+      {shown && <LinkDialog {...shown} onClose={() => setShown(undefined)} />}
       {doomed && (
         <Ask
           title="End this link?"
@@ -114,7 +116,8 @@ export function EarlierLinks({ member: { client }, onClose }: { member: Member; 
   return (
     <Ask title="End your shared links?" verb="End all links" danger action={endAll} onClose={onClose}>
       <p>
-        These still work. End them if somebody else may have used your account. You can also do that later, under Links.
+        These have not ended. End them if somebody else may have used your account. You can also do that later, under
+        Links.
       </p>
       <ul class="names">
         {value.map((link) => (

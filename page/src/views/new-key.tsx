@@ -3,8 +3,9 @@ import { useState } from "preact/hooks";
 import type { Key } from "../api/http";
 import { createKey, type Terms } from "../api/iam";
 import { listBuckets } from "../api/s3";
+import { isPublic } from "../api/website";
 import { lastingly, type Member } from "../session";
-import { CloseButton, Copyable, Dialog, Form, useLoad } from "../ui";
+import { CloseButton, Copyable, Dialog, Form, Pending, useLoad } from "../ui";
 
 /** No text of the member's is in these, but a bucket's name, which needs no quoting. */
 function settings({ id, secret }: Key, bucket: string, account: string, isFirst: boolean) {
@@ -40,7 +41,9 @@ export function SecretField({ member }: { member: Member }) {
 
 export function NewKey({ member, isFirst, onClose }: { member: Member; isFirst: boolean; onClose(): void }) {
   const buckets = useLoad(() => listBuckets(member.client), "buckets");
-  const [made, setMade] = useState<{ key: Key; bucket: string }>();
+  const [made, setMade] = useState<{ key: Key; bucket: string; access: Terms["access"] }>();
+  const [chosen, setChosen] = useState("");
+  const isOpen = useLoad(async () => chosen !== "" && isPublic(member.client, chosen), chosen);
   async function make(field: (name: string) => string, signal: AbortSignal) {
     const [access, bucket] = [field("access") as Terms["access"], field("bucket")];
     if (access === "add-only" && !bucket) throw new Error("Choose the bucket that holds the backups.");
@@ -48,7 +51,11 @@ export function NewKey({ member, isFirst, onClose }: { member: Member; isFirst: 
     // restic must be able to remove its locks.
     const except = access === "add-only" ? [`${bucket}/locks/`] : [];
     const terms = { name: field("name").trim(), access, only: bucket ? [bucket] : [], except, until: field("until") };
-    setMade({ key: await lastingly(member, field("secret"), signal, (client) => createKey(client, terms)), bucket });
+    setMade({
+      key: await lastingly(member, field("secret"), signal, (client) => createKey(client, terms)),
+      bucket,
+      access,
+    });
   }
   if (made) {
     return (
@@ -59,6 +66,12 @@ export function NewKey({ member, isFirst, onClose }: { member: Member; isFirst: 
         {Object.entries(settings(made.key, made.bucket, member.account, isFirst)).map(([tool, text]) => (
           <Copyable key={tool} label={tool} text={text} />
         ))}
+        <p class="quiet">
+          restic also asks for a password, without which nobody can read the backups.{" "}
+          {made.access === "read-only"
+            ? "Since this key only reads, give restic --no-lock."
+            : "For a new backup, first run restic init."}
+        </p>
         <CloseButton onClose={onClose} />
       </Dialog>
     );
@@ -80,15 +93,18 @@ export function NewKey({ member, isFirst, onClose }: { member: Member; isFirst: 
         </label>
         <label>
           In
-          <select name="bucket">
+          <select name="bucket" onChange={(event) => setChosen(event.currentTarget.value)}>
             <option value="">All my buckets</option>
             {buckets.value?.map((bucket) => (
               <option key={bucket}>{bucket}</option>
             ))}
           </select>
         </label>
+        {isOpen.value && <p role="alert">{chosen} is open to the public, so keep no backups in it.</p>}
+        {buckets.error && <Pending of={buckets} />}
+        {isOpen.error && <Pending of={isOpen} />}
         <label>
-          Ends when this day begins (optional)
+          Ends when this day begins in UTC (optional)
           <input name="until" type="date" />
         </label>
         <SecretField member={member} />

@@ -62,7 +62,12 @@ export function ProtectionSwitch({ client, bucket, hasVersions, onChange }: Prop
           : until
             ? `Turned off. Each current file stays protected until ${date(until)}. An older version is not protected beyond the time that it had already.`
             : "Off."}
-        {erasesAfter > 0 && ` Older versions are erased after ${count(erasesAfter, "day")}.`}
+        {days &&
+          until &&
+          ` An earlier, longer protection still runs: until ${date(until)}, nobody can erase what is replaced or deleted.`}
+        {hasOtherDefault && " Another tool has set a default retention, which locks each new file."}
+        {erasesAfter > 0 &&
+          ` Older versions are erased after ${count(erasesAfter, "day")}${until ? ", once nothing protects them" : ""}.`}
       </small>
       {isAsking && !days && (
         <Ask title="Protect my backups" verb="Protect" action={turnOn} onClose={close}>
@@ -86,6 +91,7 @@ export function ProtectionSwitch({ client, bucket, hasVersions, onChange }: Prop
             Erase them after that, to free their room
             {hasVersions && ", and the older versions that are here already too"}
           </label>
+          {until && <p>The earlier protection runs until {date(until)}. A shorter period frees nothing before then.</p>}
           {hasOtherDefault && <p>This replaces the default retention that another tool has given the bucket.</p>}
         </Ask>
       )}
@@ -98,8 +104,8 @@ export function ProtectionSwitch({ client, bucket, hasVersions, onChange }: Prop
           onClose={close}
         >
           <p>
-            A thief could do this too, so it takes {count(days, "day")}. After that, anybody with your key can erase
-            what is in {bucket}.
+            A thief could do this too, so it takes {until ? `until ${date(until)}` : count(days, "day")}. After that,
+            anybody with your key can erase what is in {bucket}.
           </p>
         </Ask>
       )}

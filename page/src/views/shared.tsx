@@ -75,7 +75,8 @@ export function Shared({ shared, folder }: { shared: string; folder?: string }) 
     return new Client({ id, secret });
   }, [shared]);
   const links = useLoad(() => listLinks(client).catch(explain), shared);
-  const to = links.value?.[0];
+  const [found] = links.value ?? [];
+  const to = found?.obstacle ? undefined : found;
   return (
     <>
       <header>
@@ -84,6 +85,7 @@ export function Shared({ shared, folder }: { shared: string; folder?: string }) 
       </header>
       <main>
         <Pending of={links} />
+        {found?.obstacle && <p role="alert">This link does not work. {found.obstacle}</p>}
         {to && !isFolder(to.path) && <SharedFile client={client} to={to} />}
         {to && isFolder(to.path) && (
           <SharedFolder

@@ -32,7 +32,7 @@ export function Uploads({ queue }: { queue: Queue }) {
     queue.inState("waiting", "sending"),
   ];
   const [sending, failed, taken] = [queue.inState("sending"), queue.inState("failed"), queue.inState("taken")];
-  const skipped = queue.inState("skipped");
+  const [skipped, { inDoubt }] = [queue.inState("skipped"), queue];
   const sent = total(done) + sending.reduce((sum, it) => sum + it.sent, 0);
   return (
     <aside class="uploads" aria-label="Uploads">
@@ -47,6 +47,15 @@ export function Uploads({ queue }: { queue: Queue }) {
       </div>
       {open.length > 0 && <progress aria-label="Bytes sent" value={sent} max={total(done) + total(open) || 1} />}
       <Rows uploads={sending} />
+      {inDoubt.length > 0 && (
+        <section>
+          <p role="alert">
+            {count(inDoubt.length, "stopped file")} had already been sent, and may still be stored or replace what is
+            there:
+          </p>
+          <Rows uploads={inDoubt} />
+        </section>
+      )}
       {taken.length > 0 && (
         <section>
           <div class="bar">

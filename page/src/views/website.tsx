@@ -1,14 +1,16 @@
 // Publishing a bucket or a folder as a website. What it says of one, it has read from the store.
+import type { ComponentChildren } from "preact";
 import { useState } from "preact/hooks";
 import { type Client, eachOf } from "../api/http";
-import { publishFolder, sitesOf } from "../api/mirror";
+import { differences, publishFolder, sitesOf } from "../api/mirror";
 import { currentEntry, type Entry } from "../api/s3";
 import { pageOptions } from "../api/sign-in";
-import { publishBucket, siteState, type SiteState, unpublish } from "../api/website";
-import { count } from "../format";
+import { MOST_FILES_TRIED, publishBucket, siteState, type SiteState, unpublish } from "../api/website";
+import { count, exactDate, foldersAbove } from "../format";
 import { checkBucketName } from "../route";
 import { Ask, CloseButton, Copyable, Dialog, Form, Names, Pending, useLoad } from "../ui";
 import { Address, Domains } from "./domains";
+import { Differences, OtherWayIn, otherWaysIn } from "./site-facts";
 
 function Off({ exposed, isAllTried, hasOwnPolicy }: SiteState) {
   return (
@@ -21,7 +23,12 @@ function Off({ exposed, isAllTried, hasOwnPolicy }: SiteState) {
           <Names names={exposed} />
         </>
       )}
-      {!isAllTried && <p class="quiet">A file that a tool has made public by its ACL is still public.</p>}
+      {!isAllTried && (
+        <p class="quiet">
+          Only the first {MOST_FILES_TRIED} files were checked. If a tool has made another one public by its ACL,
+          anybody can read that one.
+        </p>
+      )}
     </>
   );
 }
@@ -32,9 +39,10 @@ interface SiteProps {
   /** The collective's domain for websites, or "". */
   websites: string;
   onChange(): void;
+  children?: ComponentChildren;
 }
 
-function Site({ client, state, websites, onChange }: SiteProps) {
+function Site({ client, state, websites, onChange, children }: SiteProps) {
   const [isAsking, setAsking] = useState(false);
   const { site, status, ownRules, isOpenedByPage } = state;
   const home = websites && `${site}.${websites}`;
@@ -53,6 +61,7 @@ function Site({ client, state, websites, onChange }: SiteProps) {
           {home && <Address host={home} />}
         </output>
       )}
+      {children}
       {status !== "off" && <Domains {...{ client, site, home }} />}
       {(status !== "off" || isOpenedByPage) && (
         <div class="bar">
@@ -128,15 +137,18 @@ function Publish({ client, bucket, folder, known, hasIndex, onBusy, onCancel }: 
   const [name, setName] = useState(known ?? suggestedName(bucket, folder));
   const [left, onProgress] = useState(0);
   const [others, setOthers] = useState({ site: "", files: [] as Entry[], round: 0 });
+  const [finished, setFinished] = useState("");
   const isAsking = others.site === name.trim() && others.files.length > 0;
   async function publish(field: (name: string) => string, signal: AbortSignal) {
     onBusy(true);
+    setFinished("");
     try {
       if (!folder) return await publishBucket(client.until(signal), bucket);
       const site = checkBucketName(name);
       const choice = isAsking ? { files: others.files, erase: field("others") === "erase" } : undefined;
       const files = await publishFolder(client.until(signal), { bucket, folder, site, choice, onProgress });
       setOthers({ site, files, round: others.round + 1 });
+      if (files.length === 0) setFinished(new Date().toISOString());
     } finally {
       onProgress(0);
       onBusy(false);
@@ -165,25 +177,42 @@ function Publish({ client, bucket, folder, known, hasIndex, onBusy, onCancel }: 
       )}
       {isAsking && <OtherFiles key={others.round} {...others} />}
       {left > 0 && <output>{count(left, "file")} still to copy</output>}
+      {finished && <output>Copying finished on {exactDate(finished)}.</output>}
     </Form>
   );
 }
 
-export function WebsiteDialog({ client, bucket, folder, onClose }: Props) {
-  const facts = useLoad(
-    async (signal) => {
-      const reading = client.until(signal);
-      const [{ websites }, index, sites] = await Promise.all([
-        pageOptions(),
-        currentEntry(reading, bucket, `${folder}index.html`),
-        folder ? sitesOf(reading, bucket, [folder]) : [bucket],
-      ]);
-      return { websites, hasIndex: Boolean(index), states: await eachOf(sites, (site) => siteState(reading, site)) };
+async function readFacts(client: Client, bucket: string, folder: string) {
+  const [{ websites }, index, { copies, suspended }] = await Promise.all([
+    pageOptions(),
+    currentEntry(client, bucket, `${folder}index.html`),
+    folder ? sitesOf(client, bucket, foldersAbove(folder)) : { copies: [{ site: bucket, folder }], suspended: [] },
+  ]);
+  const states = await eachOf(
+    copies.filter((it) => it.folder === folder),
+    async ({ site }) => {
+      const state = await siteState(client, site);
+      return {
+        ...state,
+        unlike: folder && state.status !== "off" ? await differences(client, bucket, folder, site) : undefined,
+      };
     },
-    [bucket, folder],
   );
+  const ways = folder
+    ? await otherWaysIn(
+        client,
+        bucket,
+        folder,
+        copies.filter((it) => it.folder !== folder),
+      )
+    : [];
+  return { websites, hasIndex: Boolean(index), states, ways, suspended };
+}
+
+export function WebsiteDialog({ client, bucket, folder, onClose }: Props) {
+  const facts = useLoad((signal) => readFacts(client.until(signal), bucket, folder), [bucket, folder]);
   const [isBusy, setBusy] = useState(false);
-  const { websites = "", hasIndex = false, states = [] } = facts.value ?? {};
+  const { websites = "", hasIndex = false, states = [], ways = [], suspended = [] } = facts.value ?? {};
   const published = states.find((it) => it.status === "published");
   const isSetUp = states.some((it) => it.status !== "off");
   function onBusy(is: boolean) {
@@ -193,12 +222,22 @@ export function WebsiteDialog({ client, bucket, folder, onClose }: Props) {
   return (
     <Dialog title="Website" onClose={onClose}>
       <Pending of={facts.isStale ? { ...facts, value: undefined } : facts} />
+      {ways.map((way) => (
+        <OtherWayIn key={way.site} {...way} />
+      ))}
+      {suspended.length > 0 && (
+        <p>
+          An operator has suspended {suspended.join(", ")}. If you published this folder there, visitors are refused.
+        </p>
+      )}
       {!isBusy &&
         !facts.isStale &&
         states.map((state) => (
           <section key={state.site}>
             {folder && <h3>{state.site}</h3>}
-            <Site {...{ client, state, websites }} onChange={facts.reload} />
+            <Site {...{ client, state, websites }} onChange={facts.reload}>
+              {state.unlike && <Differences {...state.unlike} />}
+            </Site>
           </section>
         ))}
       {facts.value && (folder || !published) && (

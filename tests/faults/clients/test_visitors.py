@@ -7,7 +7,8 @@ import subprocess
 import threading
 import time
 from collections import Counter
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
+from http.client import HTTPConnection
 
 from botocore.credentials import Credentials
 from support.harness import STRANGER, need, slow, with_control
@@ -58,6 +59,17 @@ def test_the_holder_of_a_shared_link_takes_none_of_the_members_room(lyon, contro
         urls = [presigned(lyon, signer, path) for signer in (page, key) for path in own]
         statuses = [lyon.s3("GET", url, key=STRANGER).status for url in urls]
     assert set(statuses) == {200}, f"he holds {stalled} downloads, and those of her page get {statuses}"
+
+
+def test_a_presigned_url_need_not_wait_for_the_holder_of_a_link_to_give_way(lyon):
+    """They share an address, as behind a proxy, so his stalled downloads keep their room for 8 s."""
+    [path], key = lyon.store("holiday", 1, 3 * MB), lyon.cluster.key
+    with ExitStack() as held:
+        need(stalled := stall_downloads(held, lyon, shared_film(lyon, "photos", key)), "stalled downloads")
+        hers = held.enter_context(closing(HTTPConnection("127.0.0.1", lyon.port, 60, ("127.0.0.3", 0))))
+        hers.request("GET", presigned(lyon, key, path))
+        status = hers.getresponse().status
+    assert status == 200, f"he holds {stalled} downloads, and her URL gets {status}"
 
 
 @slow

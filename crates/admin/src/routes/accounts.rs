@@ -6,7 +6,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_objects::{AccountState, Census, Credential, Date, Usage};
+use cobble_objects::{AccountState, Census, Credential, Date, SharedLink, Usage};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
@@ -104,6 +104,10 @@ async fn account(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> A
     let buckets: Vec<_> = buckets.into_iter().map(Arc::unwrap_or_clone).collect();
     let census = objects.count_closely(&buckets).await?;
     let Census { usage, fingerprint, .. } = census;
+    let mut links = Vec::new();
+    for link in &account.web.links {
+        links.extend(objects.bucket_of_link(&account, link).await?.map(|_| link));
+    }
     Ok(Json(AccountDetails {
         account: describe(&admin, &account, Some(usage)),
         overhead: Amount::overhead(usage),
@@ -111,11 +115,12 @@ async fn account(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> A
         usage_is_a_bound: !census.is_exact(),
         buckets: buckets.iter().map(|bucket| bucket.name.clone()).collect(),
         keys: account.keys.iter().map(|key| keys::describe(&admin, &account, key, uses.get(&key.id))).collect(),
-        other_access: other_access(&account, admin.cluster.times().later()),
+        other_access: other_access(&account, &links, admin.cluster.times().later()),
     }))
 }
 
-fn other_access(account: &cobble_objects::Account, now: Date) -> Vec<OtherAccess> {
+/// `links` are those whose buckets are still there.
+fn other_access(account: &cobble_objects::Account, links: &[&SharedLink], now: Date) -> Vec<OtherAccess> {
     let methods = account.web.methods.iter().map(|method| {
         let kind = match method.credential {
             Credential::Passkey { .. } => "passkey",
@@ -128,7 +133,7 @@ fn other_access(account: &cobble_objects::Account, now: Date) -> Vec<OtherAccess
         expires: Some(date(expires)),
         ..Default::default()
     });
-    let links = account.web.links.iter().filter_map(|link| {
+    let links = links.iter().filter_map(|link| {
         let expires = account.link_key(link).filter(|key| key.works_at(now))?.expires.map(date);
         let opens = Some(format!("{}/{}", link.bucket, link.path));
         Some(OtherAccess { kind: "shared link".into(), created: Some(date(link.created)), expires, opens })

@@ -40,7 +40,8 @@ pub struct AccessKey {
     pub scope: Scope,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The greater of two states is the stricter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum KeyState {
     Active,
     /// The member has switched it off, and may switch it on again.
@@ -209,6 +210,9 @@ impl Objects {
                 if is_session && latest_end.is_some() {
                     return Err(Error::SignInAgain);
                 }
+                if let (Manager::Member(signer), true) = (manager, key.is_traded()) {
+                    account.make_room_for_sign_in(signer, now);
+                }
                 account.make_room(now);
                 if account.keys.len() >= MAX_KEYS {
                     return Err(Error::TooManyKeys(MAX_KEYS));
@@ -333,9 +337,12 @@ impl Objects {
         self.edit_keys_beside(id, Manager::Operator, expire).await
     }
 
-    /// Leaves nothing of the key.
+    /// Leaves nothing of the key. A sign-in that deletes itself signs out, which leaves its links.
     pub async fn delete_key(&self, id: &str, manager: Manager<'_>) -> Result<()> {
         let remove = |account: &mut Account, _| {
+            if !matches!(manager, Manager::Member(signer) if signer == id) {
+                account.end_links_of(id);
+            }
             account.keys.retain(|key| key.id != id);
             Ok(())
         };

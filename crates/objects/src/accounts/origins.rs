@@ -1,8 +1,9 @@
 //! Which access key has made each shared link and each sign-in by a typed key, and which bucket a link was made for.
 //!
 //! Invariant: neither works while that key does not, and a link opens no later bucket of the same name. What a sign-in makes
-//! counts as made by the key that was typed, so a link outlasts the sign-in. Only a sign-in that ends its own typed key goes on,
-//! until anybody else changes a key, and it makes no more links or sign-ins.
+//! counts as made by the key that was typed, so a link outlasts a sign-in that signs out or runs out. It does not outlast one
+//! that somebody else ends. Only a sign-in that ends its own typed key goes on, until anybody else changes a key, and it makes
+//! no more links or sign-ins.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,9 @@ use crate::{Error, Result};
 /// What follows the account's id in the id of a stored key.
 type KeySuffix = String;
 
+/// The sign-in by a typed key that made each link, for as long as the account has that sign-in's key.
+pub(crate) type LinkSignIns = BTreeMap<Handle, KeySuffix>;
+
 const TYPED_KEY_IS_OFF: &str = "the key with which you signed in no longer works; sign in with another one";
 
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,6 +26,9 @@ pub(crate) struct Origins {
     /// The key that was typed for each.
     sign_ins: BTreeMap<KeySuffix, KeySuffix>,
     pub links: BTreeMap<Handle, LinkOrigin>,
+    /// Since [`cobble_model::Format::RELEASE_0_6`]. It is stored beside the rest.
+    #[serde(skip)]
+    pub link_sign_ins: LinkSignIns,
 }
 
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,7 +38,7 @@ pub(crate) struct LinkOrigin {
     pub bucket: BucketId,
 }
 
-fn suffix_of(id: &str) -> &str {
+pub(super) fn suffix_of(id: &str) -> &str {
     id.get(ID_LENGTH..).unwrap_or_default()
 }
 
@@ -69,13 +76,19 @@ impl Account {
         Ok(())
     }
 
-    /// The key of the link with this handle, switched off and ending with its maker.
+    /// The sign-in by a typed key that made this link, if that is known and its key is still there.
+    pub fn sign_in_behind(&self, link: Handle) -> Option<&AccessKey> {
+        self.key_with_suffix(self.web.origins.link_sign_ins.get(&link)?)
+    }
+
+    /// The key of the link with this handle, switched off with its maker or its sign-in, and ending with its maker.
     pub(super) fn bound_by_maker(&self, handle: Handle, key: AccessKey) -> Option<AccessKey> {
+        let key = AccessKey { state: self.sign_in_behind(handle).map_or(key.state, |it| it.state), ..key };
         let Some(maker) = self.web.origins.links.get(&handle).and_then(|it| it.maker.as_ref()) else {
             return Some(key);
         };
         let maker = self.key_with_suffix(maker)?;
-        Some(AccessKey { state: maker.state, expires: earlier(key.expires, maker.expires), ..key })
+        Some(AccessKey { state: key.state.max(maker.state), expires: earlier(key.expires, maker.expires), ..key })
     }
 
     /// Whether the link whose key has this id was made for another bucket than this one.
@@ -98,6 +111,12 @@ impl Account {
         self.keep_links(|key| key.state != KeyState::Revoked);
     }
 
+    /// Ends for good the links that the sign-in `id` has made.
+    pub(super) fn end_links_of(&mut self, id: &str) {
+        let made_by = &self.web.origins.link_sign_ins;
+        self.web.links.retain(|link| made_by.get(&link.handle).is_none_or(|sign_in| sign_in != suffix_of(id)));
+    }
+
     /// Ends for good each link whose key is gone, or does not pass.
     pub(super) fn keep_links(&mut self, passes: impl Fn(AccessKey) -> bool) {
         let mut links = std::mem::take(&mut self.web.links);
@@ -107,8 +126,10 @@ impl Account {
 
     /// Forgets the origins of the sign-ins and links that are gone.
     pub(super) fn prune_origins(&mut self) {
-        let Origins { sign_ins, links } = &mut self.web.origins;
-        sign_ins.retain(|sign_in, _| self.keys.iter().any(|key| suffix_of(&key.id) == sign_in));
+        let Origins { sign_ins, links, link_sign_ins } = &mut self.web.origins;
+        let is_there = |sign_in: &str| self.keys.iter().any(|key| suffix_of(&key.id) == sign_in);
+        sign_ins.retain(|sign_in, _| is_there(sign_in));
         links.retain(|handle, _| self.web.links.iter().any(|link| link.handle == *handle));
+        link_sign_ins.retain(|handle, sign_in| links.contains_key(handle) && is_there(sign_in));
     }
 }

@@ -2,9 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::{Date, format::encoded_len};
+use cobble_model::{Date, Format, format::encoded_len};
 
-use super::{AccessKey, Account, Handle, SharedLink, WebAccess, origins::LinkOrigin};
+use super::{
+    AccessKey, Account, Handle, SharedLink, WebAccess,
+    origins::{LinkOrigin, suffix_of},
+};
 use crate::{Bucket, DAY, Error, InForce, Objects, Result};
 
 const MAX_LINKS: usize = 100;
@@ -46,11 +49,14 @@ impl Objects {
         let link = SharedLink { handle, bucket: name, path: path.into(), created, expires: created + lasts };
         let account = self.account(&self.key(signer).await?.account).await?;
         let origin = LinkOrigin { maker: account.maker_behind(signer)?, bucket: bucket.id };
-        let shared = self.edit_web(signer, |WebAccess { links, origins, .. }, _, _| {
+        let shared = self.edit_web(signer, |WebAccess { links, origins, .. }, key, _| {
             if !links.contains(&link) {
                 links.push(link.clone());
             }
             origins.links.insert(handle, origin.clone());
+            if key.is_traded() && self.cluster.has_format(Format::RELEASE_0_6) {
+                origins.link_sign_ins.insert(handle, suffix_of(signer).into());
+            }
             if links.len() > MAX_LINKS || encoded_len(links) + encoded_len(&origins.links) > MAX_BYTES_OF_LINKS {
                 return Err(Error::BadKey("an account may have 100 links, or fewer with long names; end one first"));
             }
@@ -58,6 +64,19 @@ impl Objects {
         });
         // A node that has not heard of the link looks it up.
         shared.await?.value.link_key(&link).ok_or(Error::Contended)
+    }
+
+    /// The bucket that this link was made for, unless that has been deleted. It takes a trip only if it seems so.
+    pub async fn bucket_of_link(&self, account: &Account, link: &SharedLink) -> Result<Option<Arc<Bucket>>> {
+        let origin = account.web.origins.links.get(&link.handle);
+        let is_it = |bucket: &Arc<Bucket>| origin.is_none_or(|it| it.bucket == bucket.id);
+        if let Some(known) = self.known_bucket(&link.bucket).filter(is_it) {
+            return Ok(Some(known));
+        }
+        match self.current_bucket(&link.bucket).await {
+            Err(Error::NoSuchBucket) => Ok(None),
+            found => Ok(Some(found?).filter(is_it)),
+        }
     }
 
     pub async fn end_link(&self, signer: &str, handle: Handle) -> Result<()> {

@@ -18,6 +18,8 @@ use crate::{Error, InForce, Objects, QuotaChange, Result};
 
 /// The members' page trades a typed key for one with this name and an end, which is then its sign-in.
 const TRADED_KEY: &str = "members-page";
+/// Closed tabs leave such keys behind, and must not use up the account's.
+const MAX_TRADED_KEYS: usize = 5;
 const MAX_METHODS: usize = 8;
 const MAX_SIGNED_OUT: usize = 16;
 /// A passkey has this long to answer a challenge.
@@ -37,6 +39,14 @@ fn claim_of(identity: &[u8; 16]) -> Vec<u8> {
 impl Account {
     pub fn method(&self, credential: &[u8; 16]) -> Option<&SignInMethod> {
         self.web.methods.iter().find(|method| method.credential.id() == credential)
+    }
+
+    /// Lets the oldest sign-ins by typed keys run out, until one more fits. Their links stay.
+    pub(super) fn make_room_for_sign_in(&mut self, signer: &str, now: Date) {
+        let is_other = |key: &AccessKey| key.is_traded() && key.works_at(now) && key.id != signer;
+        let others = self.keys.iter().filter(|key| is_other(key)).count();
+        let surplus = (others + 1).saturating_sub(MAX_TRADED_KEYS);
+        self.keys.extract_if(.., |key| is_other(key)).take(surplus).for_each(drop);
     }
 }
 

@@ -6,7 +6,11 @@ use bytes::Bytes;
 use cobble_model::Date;
 use serde::{Deserialize, Serialize};
 
-use super::{AccessKey, Account, AccountState, KeyState, Scope, WebAccess, ends::EndsSet, origins::Origins};
+use super::{
+    AccessKey, Account, AccountState, KeyState, Scope, WebAccess,
+    ends::EndsSet,
+    origins::{LinkSignIns, Origins},
+};
 use crate::{Quota, Result, record::Registered};
 
 #[derive(Serialize, Deserialize)]
@@ -19,6 +23,8 @@ pub(crate) enum StoredAccount {
     V4(Account, EndsSet, Box<WebAccess>),
     /// Since [`cobble_model::Format::RELEASE_0_5`], for one that has a link or a sign-in by a typed key.
     V5(Account, EndsSet, Box<WebAccess>, Origins),
+    /// Since [`cobble_model::Format::RELEASE_0_6`], for one that has a link and still has the sign-in that made it.
+    V6(Account, EndsSet, Box<WebAccess>, Origins, LinkSignIns),
 }
 
 /// An account with one key, which has the account's id and name, and may do everything.
@@ -61,6 +67,10 @@ impl From<StoredAccount> for Account {
             StoredAccount::V5(account, ends_set, web, origins) => {
                 return Self { ends_set, web: WebAccess { origins, ..*web }, ..account };
             }
+            StoredAccount::V6(account, ends_set, web, mut origins, link_sign_ins) => {
+                origins.link_sign_ins = link_sign_ins;
+                return Self::from(StoredAccount::V5(account, ends_set, web, origins));
+            }
         };
         let state = if revoked { KeyState::Revoked } else { KeyState::Active };
         let (scope, replaced_by) = (Scope::default(), None);
@@ -84,6 +94,16 @@ impl From<Account> for StoredAccount {
             });
         match simple.filter(|simple| Account::from(Self::V1(simple.clone())) == account) {
             Some(simple) => Self::V1(simple),
+            None if !account.web.origins.link_sign_ins.is_empty() => {
+                let link_sign_ins = account.web.origins.link_sign_ins.clone();
+                Self::V6(
+                    account.clone(),
+                    account.ends_set,
+                    account.web.clone().into(),
+                    account.web.origins,
+                    link_sign_ins,
+                )
+            }
             None if !account.web.origins.is_empty() => {
                 Self::V5(account.clone(), account.ends_set, account.web.clone().into(), account.web.origins)
             }
@@ -102,7 +122,7 @@ mod tests {
 
     proptest! {
         #[test]
-        fn arbitrary_bytes_never_panic_the_decoder(version in 0..5u8, rest: Vec<u8>) {
+        fn arbitrary_bytes_never_panic_the_decoder(version in 0..6u8, rest: Vec<u8>) {
             let _ = StoredAccount::from_value(&Bytes::from([&[version], &rest[..]].concat()));
         }
 

@@ -88,9 +88,10 @@ pub(crate) enum Payer {
     /// The keys of this account that cannot end its keys, so that a stolen one cannot hinder those that can. And the URLs
     /// that its members' page has presigned for itself.
     Limited(String),
-    /// Whoever has a shared link, another presigned URL or a signed form of this account. They act as the member, but pay
-    /// apart from her.
+    /// Whoever has a shared link of this account. They act as the member, but pay apart from her.
     Links(String),
+    /// Likewise, whoever has another presigned URL or a signed form of this account. That is often the member herself.
+    Presigned(String),
     Stranger(IpAddr),
 }
 
@@ -105,14 +106,14 @@ impl Payer {
 
     pub(crate) fn member(&self) -> Option<&str> {
         match self {
-            Self::Member(id) | Self::Limited(id) | Self::Links(id) => Some(id),
+            Self::Member(id) | Self::Limited(id) | Self::Links(id) | Self::Presigned(id) => Some(id),
             Self::Stranger(_) => None,
         }
     }
 
-    /// Whether it can be anybody: a stranger, or the holder of a link.
+    /// Whether it can be anybody: a stranger, or the holder of a link or a URL.
     fn is_visitor(&self) -> bool {
-        matches!(self, Self::Links(_) | Self::Stranger(_))
+        matches!(self, Self::Links(_) | Self::Presigned(_) | Self::Stranger(_))
     }
 }
 
@@ -136,7 +137,7 @@ impl Share {
 pub(crate) struct Admission {
     members: Share,
     strangers: Share,
-    /// The requests in progress of all [`Payer::Links`], which would otherwise let anybody take members' room.
+    /// The requests in progress of all [`Payer::Links`] and [`Payer::Presigned`], which would otherwise let anybody take members' room.
     by_links: Arc<Fairness>,
     /// It counts microseconds.
     refusals: RateLimit,
@@ -173,7 +174,11 @@ impl Admission {
     }
 
     fn requests(&self, payer: &Payer) -> &Arc<Fairness> {
-        if matches!(payer, Payer::Links(_)) { &self.by_links } else { &self.share(payer).requests }
+        if matches!(payer, Payer::Links(_) | Payer::Presigned(_)) {
+            &self.by_links
+        } else {
+            &self.share(payer).requests
+        }
     }
 
     /// A new connection is always let in. It is a stranger's until it has carried a signed request.

@@ -251,7 +251,7 @@ pub(super) async fn upload(
     let keys = Keyring::new(context, &stranger);
     let Form { signer, key, headers, file, fields } = Form::read(body, &request.headers, &bucket, &keys).await?;
     let (payer, signing_key) = match keys.signer(signer)? {
-        Some(signer) => (Payer::Links(signer.account), Some(signer.key.into())),
+        Some(signer) => (Payer::Presigned(signer.account), Some(signer.key.into())),
         None => (stranger, None),
     };
     context.admission.note_signer(&client.slot, &payer);

@@ -330,8 +330,10 @@ async fn identify_as(
     is_presigned: bool,
 ) -> Result<(Payer, SigningKey)> {
     if let Ok(Some(Signer { account, key, .. })) = signer {
-        let member = if key.is_link() || (is_presigned && !key.is_sign_in()) {
+        let member = if key.is_link() {
             Payer::Links(account)
+        } else if is_presigned && !key.is_sign_in() {
+            Payer::Presigned(account)
         } else if is_presigned || !key.may_manage() {
             Payer::Limited(account)
         } else {

@@ -123,7 +123,7 @@ pub(crate) async fn serve(context: &Context, payer: &Payer, signer: &str, parame
         "DeleteLink" => call.end_link().await?,
         "DeleteSignInMethod" => call.remove_method().await?,
         "ListDomains" => call.domains().await?,
-        "ListLinks" => call.links(),
+        "ListLinks" => call.links().await?,
         "ListSignInMethods" => call.methods()?,
         "SignOut" => call.sign_out().await?,
         _ => call.update().await?,

@@ -23,6 +23,8 @@ use crate::{
 const ROLLING_TOKEN: &str = "rolling";
 /// In an answer: `on`, or the date until which one that was ended still holds.
 const ROLLING_HEADER: &str = "x-cobble-rolling-retention";
+/// Beside a rolling default: until when an earlier one keeps the current versions, if that is for longer.
+const EARLIER_HEADER: &str = "x-cobble-earlier-retention";
 const MAX_YEARS: i32 = 100;
 
 fn mode_from(mode: Option<&ObjectLockRetentionMode>) -> Result<Mode> {
@@ -85,6 +87,10 @@ pub(crate) async fn get_object_lock_configuration(
     let promised = call.objects().promised_until(&bucket).await?;
     if let Some(state) = lock.is_rolling().then(|| "on".into()).or(promised.map(exact_iso_date)) {
         response.headers.insert(ROLLING_HEADER, header_value(state)?);
+    }
+    let by_default = lock.default.filter(|it| it.is_rolling).map(|it| call.objects().now() + it.period.length());
+    if let Some(until) = promised.filter(|&until| by_default.is_some_and(|end| until > end)) {
+        response.headers.insert(EARLIER_HEADER, header_value(exact_iso_date(until))?);
     }
     Ok(response)
 }
