@@ -1,6 +1,6 @@
 # What was left of the upgrade from 0.3
 
-This release [never runs in format 7](../decisions/dropping-0.3.md). "Gone" means that only 0.3 and 0.4 still have the bug, and that [the guide's steps](../../docs/operators.md#from-03) avoid it.
+This release [never runs in format 7](../decisions/dropping-0.3.md). "Gone" means that only 0.3 and 0.4 still have the bug, and that the steps in the operators' guide of 0.5 avoid it.
 Those steps were derived by reading. Their stop, switch and start are tested by `test_folders_of_0_3_are_refused_even_without_a_label_and_then_open_by_way_of_0_4`.
 
 | Row | What it was | End |
