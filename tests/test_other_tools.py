@@ -5,12 +5,14 @@ import hashlib
 import hmac
 import json
 import os
+import socket
 import zlib
 
 import pytest
 from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
+from harness import PATIENCE, wait_for
 from wire import MIB, answer, begin, keys, post_form, read, refused, send, signed
 
 TRAILER = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
@@ -112,6 +114,44 @@ def test_the_refusal_of_a_range_tells_the_size(cluster, s3, bucket, url, size):
     got = signed(cluster.key, "GET", f"{url}/k", {"Range": f"bytes={size}-{8 * MIB}"})
     assert (got.status, got.code, got.headers["Content-Range"]) == (416, "InvalidRange", f"bytes */{size}")
     assert f"<ActualObjectSize>{size}</ActualObjectSize>".encode() in got.body
+    assert got.headers["Content-Type"] == "application/xml"
+    assert signed(cluster.key, "GET", f"{url}/k", {"Range": f"bytes={2**64}-"}).status == 416
+
+
+def test_a_read_that_is_not_understood_is_not_answered_as_another(cluster, s3, bucket, url):
+    s3.put_bucket_acl(Bucket=bucket, ACL="public-read")
+    s3.put_object(Bucket=bucket, Key="k", Body=b"a style sheet")
+    upload = s3.create_multipart_upload(Bucket=bucket, Key="k")["UploadId"]
+    s3.upload_part(Bucket=bucket, Key="k", UploadId=upload, PartNumber=1, Body=b"a reel")
+
+    part = f"/k?part=&partNumber=1&uploadId={upload}"
+    for path in part, "?default-storage-class=", "?list-type=3", "/k?acl=&tagging=":
+        assert signed(cluster.key, "GET", url + path).code == send("GET", url + path).code == "NotImplemented", path
+    for path in "/k?next-years-feature=", "?next-years-feature=", "/k?versions=", "?retention=":
+        assert signed(cluster.key, "GET", url + path).code == "NotImplemented", path
+
+    for visitors in "v=3", "2027", "part=2", "website", "download&raw":
+        assert send("GET", f"{url}/k?{visitors}").body == b"a style sheet", visitors
+    listed = signed(cluster.key, "GET", f"{url}?delimiter=&list-type=2&metadata=true&prefix=&start-after=")
+    assert b"<Key>k<" in listed.body
+
+
+def test_sts_is_refused_in_words_that_its_clients_read(cluster):
+    refusal = cluster.tool("aws", "sts", "get-caller-identity", check=False).stderr
+    assert "(NotImplemented)" in refusal and "temporary credentials" in refusal
+
+
+def test_the_log_shows_a_refusal_without_the_escapes_of_xml(cluster, url):
+    assert signed(cluster.key, "PUT", f"{url}/k?a=&b=").code == "NotImplemented"
+    wait_for("the refusal in the log", lambda: "PUT ?a&b is" in cluster.nodes[0].log.read_text(), 10)
+
+
+@pytest.mark.parametrize("preamble", [b"PROXY TCP4 192.0.2.7 192.0.2.1 51200 443\r\n", b"PROXY UNKNOWN\r\n"])
+def test_a_proxy_can_make_itself_known_by_version_1(cluster, preamble):
+    """nginx's `stream` speaks no other."""
+    line = socket.create_connection((cluster.host, cluster.nodes[0].s3_port), PATIENCE)
+    line.sendall(preamble + b"GET /_cobble/health HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n")
+    assert answer(line).status == 200
 
 
 @pytest.mark.parametrize("size", [6, 3 * MIB])

@@ -46,6 +46,10 @@ def test_ranges_and_conditions_are_read_as_http_says(cluster, s3, bucket):
     etag = s3.put_object(Bucket=bucket, Key="k", Body=b"0123456789")["ETag"]
     for headers, status, body in [
         ({"Range": "bytes=-3"}, 206, b"789"),
+        ({"Range": f"bytes=4-{2**63}"}, 206, b"456789"),
+        ({"Range": f"bytes=4-{10**30}"}, 206, b"456789"),
+        ({"Range": f"bytes=-{10**30}"}, 206, b"0123456789"),
+        ({"Range": "Bytes= 4-5,"}, 206, b"45"),
         ({"Range": "bytes=5-2"}, 200, b"0123456789"),
         ({"Range": "bytes=0-1,4-5"}, 200, b"0123456789"),
         ({"If-None-Match": f'"other", W/{etag}'}, 304, b""),

@@ -43,6 +43,11 @@ def install_clients(shell: Shell) -> None:
         and shell.run(pip, "check")
     ):
         shutil.copy(lock, mark)
+    lock, mark = ROOT / "tests/requirements-newest.txt", VENV / "newest/requirements.txt"
+    if not is_copy(mark, lock):
+        shutil.rmtree(mark.parent, ignore_errors=True)
+        if shell.run(pip, "install", "--quiet", "--no-deps", "--target", mark.parent, "--requirement", lock):
+            shutil.copy(lock, mark)
     for project in NPM_PROJECTS:
         lock, mark = ROOT / project / "package-lock.json", ROOT / project / "node_modules/installed.json"
         if not is_copy(mark, lock) and shell.run("npm", "ci", cwd=ROOT / project):

@@ -136,19 +136,24 @@ impl Folder {
 
     pub fn settings(&self) -> Result<Settings> {
         let file = self.settings_file();
-        let text = match fs::read_to_string(&file) {
-            Ok(text) => text,
+        let bytes = match fs::read(&file) {
+            Ok(bytes) => bytes,
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 bail!(
                     "{} holds no node: name its folder with --dir, or make one with `cobble init`",
                     self.path.display()
                 )
             }
-            Err(error) => {
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 bail!("cannot read {} ({error}): run this as the folder's owner, or with sudo", file.display())
             }
+            Err(error) => bail!("cannot read {} ({error}): check the file and its disk", file.display()),
         };
-        Settings::parse(&text).with_context(|| format!("correct {}", file.display()))
+        let text = str::from_utf8(&bytes).map_err(|error| {
+            let line = bytes[..error.valid_up_to()].split(|&byte| byte == b'\n').count();
+            anyhow::anyhow!("line {line} is not in UTF-8: save the file in that encoding")
+        });
+        text.and_then(Settings::parse).with_context(|| format!("correct {}", file.display()))
     }
 
     /// Replaces the settings by what `edit` makes of their text, if that is valid.

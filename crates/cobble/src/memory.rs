@@ -64,9 +64,13 @@ fn bytes_in(root: &Path, file: &str, field: &str) -> u64 {
 fn limit_under(root: &Path) -> u64 {
     let read = |path: &Path| fs::read_to_string(root.join(path)).unwrap_or_default();
     let groups = read("proc/self/cgroup".as_ref());
-    // How each version of control groups names this process's group, where it is mounted, and its file for the limit.
-    let versions =
-        [("0::/", "sys/fs/cgroup", "memory.max"), (":memory:/", "sys/fs/cgroup/memory", "memory.limit_in_bytes")];
+    // How each version of control groups names this process's group, where it is mounted, and its files for limits.
+    // Above `memory.high` a process is throttled until it is of no use.
+    let versions = [
+        ("0::/", "sys/fs/cgroup", "memory.max"),
+        ("0::/", "sys/fs/cgroup", "memory.high"),
+        (":memory:/", "sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+    ];
     let limits = versions.into_iter().filter_map(|(marker, mount, file)| {
         let own = Path::new(groups.lines().find_map(|line| line.split_once(marker))?.1);
         own.ancestors().filter_map(|group| read(&Path::new(mount).join(group).join(file)).trim().parse().ok()).min()
@@ -95,6 +99,8 @@ fn the_limit_is_the_least_of_the_machine_and_every_group_above_the_process() {
     assert_eq!(limit_under(root.path()), 4096);
     write("sys/fs/cgroup/system.slice/memory.max", "3000\n");
     assert_eq!(limit_under(root.path()), 3000);
+    write("sys/fs/cgroup/system.slice/cobble.service/memory.high", "2500\n");
+    assert_eq!(limit_under(root.path()), 2500);
     write("proc/self/cgroup", "4:memory:/node\n0::/\n");
     write("sys/fs/cgroup/memory/node/memory.limit_in_bytes", "2000\n");
     assert_eq!(limit_under(root.path()), 2000);

@@ -1,9 +1,15 @@
 //! What `cobble.toml` holds. A name that this release does not know is an error, so a typo never passes silently.
 
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, time::Duration};
+use std::{
+    net::SocketAddr,
+    num::{NonZeroU16, NonZeroUsize},
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
+use cobble_admin::Webhook;
 use cobble_cluster::{Origin, Token, Tuning};
 use serde::Deserialize;
 
@@ -81,9 +87,21 @@ impl Settings {
         ensure!(settings.capacity >= ByteSize::mb(1), "the capacity is under 1MB: give it a unit, as in 100GB or 4TB");
         ensure!(settings.partitions > 0, "a cluster has at least one partition");
         for address in &settings.advertise {
-            let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
-            ensure!(has_port, "the advertised address {address} has no port: write it as HOST:PORT");
+            ensure!(
+                is_host_and_port(address),
+                "the advertised address {address} is not a host and a port: write it as HOST:PORT, or as [IPV6]:PORT"
+            );
         }
+        for path in settings.data_disks.iter().chain(&settings.smart_reports).chain(&settings.generation_file) {
+            let path = path.to_string_lossy();
+            ensure!(
+                !path.starts_with(['~', '$']),
+                "no shell expands {path} here: write the whole path, or ./{path} for a folder inside the node's own"
+            );
+        }
+        // The message leaves out the address, which usually holds a secret.
+        let can_be_called = settings.webhook.as_deref().is_none_or(Webhook::can_call);
+        ensure!(can_be_called, "`webhook` is not a URL: write it as https://HOST/PATH, or leave it out");
         Ok(settings)
     }
 
@@ -93,5 +111,44 @@ impl Settings {
         let token = self.join.as_deref().map(str::parse::<Token>).transpose();
         let token = token.context("`join` in cobble.toml is damaged: put a new token from `cobble invite` there")?;
         Ok(Origin { cluster, partitions: self.partitions, token })
+    }
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    let Some((host, port)) = address.rsplit_once(':') else { return false };
+    let is_name = host.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_.".contains(letter))
+        && host.contains(|letter: char| letter.is_ascii_alphabetic());
+    (is_name || address.parse::<SocketAddr>().is_ok()) && port.parse::<NonZeroU16>().is_ok()
+}
+
+#[test]
+fn slips_in_addresses_and_paths_are_refused() {
+    let with = |line: &str| {
+        let ports = "listen = '[::]:1'\ns3_listen = '[::]:2'\nadmin_listen = '[::]:3'";
+        let text = format!("zone = 'lyon'\ncapacity = '1GB'\ncluster = '1'\npartitions = 8\n{ports}\n{line}");
+        Settings::parse(&text).err().map(|error| error.to_string()).unwrap_or_default()
+    };
+    for (line, advice) in [
+        ("advertise = ['192.0.2.1']", "HOST:PORT"),
+        ("advertise = ['2001:db8::1']", "HOST:PORT"),
+        ("advertise = ['udp://lyon.example.org:3900']", "HOST:PORT"),
+        ("advertise = ['192.0.2.300:3900']", "HOST:PORT"),
+        ("advertise = [':3900']", "HOST:PORT"),
+        ("advertise = ['lyon.example.org:0']", "HOST:PORT"),
+        ("data_disks = ['/mnt/first', '~/second']", "whole path"),
+        ("data_disks = ['$HOME/second']", "whole path"),
+        ("generation_file = '~ada/id'", "whole path"),
+        ("webhook = 'chat.example.org/secret'", "https://HOST"),
+        ("webhook = 'chat.example.org:443'", "https://HOST"),
+        ("webhook = 'htps://chat.example.org/secret'", "https://HOST"),
+    ] {
+        assert!(with(line).contains(advice) && !with(line).contains("secret"), "{line}: {}", with(line));
+    }
+    for line in [
+        "advertise = ['192.0.2.1:3900', '[2001:db8::1]:3900', 'lyon.example.org.:3900', 'attic:3900']",
+        "data_disks = ['/mnt/~second', 'third', './~/second']",
+        "webhook = 'http://127.0.0.1:8080/hook?token=1'",
+    ] {
+        assert_eq!(with(line), "");
     }
 }

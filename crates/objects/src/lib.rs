@@ -30,7 +30,7 @@ use std::{sync::Arc, time::Duration};
 
 pub use accounts::{
     Access, AccessKey, Account, AccountState, CHALLENGE_LASTS, Credential, Handle, Invited, KeyState, MAX_KEYS,
-    Manager, NewKey, Place, Scope, SharedLink, SignInMethod, Signer, WebAccess, short_hash,
+    Manager, NewKey, Place, Scope, SharedLink, SignInMethod, Signer, WebAccess, short_hash, visible_name,
 };
 pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
 pub use buckets::{

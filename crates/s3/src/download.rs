@@ -12,10 +12,7 @@ use hyper::{
     HeaderMap, StatusCode,
     header::{self, HeaderValue},
 };
-use s3s::{
-    dto::{self, StreamingBlob},
-    header as amz,
-};
+use s3s::{dto::StreamingBlob, header as amz};
 use sync_wrapper::SyncStream;
 use tokio::task::spawn_blocking;
 
@@ -171,7 +168,7 @@ impl Call<'_> {
 
     /// The bytes that a Range header asks for. As HTTP says, one that cannot be read asks for everything.
     fn range(&self, object: &Object, headers: &mut HeaderMap) -> Result<Option<Range<u64>>> {
-        let range = self.header(header::RANGE).and_then(|range| dto::Range::parse(range).ok());
+        let range = self.header(header::RANGE).and_then(crate::range::parse);
         let Some(range) = range.filter(|_| conditions::range_applies(&self.headers, &object.summary)) else {
             self.add_checksum(object.attributes.checksum.as_ref(), object.summary.etag.parts, headers)?;
             return Ok(None);
@@ -179,10 +176,9 @@ impl Call<'_> {
         let size = object.summary.size;
         let range = range.check(size).ok().filter(|range| !range.is_empty());
         range.map(Some).ok_or_else(|| {
-            let mut refusal = refusal!(InvalidRange, "The range is outside the object's {size} bytes.");
             let whole = header_value(format!("{NO_RANGE_OF}{size}")).map(|whole| (header::CONTENT_RANGE, whole));
-            refusal.0.set_headers(whole.into_iter().collect());
-            refusal
+            refusal!(InvalidRange, "The range is outside the object's {size} bytes.")
+                .with_headers(whole.into_iter().collect())
         })
     }
 

@@ -2,7 +2,10 @@
 
 use cobble_cluster::{Error as ClusterError, requester::Withdrawn};
 use cobble_objects::Error;
-use hyper::StatusCode;
+use hyper::{
+    HeaderMap, StatusCode,
+    header::{CONTENT_TYPE, HeaderValue},
+};
 use s3s::{S3Error, S3ErrorCode};
 
 use crate::xml_text;
@@ -34,6 +37,13 @@ impl Refusal {
         let mut error = S3Error::with_message(S3ErrorCode::Custom(code.into()), message);
         error.set_status_code(status);
         Self(error)
+    }
+
+    /// `s3s` sends these in place of its own, and some clients read an error's body only if it is said to be XML.
+    pub(crate) fn with_headers(mut self, mut headers: HeaderMap) -> Self {
+        headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+        self.0.set_headers(headers);
+        self
     }
 
     /// The same again, for another item of a batch.

@@ -43,6 +43,7 @@ mod locks;
 mod ops;
 mod pending;
 mod presence;
+mod range;
 mod rules;
 mod settings;
 mod standing;

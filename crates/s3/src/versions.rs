@@ -50,15 +50,13 @@ pub(crate) fn absence(wanted: Option<VersionId>, marker: Option<Summary>) -> Res
         (Some(_), Some(_)) => refusal!(MethodNotAllowed, "This version is a delete marker, which can only be deleted."),
     };
     if let Some(marker) = marker {
-        // They take the place of all that the response would have had.
         let mut headers = HeaderMap::from_iter([
-            (header::CONTENT_TYPE, HeaderValue::from_static("application/xml")),
             (header::LAST_MODIFIED, header_value(http_date(marker.modified))?),
             (amz::X_AMZ_DELETE_MARKER, HeaderValue::from_static("true")),
         ]);
         headers.extend(wanted.map(|_| (header::ALLOW, HeaderValue::from_static("DELETE"))));
         add_to_headers(Some(marker.version.to_string()), &mut headers)?;
-        refusal.0.set_headers(headers);
+        refusal = refusal.with_headers(headers);
     }
     Ok(refusal)
 }

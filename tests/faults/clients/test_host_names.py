@@ -1,7 +1,7 @@
 """Many tools put a bucket's name before their endpoint's. Such a request is served as meant, or refused."""
 
 import pytest
-from support.harness import eventually, known_issue, need
+from support.harness import eventually, need
 from support.steps import done, put
 
 
@@ -46,8 +46,19 @@ def test_buckets_are_listed_whatever_the_parameters_where_the_host_can_hide_none
             assert b"<Name>letters<" in under(lyon, host, "GET", path).body, (host, path)
 
 
-@known_issue(540, "it has replaced an object of another bucket")
 def test_a_friends_bucket_before_an_unlisted_name_is_not_overlooked(lyon):
     lyon.cluster.new_member("friends")
-    under(lyon, "friends.elsewhere.test", "PUT", "/letters/one", b"a photo")
+    refused = under(lyon, "friends.elsewhere.test", "PUT", "/letters/one", b"a photo")
+    assert refused.status == 400 and b"s3_domains" in refused.body, refused
     assert lyon.s3("GET", "/letters/one").body == b"a letter", "it has replaced an object of another bucket"
+
+
+def test_no_members_bucket_blocks_an_address_or_a_listed_name(lyon):
+    for bucket in "127", "store":
+        lyon.cluster.new_member(bucket)
+    assert under(lyon, "store.elsewhere.test", "GET", "/letters/one").status == 400
+    assert under(lyon, "127.0.0.1", "GET", "/letters/one") == (200, b"a letter")
+
+    need(lyon.cli("settings", "set", "s3_domains=store.elsewhere.test"), "a listed name")
+
+    assert eventually(lambda: under(lyon, "store.elsewhere.test", "GET", "/letters/one") == (200, b"a letter"), 60)

@@ -115,6 +115,7 @@ SOUND = {
     "address": 'name,address,email\nada,"12, rue Neuve\nLyon, France",ada@example.org\n',
     "by_email": "name,email,newsletter by,invoice by\nada,ada@example.org,email,email\n",
     "numbered": "no,name,email\n#2027-01,ada,ada@example.org\n",
+    "like_headings": "name,email,member,paid\nada,ada@example.org,member,paid\n",
     "control": "name,email\nada,ada@example.org\n",
 }
 
@@ -123,3 +124,24 @@ SOUND = {
 def test_a_sound_list_is_taken(lyon, form):
     _, rows = links_for(lyon, SOUND[form].encode())
     assert len(rows) == 2
+
+
+def test_no_members_row_is_taken_for_the_headings(lyon):
+    members = b"Full name,Town,Contact by\nada,Lyon,post\nbo,Gent,E-mail\ncy,Porto,phone\n"
+    assert links_for(lyon, members) == (1, [])
+    status, rows = links_for(lyon, members, "invite", "--column", "Full name")
+    assert (status, [row[0] for row in rows[1:]]) == (0, ["ada", "bo", "cy"])
+
+
+def test_headings_with_two_delimiters_are_read_only_once_one_is_named(lyon):
+    members = b"Name, first name;Email\nNorth, Ada;ada@example.org\n"
+    assert links_for(lyon, members) == (1, [])
+    assert links_for(lyon, members, "invite", "--delimiter", ";")[0] == 0
+    assert lyon.cli("account", "show", "ada@example.org")
+
+
+def test_an_account_is_found_by_the_name_that_it_shows(lyon):
+    """A name that is copied from a phone's contacts comes between two marks of direction."""
+    assert invited(lyon, "name,email\n\u202aada\u202c,a@example.org\n".encode()) == {"ada": "a@example.org"}
+    assert lyon.cli("account", "show", "ada")
+    assert not lyon.cli("account", "create", "a\u200bda")

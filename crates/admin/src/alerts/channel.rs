@@ -55,15 +55,15 @@ pub(crate) fn check_setting(key: &str, value: &str) -> Result<(), String> {
         Some("email" | "smtp_from") => address(value).map(drop),
         Some("smtp_url") => mail_server(value).map(drop),
         Some("ntfy") => {
-            let is_topic = |url: Uri| matches!(url.scheme_str(), Some("http" | "https")) && url.path().len() > 1;
-            value
-                .parse()
-                .is_ok_and(is_topic)
-                .then_some(())
-                .ok_or("give a topic's URL, as in https://ntfy.sh/TOPIC".into())
+            let topic = web_address(value).filter(|url| url.path().len() > 1);
+            topic.map(drop).ok_or("give a topic's URL, as in https://ntfy.sh/TOPIC".into())
         }
         _ => Ok(()),
     }
+}
+
+pub(super) fn web_address(text: &str) -> Option<Uri> {
+    text.parse().ok().filter(|url: &Uri| matches!(url.scheme_str(), Some("http" | "https")))
 }
 
 fn address(text: &str) -> Result<Address, String> {

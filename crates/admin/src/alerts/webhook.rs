@@ -7,7 +7,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use super::{Lookout, channel::post};
+use super::{
+    Lookout,
+    channel::{post, web_address},
+};
 use crate::{
     Admin,
     api::{Finding, Severity},
@@ -24,6 +27,12 @@ pub struct Webhook {
     pub url: String,
     /// How long a critical finding lasts before it is reported.
     pub delay: Duration,
+}
+
+impl Webhook {
+    pub fn can_call(url: &str) -> bool {
+        web_address(url).is_some()
+    }
 }
 
 /// The findings in force, and those last reported.

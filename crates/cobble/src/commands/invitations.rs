@@ -16,7 +16,11 @@ use cobble_admin::{
 };
 use encoding_rs::{Encoding, UTF_8};
 
-use super::{Output, accounts, roster::Roster, say};
+use super::{
+    Output, accounts,
+    roster::{Form, Roster, delimiter_named},
+    say,
+};
 
 /// Each takes several trips between sites.
 const AT_ONCE: usize = 32;
@@ -37,6 +41,9 @@ pub(super) struct Links {
     /// The file's encoding, such as windows-1252, unless it has a byte order mark [default: UTF-8]
     #[arg(long, value_name = "NAME", conflicts_with = "name", value_parser = encoding_named)]
     encoding: Option<&'static Encoding>,
+    /// What separates the cells: ',', ';', '|' or tab [default: the only one in the row of headings]
+    #[arg(long, value_name = "CHARACTER", conflicts_with = "name", value_parser = delimiter_named)]
+    delimiter: Option<u8>,
     /// Only print the names that the file has
     #[arg(long, conflicts_with = "name")]
     dry_run: bool,
@@ -72,9 +79,11 @@ impl Links {
                 made.link.clone()
             });
         };
-        let read = || Roster::read(&fs::read(file)?, self.encoding.unwrap_or(UTF_8), self.column.as_deref());
+        let (encoding, heading) = (self.encoding.unwrap_or(UTF_8), self.column.as_deref());
+        let read = || Roster::read(&fs::read(file)?, Form { encoding, delimiter: self.delimiter, heading });
         let roster = read().with_context(|| format!("no link was made from {}", file.display()))?;
-        eprintln!("The column \"{}\" has {}.", roster.headings[roster.column], counted(roster.rows.len(), "name"));
+        let (column, names) = (&roster.headings[roster.column], counted(roster.rows.len(), "name"));
+        eprintln!("The column \"{column}\", which begins on line {}, has {names}.", roster.line);
         if self.dry_run {
             return roster.rows.iter().try_for_each(|row| say(&row[roster.column]));
         }

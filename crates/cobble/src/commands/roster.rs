@@ -1,10 +1,14 @@
 //! A list of members, as spreadsheets save it: with any usual delimiter, and perhaps under a title.
 //!
 //! Invariant: the whole file is judged before any of it is used, and a row that could mean two things is refused.
+//!
+//! The headings are the first row that has a column for names. Their line must hold only one kind of delimiter, and every
+//! row above them must be narrower, since a member's row is never wider than the true headings.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use anyhow::{Context, Result, bail, ensure};
+use cobble_objects::visible_name;
 use encoding_rs::Encoding;
 use icu_normalizer::ComposingNormalizer;
 
@@ -14,6 +18,8 @@ const HEADINGS: [&str; 6] = ["account", "accountname", "username", "name", "emai
 
 pub(super) struct Roster {
     pub delimiter: u8,
+    /// That of the headings.
+    pub line: u64,
     pub headings: Vec<String>,
     /// The one that has the accounts' names.
     pub column: usize,
@@ -21,24 +27,57 @@ pub(super) struct Roster {
     pub rows: Vec<Vec<String>>,
 }
 
-/// A row that is not empty, with its line.
-type Row = (u64, Vec<String>);
+/// What the operator has said about the file.
+#[derive(Clone, Copy)]
+pub(super) struct Form<'a> {
+    pub encoding: &'static Encoding,
+    pub delimiter: Option<u8>,
+    /// Of the column that has the accounts' names.
+    pub heading: Option<&'a str>,
+}
+
+/// A row that is not empty.
+struct Row<'a> {
+    line: u64,
+    text: &'a str,
+    /// Without the empty ones at its end.
+    cells: Vec<String>,
+}
+
+impl Row<'_> {
+    /// Those outside quotes.
+    fn delimiters(&self) -> Vec<u8> {
+        let is_used = |&it: &u8| self.text.split('"').step_by(2).any(|part| part.contains(char::from(it)));
+        DELIMITERS.into_iter().filter(is_used).collect()
+    }
+}
+
+pub(super) fn delimiter_named(name: &str) -> Result<u8> {
+    let is_named = |&it: &u8| name.as_bytes() == [it] || (it == b'\t' && name == "tab");
+    DELIMITERS.into_iter().find(is_named).context("give ',', ';', '|' or tab")
+}
 
 fn plain(heading: &str) -> String {
     heading.to_lowercase().chars().filter(|letter| letter.is_alphanumeric()).collect()
 }
 
-/// Without the empty cells at each row's end.
-fn split(text: &str, delimiter: u8) -> Vec<Row> {
-    let reader =
+fn split(text: &str, delimiter: u8) -> Vec<Row<'_>> {
+    let mut reader =
         csv::ReaderBuilder::new().delimiter(delimiter).has_headers(false).flexible(true).from_reader(text.as_bytes());
+    let (mut rows, mut record, mut start) = (Vec::new(), csv::StringRecord::new(), csv::Position::new());
     // Text in memory gives a flexible reader no errors.
-    let rows = reader.into_records().flatten().filter_map(|record| {
+    while let Ok(true) = reader.read_record(&mut record) {
+        let read = &text[start.byte() as usize..reader.position().byte() as usize];
         let mut cells: Vec<_> = record.iter().map(|cell| cell.trim().replace('\u{a0}', " ")).collect();
-        cells.truncate(cells.iter().rposition(|cell| !cell.is_empty())? + 1);
-        Some((record.position()?.line(), cells))
-    });
-    rows.collect()
+        if let Some(last) = cells.iter().rposition(|cell| !visible_name(cell).is_empty()) {
+            cells.truncate(last + 1);
+            // A record takes in the empty lines before it.
+            let text = read.trim_start_matches('\n');
+            rows.push(Row { line: start.line() + (read.len() - text.len()) as u64, text, cells });
+        }
+        start = reader.position().clone();
+    }
+    rows
 }
 
 /// The reader takes any text. A stray quote would have it join rows, and so give one member the address of another.
@@ -69,7 +108,7 @@ fn check_quotes(text: &str, delimiter: u8) -> Result<()> {
 }
 
 impl Roster {
-    pub(super) fn read(bytes: &[u8], encoding: &'static Encoding, heading: Option<&str>) -> Result<Self> {
+    pub(super) fn read(bytes: &[u8], Form { encoding, delimiter, heading }: Form) -> Result<Self> {
         let is_workbook = bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xd0\xcf\x11\xe0");
         ensure!(!is_workbook, "it is a spreadsheet's own file: save it as CSV");
         // A byte order mark overrules the encoding.
@@ -84,19 +123,36 @@ impl Roster {
         let column_in =
             |cells: &[String]| wanted.iter().find_map(|it| cells.iter().position(|cell| plain(cell) == *it));
         let reading = |delimiter: u8| {
-            let mut rows = split(&text, delimiter);
-            let (start, column) = rows.iter().enumerate().find_map(|(at, row)| Some((at, column_in(&row.1)?)))?;
-            let (rest, (line, headings)) = (rows.split_off(start + 1), rows.pop()?);
-            Some((line, Self { delimiter, headings, column, rows: Vec::new() }, rest))
+            let rows = split(&text, delimiter);
+            let (at, column) = rows.iter().enumerate().find_map(|(at, row)| Some((at, column_in(&row.cells)?)))?;
+            Some((delimiter, rows, at, column))
         };
-        let readings = DELIMITERS.into_iter().filter_map(reading);
-        let best = readings.min_by_key(|(line, roster, _)| (*line, usize::MAX - roster.headings.len()));
-        let (_, roster, rows) = best.with_context(|| {
+        let readings = DELIMITERS.into_iter().filter(|&it| delimiter.is_none_or(|named| named == it));
+        let readings = readings.filter_map(reading);
+        // Only a heading that stands alone is found by a delimiter that its line lacks.
+        let first = readings.min_by_key(|(it, rows, at, _)| (rows[*at].line, !rows[*at].delimiters().contains(it)));
+        let (used, mut above, at, column) = first.with_context(|| {
             let wanted = heading.unwrap_or("account, username, name or email");
             format!("no column is headed {wanted}: add a row of headings, or name the column with --column")
         })?;
-        check_quotes(&text, roster.delimiter)?;
-        roster.filled(rows)
+        let rows = above.split_off(at + 1);
+        let headings = above.remove(at);
+        let line = headings.line;
+        if let ([one, other, ..], None) = (&headings.delimiters()[..], delimiter) {
+            let (one, other) = (char::from(*one), char::from(*other));
+            bail!("the headings on line {line} have both {one:?} and {other:?}: name the right one with --delimiter");
+        }
+        let advice = "name the column of names with --column, or add a row of headings";
+        ensure!(!headings.text.contains('@'), "line {line} has an address, so it cannot be the headings: {advice}");
+        if let Some(wide) = above.iter().find(|row| row.cells.len() >= headings.cells.len().max(2)) {
+            bail!(
+                "line {} is too wide for a title above the headings on line {line}: remove it, or if it is the \
+                 headings, name its column of names with --column",
+                wide.line
+            );
+        }
+        check_quotes(&text, used)?;
+        Self { delimiter: used, line, headings: headings.cells, column, rows: Vec::new() }.filled(rows)
     }
 
     /// Whether a cell of several lines would be whole rows without its quotes, as between two that have strayed. A space after a
@@ -118,41 +174,41 @@ impl Roster {
         ensure!(alike == 1, "{alike} columns are headed \"{heading}\": rename all but one");
         let all_plain = |cells: &[String]| cells.iter().map(|cell| plain(cell)).collect::<Vec<_>>();
         let headings = all_plain(&self.headings);
-        for (line, mut cells) in rows.into_iter().filter(|(_, cells)| all_plain(cells) != headings) {
-            let words: HashSet<_> = all_plain(&cells).into_iter().filter(|cell| !cell.is_empty()).collect();
-            let repeated = words.iter().filter(|word| headings.contains(word)).count();
-            let known = words.iter().filter(|word| HEADINGS.contains(&word.as_str())).count();
-            ensure!(repeated.max(known) < 2, "line {line} looks like other headings: remove it, or the earlier ones");
+        for row in rows.into_iter().filter(|row| all_plain(&row.cells) != headings) {
+            let has_delimiter = row.delimiters().contains(&self.delimiter);
+            let Row { line, mut cells, .. } = row;
             ensure!(
-                cells.len() <= self.headings.len(),
+                has_delimiter || headings.len() == 1,
+                "line {line} has only one cell: remove it, or if it is a member, give it the headings' delimiter {:?}",
+                char::from(self.delimiter)
+            );
+            ensure!(
+                cells.len() <= headings.len(),
                 "line {line} has more cells than there are headings: add a heading, or put quotes around a cell"
             );
             let hides_rows = cells.iter().enumerate().any(|(column, cell)| self.reads_as_rows(column, cell));
             ensure!(!hides_rows, "line {line} has a quote that seems not to be closed");
-            let is_lone = cells.len() == 1 && self.headings.len() > 1;
-            let splits = |&other: &u8| {
-                other != self.delimiter && cells[0].split(char::from(other)).count() == self.headings.len()
-            };
+            cells.resize(headings.len(), String::new());
+            cells[self.column] = ComposingNormalizer::new_nfc().normalize(&visible_name(&cells[self.column])).into();
+            let (name, words) = (&cells[self.column], all_plain(&cells));
+            let is_heading =
+                |word: &String| !word.is_empty() && (headings.contains(word) || HEADINGS.contains(&&**word));
+            let own = &headings[self.column];
+            let has_moved = words.contains(own) && words.iter().any(|word| word != own && is_heading(word));
             ensure!(
-                !is_lone || !DELIMITERS.iter().any(splits) || is_a_name_with_a_comma(&cells[0]),
-                "line {line} has another delimiter than the headings: change it"
+                !is_heading(&words[self.column]) && !has_moved,
+                "line {line} looks like other headings: remove it, or the earlier ones"
             );
-            let is_remark = match is_lone {
-                true => is_a_remark(&cells[0]) || cells[0].contains(':') || plain(&cells[0]).is_empty(),
-                false => {
-                    cells[0].strip_prefix('#').is_some_and(|rest| !rest.starts_with(char::is_numeric))
-                        || cells.get(self.column).is_some_and(|name| is_a_remark(name))
-                }
-            };
-            ensure!(!is_remark, "line {line} looks like a remark or a total, and not like a member: remove it");
-            cells.resize(self.headings.len(), String::new());
-            let name = &cells[self.column];
+            ensure!(
+                !is_a_remark(name) && cells[0].strip_prefix('#').is_none_or(|it| it.starts_with(char::is_numeric)),
+                "line {line} looks like a remark or a total, and not like a member: remove it"
+            );
             ensure!(!name.is_empty(), "line {line} has nothing under \"{heading}\": fill that in, or remove the row");
             ensure!(
                 !name.contains(char::is_control),
                 "the name on line {line} has a line break, a tab or another control character"
             );
-            if let Some(earlier) = lines.insert(ComposingNormalizer::new_nfc().normalize(name).to_lowercase(), line) {
+            if let Some(earlier) = lines.insert(name.to_lowercase(), line) {
                 bail!("lines {earlier} and {line} both have \"{name}\": change one, or choose another --column");
             }
             self.rows.push(cells);
@@ -167,29 +223,27 @@ fn is_a_remark(cell: &str) -> bool {
     cell.starts_with('#') || matches!(&*words, "total" | "totals" | "subtotal" | "grandtotal")
 }
 
-/// Such as `Lee, Bo`.
-fn is_a_name_with_a_comma(cell: &str) -> bool {
-    cell.contains(", ") && !cell.contains(['@', ';', '|', '\t'])
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    const UNSAID: Form = Form { encoding: encoding_rs::UTF_8, delimiter: None, heading: None };
+
     fn names(bytes: &[u8]) -> Result<Vec<String>> {
-        Roster::read(bytes, encoding_rs::UTF_8, None)
-            .map(|roster| roster.rows.iter().map(|row| row[roster.column].clone()).collect())
+        Roster::read(bytes, UNSAID).map(|roster| roster.rows.iter().map(|row| row[roster.column].clone()).collect())
     }
 
     #[test]
     fn one_list_is_read_alike_however_it_was_saved() {
         let utf16 = "\u{feff}Name\tE-mail\r\nZoé Müller\tz@example.org\r\nLee, Bo\t\r\n".encode_utf16();
-        let files: [Vec<u8>; 5] = [
-            "name,email\nZoé Müller,z@example.org\n\"Lee, Bo\"".into(),
+        let files: [Vec<u8>; 7] = [
+            "name,email\nZoé Müller,z@example.org\n\"Lee, Bo\",".into(),
+            "name;\"Street, number\"\n\u{202a}Zoe\u{301} Mül\u{ad}ler\u{202c};\n\u{200b}\nLee, Bo \u{200d};".into(),
+            "name|member|paid\nZoé Müller|member|paid\nLee, Bo|E-mail|".into(),
             "\u{feff}Members, 2027;;\r\n;;\r\nE-Mail; NAME ;\r\nz@example.org;Zoé\u{a0}Müller ;\r\n;;\r\n;Lee, Bo;\r\n"
                 .into(),
-            "sep=;\rName;Ort\rZoé Müller;\"Köln\r\"\"Süd\"\"\"\rNAME;Ort\rLee, Bo\r".into(),
-            "Name\nZoé Müller\n\"Lee, Bo\"\n".into(),
+            "sep=;\rName;Ort\rZoé Müller;\"Köln\r\"\"Süd\"\"\"\rNAME;Ort\rLee, Bo;\r".into(),
+            "Members\nName\nZoé Müller\n\"Lee, Bo\"\n".into(),
             utf16.flat_map(u16::to_le_bytes).collect(),
         ];
         for file in files {
@@ -201,7 +255,20 @@ mod tests {
     fn another_encoding_must_be_named() {
         let file = b"name\nGent\nLi\xe8ge\n";
         assert!(names(file).unwrap_err().to_string().contains("line 3 is not in UTF-8"));
-        assert_eq!(Roster::read(file, encoding_rs::WINDOWS_1252, None).unwrap().rows, [["Gent"], ["Liège"]]);
+        let form = Form { encoding: encoding_rs::WINDOWS_1252, ..UNSAID };
+        assert_eq!(Roster::read(file, form).unwrap().rows, [["Gent"], ["Liège"]]);
+    }
+
+    #[test]
+    fn a_named_delimiter_and_column_settle_a_doubt() {
+        let form = Form { delimiter: Some(b';'), heading: Some("Name, first name"), ..UNSAID };
+        let roster = Roster::read(b"Name, first name;Email\nNorth, Ada;a@example.org\n", form).unwrap();
+        assert_eq!(roster.rows[0][roster.column], "North, Ada");
+    }
+
+    #[test]
+    fn a_joiner_that_shapes_a_name_stays() {
+        assert_eq!(names("name\nعلی\u{200c}رضا\n".as_bytes()).unwrap(), ["علی\u{200c}رضا"]);
     }
 
     #[test]
@@ -212,14 +279,21 @@ mod tests {
             ("name,email\nada,a\n,b\n", "line 3 has nothing"),
             ("name,email\nLee, Bo,b\n", "line 2 has more cells"),
             ("name,email\nada,\"a\nbob,b\n", "line 2 has a quote"),
-            ("name,email\nada,a\nTotal: 1\n", "line 3 looks like"),
+            ("name,email\nada,a\nTotal: 1\n", "line 3 has only one cell"),
             ("name,role,email\nada,\"x,a\nbo,,b\ncy,\"y\",c\n", "line 2 has a quote"),
             ("name,role,email\nada,\"x,a\ncy,y\",c\n", "line 2 has a quote"),
             ("name,email\nada,\"a\n\nbo\n", "line 2 has a quote"),
             ("email, name\na, \"ada\"\n", "line 2 has a space"),
             ("name,email,fee\nada,a,1\nTotal,,1\n", "line 3 looks like a remark"),
             ("email,name\na,ada\n#b,bo\n", "line 3 looks like a remark"),
-            ("name,email\nada,a\nbo;b\n", "line 3 has another delimiter"),
+            ("name,email\nada,a\nbo;b\n", "line 3 has only one cell"),
+            ("name,email\n\nada,a\n\n\nPrinted in May\n", "line 6 has only one cell"),
+            ("Full name,Contact by\nada,post\nbo,E-mail\ncy,phone\n", "line 1 is too wide"),
+            ("ada,a@example.org,E-mail\nbo,b@example.org,phone\n", "line 1 has an address"),
+            ("Name, first name;Email\nNorth, Ada;a\n", "line 1 have both ',' and ';'"),
+            ("Name, first name\tTown\nNorth, Ada\tLyon\n", "line 1 have both"),
+            ("name,email,fee\nada,a,1\ntown,name,email\n", "line 3 looks like other headings"),
+            ("name\nada\n\u{200e}ada\n", "lines 2 and 3"),
             ("name,email\nada,a\nemail,name\nb,bo\n", "line 3 looks like other headings"),
             ("Account,Cobblenet\nname,email\nada,a\n", "line 2 looks like other headings"),
             ("name\nZo\u{e9}\nZoe\u{301}\n", "lines 2 and 3"),

@@ -27,6 +27,7 @@ pub(crate) use self::stored::StoredAccount;
 pub use self::{
     invitations::Invited,
     keys::{AccessKey, KeyState, MAX_KEYS, Manager, NewKey, Signer},
+    names::visible_name,
     scope::{Access, Place, Scope},
     sign_in::CHALLENGE_LASTS,
     web::{Credential, Handle, SharedLink, SignInMethod, WebAccess, short_hash},

@@ -12,6 +12,10 @@ use bytes::Bytes;
 use cobble_cluster::requester::urgently;
 use cobble_model::mutation::rule;
 use data_encoding::BASE32_NOPAD;
+use icu_properties::{
+    CodePointSetData,
+    props::{DefaultIgnorableCodePoint, JoinControl, VariationSelector},
+};
 
 use super::{
     Account, AccountState, ID_LENGTH, ID_PREFIX, NewKey, StoredAccount, WebAccess,
@@ -25,12 +29,26 @@ fn claim_of(name: &str) -> Vec<u8> {
     [b"account name/", name.as_bytes()].concat()
 }
 
+/// A name without the characters that nothing shows, such as the marks of direction that come with a copied contact.
+/// Joiners and variation selectors stay after a character beyond ASCII, whose shape they may change.
+pub fn visible_name(name: &str) -> String {
+    let (invisible, mut shown) = (CodePointSetData::new::<DefaultIgnorableCodePoint>(), String::new());
+    for letter in name.chars() {
+        let is_shaping = CodePointSetData::new::<JoinControl>().contains(letter)
+            || CodePointSetData::new::<VariationSelector>().contains(letter);
+        if !invisible.contains(letter) || (is_shaping && shown.ends_with(|last: char| !last.is_ascii())) {
+            shown.push(letter);
+        }
+    }
+    shown.trim().into()
+}
+
 /// Otherwise two accounts could look the same.
-fn check_trimmed(name: &str) -> Result<()> {
-    if name.trim() == name {
+fn check_is_visible(name: &str) -> Result<()> {
+    if visible_name(name) == name {
         Ok(())
     } else {
-        Err(Error::BadKey("give a name that neither begins nor ends with a space"))
+        Err(Error::BadKey("give a name that neither begins nor ends with a space, and has no invisible character"))
     }
 }
 
@@ -65,7 +83,7 @@ impl Objects {
         limits: QuotaChange,
     ) -> Result<Arc<Account>> {
         first.as_ref().map_or_else(|| check_name(name), NewKey::check)?;
-        check_trimmed(name)?;
+        check_is_visible(name)?;
         let _turn = self.spreading.turn(&self.cluster, None, 0).await?;
         let mut id = format!("{ID_PREFIX}{}", BASE32_NOPAD.encode(&self.random::<16>()));
         id.truncate(ID_LENGTH);
@@ -104,7 +122,7 @@ impl Objects {
 
     pub async fn rename_account(&self, id: &str, name: &str) -> Result<Arc<Account>> {
         check_name(name)?;
-        check_trimmed(name)?;
+        check_is_visible(name)?;
         if self.claim(name, id).await? != id {
             return Err(Error::NameTaken(name.into()));
         }

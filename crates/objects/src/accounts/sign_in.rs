@@ -170,9 +170,10 @@ impl Objects {
         let methods = vec![self.new_method(credential.clone(), false).await?];
         let web = WebAccess { seed: Some(self.random()), methods, ..Default::default() };
         let longer = |name: &str| format!("{name}-{}", HEXLOWER.encode(&identity[..4]));
+        let name = &*super::visible_name(name);
         // Operators' commands take an id in place of a name.
-        let is_usable = !name.trim().is_empty() && Account::id_of(name.trim()).is_none();
-        let name = if is_usable && check_name(&longer(name)).is_ok() { name.trim() } else { "member" };
+        let is_usable = !name.is_empty() && Account::id_of(name).is_none();
+        let name = if is_usable && check_name(&longer(name)).is_ok() { name } else { "member" };
         for name in [name, &longer(name)] {
             let id = match self.create_named(name, None, web.clone(), QuotaChange::default()).await {
                 Err(Error::NameTaken(_)) => match self.account_named(name).await {

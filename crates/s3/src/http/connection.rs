@@ -184,7 +184,7 @@ impl Shared {
             client = self.admit(from, true, client.line.handed_on(carrier));
             first = client.first_byte(&stream, &mut stopping).await?;
         }
-        if first == Some(b'\r')
+        if matches!(first, Some(b'\r' | b'P'))
             && client
                 .unless_evicted(async { timeout(HEAD_TIMEOUT, client.line.skip_preamble(&mut stream)).await? })
                 .await?

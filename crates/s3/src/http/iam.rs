@@ -31,9 +31,16 @@ fn is_unsigned(uri: &Uri) -> bool {
     uri.path_and_query().is_some_and(|target| target == UNSIGNED)
 }
 
+fn is_signed_for(service: &str, request: &Request) -> bool {
+    let scope = text(request.headers(), AUTHORIZATION).and_then(|header| header.split_once("/aws4_request"));
+    scope.is_some_and(|(scope, _)| scope.rsplit('/').next() == Some(service))
+}
+
+/// STS shares IAM's protocol, and its clients can read a refusal only in that.
 pub(super) fn is_for_iam(context: &Context, request: &Request) -> bool {
     request.method() == Method::POST
-        && (text(request.headers(), AUTHORIZATION).is_some_and(|header| header.contains("/iam/aws4_request"))
+        && (is_signed_for("iam", request)
+            || is_signed_for("sts", request)
             || (is_unsigned(request.uri()) && bucket_of(context, request).is_none()))
 }
 
@@ -50,9 +57,11 @@ async fn answer(context: &Context, client: &Client, request: Request, exchange: 
     // Until its body has been read, the request is a stranger's. It takes none of their room, which others can fill:
     // so short a body fits into what its connection is allowed.
     let (stranger, _) = identify(context, client, Ok(None)).await?;
+    let is_for_sts = is_signed_for("sts", &request);
     let (head, body) = request.into_parts();
     require!(head.uri.query().is_none() || is_unsigned(&head.uri), InvalidRequest, "Send the parameters in the body.");
     let body = read_whole(body, MAX_BODY).await?;
+    require!(!is_for_sts, NotImplemented, "STS and temporary credentials are not supported. Use an access key.");
     let parameters = Query::parse(Some(&String::from_utf8_lossy(&body)));
     if is_unsigned(&head.uri) {
         exchange.hold(context.admission.enter(&stranger, Some(MAX_BODY as u64)).await?);

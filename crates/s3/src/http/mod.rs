@@ -228,7 +228,7 @@ impl Shared {
         let is_presigned = query.has("X-Amz-Signature") || is_old_link;
         let (payer, key) = identify_as(&self.context, client, signer, is_presigned).await?;
         exchange.hold(self.context.admission.enter(&payer, self.bytes_to_charge(&head, &query, &body)).await?);
-        names::check_is_understood(&self.context, &head, &query, payer.member())?;
+        names::check_is_understood(&self.context, &head, &query)?;
         if is_old_link && !matches!(names::path(&self.context.names.settings(), &head)?, S3Path::Object { .. }) {
             old_links::check_is_no_listing(&head.method, &query)?;
         }
@@ -240,6 +240,11 @@ impl Shared {
                 read.serve(Call::plain(&self.context, payer, key, source, head.headers), exchange).await?;
             confine(response.headers_mut());
             return Ok(response);
+        }
+        if head.method.is_safe() && head.uri.query().is_some() {
+            // Whoever holds a link of version 2 can add parameters to it.
+            let is_signed = key.is_some() && !is_old_link;
+            strict::reads::check(&names::path(&self.context.names.settings(), &head)?, &query, is_signed)?;
         }
         let stream = head.extensions.remove();
         let mut sender =

@@ -67,12 +67,7 @@ const OF_A_LISTING: [&str; 8] =
     ["delimiter", "encoding-type", "list-type", "marker", "max-keys", "start-after", "uploads", "versions"];
 
 /// Refuses a request that would be addressed by its path, although its host seems to name a bucket.
-pub(super) fn check_is_understood(
-    context: &Context,
-    request: &Parts,
-    query: &Query,
-    signer: Option<&str>,
-) -> Result<()> {
+pub(super) fn check_is_understood(context: &Context, request: &Parts, query: &Query) -> Result<()> {
     let (sent, settings) = (text(&request.headers, HOST).unwrap_or_default(), context.names.settings());
     if addressed_by_host(sent, &settings).is_some() {
         return Ok(());
@@ -81,10 +76,8 @@ pub(super) fn check_is_understood(
     let is_unknown = |host: String| match bucket_in_host(&host, settings.domain.as_slice()) {
         Some(front) => !matches!(front.split_once('.'), Some((_, "site" | "ns"))),
         None if lists_objects => true,
-        // Others' buckets do not count, or one member could make a name useless to all.
-        None => host.match_indices('.').any(|(end, _)| {
-            context.objects.known_bucket(&host[..end]).is_some_and(|bucket| Some(bucket.owner.as_str()) == signer)
-        }),
+        // A member's new bucket can thus block an unlisted endpoint. That is loud, and an upload to the wrong bucket is not.
+        None => host.match_indices('.').any(|(end, _)| context.objects.known_bucket(&host[..end]).is_some()),
     };
     require!(
         is_listed(sent, &settings) || !site_host(sent).is_some_and(is_unknown),

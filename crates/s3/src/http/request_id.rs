@@ -104,9 +104,10 @@ fn may_log(failures: &Mutex<(Instant, u64)>) -> Option<Option<u64>> {
     Some(std::mem::replace(count, 1).checked_sub(FAILURES_LOGGED_A_SECOND).filter(|&left_out| left_out > 0))
 }
 
-fn message_in(error: Option<&[u8]>) -> Option<&str> {
+fn message_in(error: Option<&[u8]>) -> Option<String> {
     let message = str::from_utf8(error?).ok()?.split_once("<Message>")?.1.split_once("</Message>")?.0;
-    Some(&message[..message.floor_char_boundary(MAX_LOGGED_MESSAGE)])
+    let message = quick_xml::escape::unescape(message).ok()?;
+    Some(message[..message.floor_char_boundary(MAX_LOGGED_MESSAGE)].into())
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,4 @@
-//! How a proxy makes itself known: by a header in each request, or by version 2 of the PROXY protocol at the start of a
+//! How a proxy makes itself known: by a header in each request, or by the PROXY protocol at the start of a
 //! connection. Either only makes the node stricter, so anybody may say so. The addresses in them are not used.
 
 use std::{io, sync::atomic::Ordering::Relaxed};
@@ -10,6 +10,9 @@ use super::Line;
 use crate::headers::FORWARDED_SCHEME;
 
 const SIGNATURE: &[u8; 12] = b"\r\n\r\n\0\r\nQUIT\n";
+/// Version 1 is a line of text, which begins like this and has at most so many bytes.
+const FIRST_WORD: &[u8] = b"PROXY ";
+const LONGEST_LINE: usize = 107;
 
 pub(super) fn has_passed_on<B>(request: &Request<B>) -> bool {
     ["x-forwarded-for", FORWARDED_SCHEME, "forwarded", "via"].iter().any(|name| request.headers().contains_key(*name))
@@ -18,14 +21,19 @@ pub(super) fn has_passed_on<B>(request: &Request<B>) -> bool {
 impl Line {
     /// Takes a proxy's preamble off the stream, and says whether there was one. Its protocol has it sent in one piece.
     pub(crate) async fn skip_preamble(&self, stream: &mut TcpStream) -> io::Result<bool> {
-        let mut start = [0; SIGNATURE.len() + 2];
+        let mut start = [0; LONGEST_LINE];
         stream.peek(&mut start).await?;
-        if !start.starts_with(SIGNATURE) {
+        let length = if start.starts_with(SIGNATURE) {
+            stream.read_exact(&mut start[..SIGNATURE.len() + 2]).await?;
+            stream.read_u16().await?.into()
+        } else if start.starts_with(FIRST_WORD)
+            && let Some(end) = start.iter().position(|&byte| byte == b'\n')
+        {
+            end as u64 + 1
+        } else {
             return Ok(false);
-        }
-        stream.read_exact(&mut start).await?;
-        let length = stream.read_u16().await?;
-        tokio::io::copy(&mut stream.take(length.into()), &mut tokio::io::sink()).await?;
+        };
+        tokio::io::copy(&mut stream.take(length), &mut tokio::io::sink()).await?;
         self.is_from_a_proxy.store(true, Relaxed);
         Ok(true)
     }

@@ -4,11 +4,11 @@
 //! would match every key. So a change gets to it only if everything that it says is listed in `operations`: each
 //! parameter, each header that can change its meaning, and each element of its body (`grammar`). Its XML is written
 //! anew in the plainest form (`xml`). Nothing of a body is read before the caller is known to have some right to send
-//! it.
+//! it. Of a read, only the subresource must be known (`reads`).
 
 pub(crate) mod grammar;
-
 pub(crate) mod operations;
+pub(crate) mod reads;
 pub(crate) mod xml;
 
 use bytes::Bytes;

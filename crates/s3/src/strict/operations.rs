@@ -1,7 +1,7 @@
 //! Every operation that changes something, with all that a request for it may say in its head.
 
 use hyper::{HeaderMap, Method, header::TRANSFER_ENCODING};
-use s3s::header::{X_AMZ_COPY_SOURCE, X_AMZ_METADATA_DIRECTIVE, X_AMZ_TAGGING_DIRECTIVE};
+use s3s::header::X_AMZ_COPY_SOURCE;
 
 use self::{Payload::Streamed, Target::*};
 use super::grammar::{self, Element};
@@ -93,8 +93,9 @@ const SOURCE: Headers = &[
     "copy-source-server-side-encryption-customer-",
     "source-expected-bucket-owner",
 ];
-/// Clients that copy in parts send these with the start of the upload and with each part too.
-const DIRECTIVES: Headers = &["metadata-directive", "tagging-directive"];
+/// Clients that copy in parts send these with the start of the upload and with each part too. No object here has
+/// annotations, so to copy them and to exclude them are the same.
+const DIRECTIVES: Headers = &["metadata-directive", "object-annotation-directive", "tagging-directive"];
 const ACL: Headers = &["acl", "grant-full-control", "grant-read", "grant-read-acp", "grant-write", "grant-write-acp"];
 const NEW_BUCKET: Headers =
     &["bucket-namespace", "bucket-object-lock-enabled", "object-ownership", "x-cobble-shards", "x-cobble-versioning"];
@@ -217,9 +218,9 @@ pub(crate) fn identify(
     require!(query.get("x-id").is_none_or(|id| id == name), InvalidRequest, "This is a {name}, whatever x-id says.");
     check_headers(name, operation.headers, headers)?;
     // s3fs sends REPLACE, which a PUT does anyway. Anything else may be a copy that has lost its source.
-    let only_replaces = |directive| headers.get(directive).is_none_or(|value| value == "REPLACE");
+    let is_directive = |name: &str| name.strip_prefix("x-amz-").is_some_and(|name| DIRECTIVES.contains(&name));
     let is_clear =
-        name != "PutObject" || [X_AMZ_METADATA_DIRECTIVE, X_AMZ_TAGGING_DIRECTIVE].into_iter().all(only_replaces);
+        name != "PutObject" || headers.iter().all(|(name, value)| !is_directive(name.as_str()) || value == "REPLACE");
     require!(is_clear, NotImplemented, "PutObject takes no directive but REPLACE. Nothing was changed.");
     Ok(operation)
 }
