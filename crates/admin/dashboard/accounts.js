@@ -7,9 +7,10 @@ import { badge, bar, byId, count, day, facts, fill, link, make, prose, standing,
 const DAY = 86400;
 const pages = new Pages("accounts", "account-search");
 
-function fullness({ usage, quota }) {
+function fullness(account) {
+  const { usage, quota } = account;
   const part = usage && quota.bytes != null ? Math.min(1, usage.bytes / Math.max(1, quota.bytes)) : null;
-  return make("div.fullness", against(usage?.bytes, quota.bytes), part != null && bar([[part >= 0.9 ? "warn" : "blue", part]]));
+  return make("div.fullness", against(account, "bytes"), part != null && bar([[part >= 0.9 ? "warn" : "blue", part]]));
 }
 
 export async function showAccounts() {
@@ -18,7 +19,7 @@ export async function showAccounts() {
     link(path`#account/${account.id}`, account.name),
     standing(account.state),
     fullness(account),
-    against(account.usage?.objects, account.quota.objects, count),
+    against(account, "objects"),
     count(account.active_keys),
     day(account.created),
   ];
@@ -28,7 +29,7 @@ export async function showAccounts() {
 
 export async function showAccount({ subject }) {
   const account = await get(path`accounts/${subject}`);
-  const { id, name, state, usage, quota, buckets, keys } = account;
+  const { id, name, state, quota, buckets, keys } = account;
   const place = path`accounts/${id}`;
   const buttons = restrictions({
     place, name, state, quota,
@@ -41,7 +42,7 @@ export async function showAccount({ subject }) {
       make("div.toolbar", make("h1", make("bdi", name), " ", standing(state)), make("span.buttons", buttons)),
       facts([
         ["Stored", fullness(account)],
-        ["Objects", against(usage.objects, quota.objects, count)],
+        ["Objects", against(account, "objects")],
         ["Buckets", buckets.length ? make("span.names", buckets.map((bucket) => link(path`#bucket/${bucket}`, bucket))) : "none"],
         ["Made", day(account.created)],
         ["Id", make("code", id)],

@@ -2,7 +2,7 @@
 
 import { get, path } from "./api.js";
 import { Pages, against, restrictions } from "./controls.js";
-import { badge, count, counted, day, facts, fill, link, make, prose, standing, table } from "./draw.js";
+import { badge, counted, day, facts, fill, link, make, prose, standing, table } from "./draw.js";
 
 const pages = new Pages("buckets", "bucket-search");
 const owner = (bucket) => link(path`#account/${bucket.owner}`, bucket.account);
@@ -17,7 +17,7 @@ export async function showBuckets() {
 
 export async function showBucket({ subject }) {
   const bucket = await get(path`buckets/${subject}`);
-  const { name, state, usage, quota, acl, policy, grants, domains } = bucket;
+  const { name, state, quota, acl, policy, grants, domains } = bucket;
   const buttons = state !== "deleting" && restrictions({
     place: path`buckets/${name}`, name, state, quota,
     list: "#buckets",
@@ -30,8 +30,8 @@ export async function showBucket({ subject }) {
       make("div.toolbar", make("h1", name, " ", served(bucket)), make("span.buttons", buttons)),
       facts([
         ["Owner", owner(bucket)],
-        ["Stored", against(usage.bytes, quota.bytes)],
-        ["Objects", against(usage.objects, quota.objects, count)],
+        ["Stored", against(bucket, "bytes")],
+        ["Objects", against(bucket, "objects")],
         ["Home", `${bucket.home ?? "none"}, in ${counted(bucket.shards.count, "shard")}`],
         ["Object lock", bucket.object_lock ? prose("on, so deleting the bucket takes `cobble bucket delete --even-if-locked`") : "off"],
         ["Domains", domains.join(", ") || "none"],

@@ -86,8 +86,7 @@ export function restrictions({ place, name, state, quota, suspending, deleting, 
     const details = await get(place).catch(() => null);
     if (!details) return refresh();
     const shown = { buckets: details.buckets ?? [name], ...details.usage, fingerprint: details.fingerprint };
-    const upTo = details.usage_is_a_bound ? "up to " : "";
-    const what = `${upTo}${counted(shown.objects, "object")} of ${bytes(shown.bytes)} in ${counted(shown.buckets.length, "bucket")}`;
+    const what = `${doubt(details)}${counted(shown.objects, "object")} of ${bytes(shown.bytes)} in ${counted(shown.buckets.length, "bucket")}`;
     restrict("Delete", deleting(what), { isGrave: true, typed: name }, shown)();
   };
   return [
@@ -117,9 +116,13 @@ function askQuota(title, place, quota) {
   ask({ title, body, verb: "Set quota", act: async (values) => void (await post(place, Object.fromEntries(changed(values)))) });
 }
 
-/** "3 GB of 50 GB", and likewise for objects. */
-export function against(used, limit, format = bytes) {
-  return used == null ? "?" : limit == null ? format(used) : `${format(used)} of ${format(limit)}`;
+/** What stands before a usage that is not exact. */
+const doubt = (holder) => (holder.usage_is_disputed ? "roughly " : holder.usage_is_a_bound ? "up to " : "");
+
+/** "3 GB of 50 GB", for the "bytes" of an account or a bucket, and likewise for its "objects". */
+export function against(holder, what) {
+  const [used, limit, format] = [holder.usage?.[what], holder.quota[what], what === "bytes" ? bytes : count];
+  return used == null ? "?" : `${doubt(holder)}${format(used)}${limit == null ? "" : ` of ${format(limit)}`}`;
 }
 
 /** A list that the node searches and cuts into pages, so that the browser never holds more than one. */

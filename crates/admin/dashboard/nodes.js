@@ -100,7 +100,7 @@ async function review() {
   const rows = [["good", "add", change.added], ["bad", "remove", change.removed], ["warn", "change", change.resized]].flatMap(([tone, verb, nodes]) =>
     nodes.map((node) => [[badge(tone, verb), " ", label(known(node))], node.zone, bytes(node.capacity)]));
   const replicas = (transfers) => sum(transfers, (transfer) => transfer.replicas);
-  const between = change.transfers.filter(({ from, to }) => from !== to).sort((a, b) => b.replicas - a.replicas);
+  const between = change.transfers.filter((it) => it.crosses_lines).sort((a, b) => b.replicas - a.replicas);
   const together = change.fail_together;
   ask({
     title: `Apply layout version ${change.version}?`,
@@ -113,7 +113,7 @@ async function review() {
         `That moves ${((100 * replicas(change.transfers)) / (3 * partitions)).toFixed(1)}% of the replicas, about ${bytes(sum(change.transfers, (it) => it.bytes))}. `,
         `It takes about ${duration(change.seconds)} if each site's line carries ${change.line_mbit} Mbit/s. Members are served throughout.`),
       between.length > 0 && table(["Between sites", "Replicas", "Size"],
-        between.slice(0, LINKS_SHOWN).map(({ from, to, replicas, bytes: size }) => [`into ${to}, in place of ${from}`, count(replicas), bytes(size)])),
+        between.slice(0, LINKS_SHOWN).map(({ from, to, replicas, bytes: size }) => [`into ${to}, ${from === to ? "from other sites" : `in place of ${from}`}`, count(replicas), bytes(size)])),
     ],
     verb: "Apply",
     act: async () => void (await post(`layout/apply?shown=${change.id}`)),

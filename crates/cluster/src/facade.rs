@@ -114,6 +114,11 @@ impl Cluster {
         self.peers.is_up(node)
     }
 
+    /// Stricter than [`Self::is_up`], for what operators are shown.
+    pub fn shows_life(&self, node: NodeId) -> bool {
+        node == self.id() || self.peers.health.shows_life(node)
+    }
+
     /// See [`cobble_table::Table::is_at_work`].
     pub fn is_at_work(&self, node: NodeId) -> bool {
         self.table.is_at_work(node)

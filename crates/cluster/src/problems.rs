@@ -48,6 +48,9 @@ impl Cluster {
         let is_unaware =
             |&it: &PartitionId| !state.has_joined(it) || self.table.may_lack_references_since(it).is_some();
         lacking.extend(state.own_partitions().map(|(it, _)| it).filter(is_unaware).map(|it| (it, Vec::new())));
+        // Others may have a layout that gives this node any partition.
+        lacking
+            .extend((0..self.partitions()).filter(|_| state.layout.is_none()).map(|it| (PartitionId(it), Vec::new())));
         lacking.extend(state.own_partitions().filter(|_| has_no_disk).map(|(partition, _)| (partition, Vec::new())));
         // After an accepted loss, nobody knows which blocks are needed until the surviving entries have claimed them again.
         let is_unclaimed = |&it: &PartitionId| {

@@ -40,10 +40,12 @@ impl Webhook {
 struct Watch {
     since: BTreeMap<String, Instant>,
     reported: Vec<Finding>,
+    /// The last message could not say that all is well.
+    owes_all_clear: bool,
 }
 
 impl Watch {
-    /// Those of `findings` that have lasted, if they are not the ones last reported.
+    /// Those of `findings` that have lasted, if they are not the ones last reported, or if all is well again.
     fn news(&mut self, mut findings: Vec<Finding>, delay: Duration, now: Instant) -> Option<Vec<Finding>> {
         self.since = findings
             .iter()
@@ -53,13 +55,14 @@ impl Watch {
         let settling = findings
             .iter()
             .any(|finding| finding.severity == Severity::Critical && now - self.since[&finding.name] < delay);
+        let is_all_clear = findings.is_empty() && self.owes_all_clear;
         findings.retain(|finding| {
             now - self.since[&finding.name]
                 >= if finding.severity == Severity::Critical { delay } else { WARNING_DELAY }
         });
         let is_new =
             !findings.iter().map(|finding| &finding.name).eq(self.reported.iter().map(|finding| &finding.name));
-        (is_new && !(settling && findings.is_empty())).then_some(findings)
+        (is_all_clear || is_new && !(settling && findings.is_empty())).then_some(findings)
     }
 }
 
@@ -73,12 +76,14 @@ pub(crate) async fn run(admin: Arc<Admin>, webhook: Webhook) {
         let mut text =
             format!("Cobble, seen from node {} in {}. {}", short(&status.node_id), status.site, status.summary);
         text.extend(findings.iter().map(|finding| format!("\n- {} {}", finding.problem, finding.advice)));
-        if findings.is_empty() {
+        let young = lookout.in_force.iter().filter(|it| findings.iter().all(|told| told.name != it.name));
+        text.extend(young.map(|finding| format!("\n- Not urgent yet: {}", finding.problem)));
+        if lookout.in_force.is_empty() {
             text += "\nNothing needs a person any more.";
         }
         let message = json!({ "text": text, "safety": status.safety, "findings": findings });
         match post(webhook.url.clone(), "application/json; charset=utf-8", message.to_string()).await {
-            Ok(()) => (watch.reported, failing) = (findings, false),
+            Ok(()) => (watch.reported, watch.owes_all_clear, failing) = (findings, !lookout.in_force.is_empty(), false),
             Err(_) if failing => {}
             Err(why) => {
                 failing = true;
@@ -111,4 +116,8 @@ fn only_what_lasts_is_reported_and_only_until_it_is_delivered() {
     assert_eq!(at(&mut watch, 14, &[&away]), Some(Vec::new()));
     watch.reported.clear();
     assert_eq!(at(&mut watch, 24 * 60, &[&away]), Some(vec![away.clone()]));
+    watch.owes_all_clear = true;
+    assert_eq!(at(&mut watch, 24 * 60 + 1, &[]), Some(Vec::new()), "the last message named a warning");
+    watch.owes_all_clear = false;
+    assert_eq!(at(&mut watch, 24 * 60 + 2, &[]), None);
 }

@@ -1,6 +1,6 @@
 //! Buckets, and who may use which.
 
-use cobble_objects::{Quota, Usage};
+use cobble_objects::{Census, Quota, Usage};
 use serde::{Deserialize, Deserializer, Serialize};
 use utoipa::ToSchema;
 
@@ -49,6 +49,34 @@ impl Amount {
     }
 }
 
+/// How far a usage can be relied on. Only a bucket that is too large to walk through leaves a doubt.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct UsageDoubt {
+    /// Whether the usage may be lower than it says, since a large bucket is moving or its replicas differ.
+    #[serde(default)]
+    pub usage_is_a_bound: bool,
+    /// Whether it may also be higher, since each replica may lack other writes.
+    #[serde(default)]
+    pub usage_is_disputed: bool,
+}
+
+impl UsageDoubt {
+    /// What stands before the number.
+    pub fn words(self) -> &'static str {
+        match self {
+            Self { usage_is_disputed: true, .. } => "roughly ",
+            Self { usage_is_a_bound: true, .. } => "up to ",
+            _ => "",
+        }
+    }
+}
+
+impl From<&Census> for UsageDoubt {
+    fn from(census: &Census) -> Self {
+        Self { usage_is_a_bound: !census.is_exact(), usage_is_disputed: census.is_disputed }
+    }
+}
+
 impl From<Usage> for Amount {
     fn from(usage: Usage) -> Self {
         Self { bytes: Some(usage.bytes), objects: Some(usage.objects) }
@@ -92,9 +120,8 @@ pub struct BucketDetails {
     /// It changes with what is held. Give it to a deletion, as a part of `shown`.
     #[serde(default)]
     pub fingerprint: String,
-    /// Whether the usage may be lower than it says, since a large bucket is moving or its replicas differ.
-    #[serde(default)]
-    pub usage_is_a_bound: bool,
+    #[serde(flatten)]
+    pub doubt: UsageDoubt,
     pub quota: Amount,
     /// The canned one, such as `public-read`. Each object has its own too.
     #[serde(default)]

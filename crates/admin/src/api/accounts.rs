@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Amount, QuotaChange};
+use super::{Amount, QuotaChange, UsageDoubt};
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct AccountName {
@@ -31,6 +31,8 @@ pub struct Account {
     pub quota: Amount,
     /// Of all its buckets together. Absent if it was not asked for, or could not be counted.
     pub usage: Option<Amount>,
+    #[serde(flatten)]
+    pub doubt: UsageDoubt,
 }
 
 /// Some of the accounts, in order of name.
@@ -52,9 +54,6 @@ pub struct AccountDetails {
     /// It changes with what is held. Give it to a deletion, as a part of `shown`.
     #[serde(default)]
     pub fingerprint: String,
-    /// Whether the usage may be lower than it says, since a large bucket is moving or its replicas differ.
-    #[serde(default)]
-    pub usage_is_a_bound: bool,
     /// The buckets that it owns.
     pub buckets: Vec<String>,
     pub keys: Vec<Key>,
@@ -175,9 +174,8 @@ pub struct KeyDetails {
     pub buckets: Vec<String>,
     /// Of those buckets together.
     pub usage: Amount,
-    /// Whether the usage may be lower than it says, since a large bucket is moving or its replicas differ.
-    #[serde(default)]
-    pub usage_is_a_bound: bool,
+    #[serde(flatten)]
+    pub doubt: UsageDoubt,
     /// What counts toward the quota besides: the bytes of metadata, and the number of unfinished uploads.
     pub overhead: Amount,
     pub quota: Amount,

@@ -113,6 +113,9 @@ pub struct SitePair {
 pub struct Transfer {
     pub from: String,
     pub to: String,
+    /// Whether they come from other sites. They do even within a site, if the node that they leave is dead or has lost a disk.
+    #[serde(default)]
+    pub crosses_lines: bool,
     pub replicas: u32,
     /// An estimate, from the partitions' mean size.
     pub bytes: u64,

@@ -34,8 +34,8 @@ impl Admin {
         Some(printable(&name)).filter(|name| !name.is_empty())
     }
 
-    pub(super) fn last_seen(&self, node: NodeId) -> Option<Date> {
+    pub(super) fn last_seen(&self, node: NodeId, is_up: bool) -> Option<Date> {
         let remembered = || self.history.lock().last_seen.get(&node.to_string()).copied();
-        if self.cluster.is_up(node) { Some(self.cluster.now()) } else { remembered() }
+        if is_up { Some(self.cluster.now()) } else { remembered() }
     }
 }

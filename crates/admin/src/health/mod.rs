@@ -164,13 +164,26 @@ impl Admin {
             .clone()
     }
 
+    /// A node that has just died still seems up for a few seconds, and must not be counted on meanwhile.
+    fn has_answered(&self, reports: &Reports, node: NodeId) -> bool {
+        self.cluster.is_up(node) && reports.get(&node).is_none_or(Option::is_some)
+    }
+
+    /// The nodes from which blocks can be copied now.
+    pub(crate) async fn sound_nodes(&self) -> BTreeSet<NodeId> {
+        let reports = self.survey(Depth::Brief).await;
+        let is_ailing = |it: &Report| !it.failed_disks().is_empty() || !it.problems.not_counting.is_empty();
+        let is_sound = |node: &NodeId| {
+            self.has_answered(&reports, *node) && !reports.get(node).and_then(Option::as_ref).is_some_and(is_ailing)
+        };
+        self.cluster.nodes().into_iter().map(|node| node.id).filter(is_sound).collect()
+    }
+
     fn verdict(&self, layout: Option<&Layout>, reports: &Reports, paths: &WeakPaths) -> Verdict {
         let (nodes, here) = (self.cluster.nodes(), self.cluster.site());
         let is_cut_off = !nodes.iter().any(|node| node.site != *here && self.cluster.is_up(node.id));
         let seen = nodes.into_iter().map(|node| {
-            // A node that has just died still seems up for a few seconds, and must not be counted on meanwhile.
-            let answers = self.cluster.is_up(node.id) && reports.get(&node.id).is_none_or(Option::is_some);
-            let up = answers && !paths.twins.contains(&node.id);
+            let up = self.has_answered(reports, node.id) && !paths.twins.contains(&node.id);
             let report = reports.get(&node.id).and_then(Option::as_ref);
             let problems = report.map(|it| it.problems.clone()).unwrap_or_default();
             let is_only_relay = paths.only_relays.contains_key(&node.site);
@@ -246,7 +259,9 @@ impl Admin {
         let was_never_needed = |id| layout.node(id).is_none() && !self.cluster.is_wanted(layout, id);
         let is_gone = |id| retired.contains(&id) || !held.contains_key(&id) && was_never_needed(id);
         let holders = BTreeSet::from_iter(layout.placements.iter().flat_map(|placement| placement.holders()));
-        nodes.retain(|node| !is_gone(node.id) || self.cluster.is_up(node.id) || holders.contains(&node.id));
+        // A node that is merely too busy to answer a survey stays up.
+        let is_up = |id| self.has_answered(reports, id) || self.cluster.shows_life(id);
+        nodes.retain(|node| !is_gone(node.id) || is_up(node.id) || holders.contains(&node.id));
         let WeakPaths { outside_relays, with_unknown_relays, .. } = self.cluster.weak_paths();
         let may_relay =
             |id| outside_relays.contains_key(&id) || self.cluster.is_up(id) && !with_unknown_relays.is_empty();
@@ -260,8 +275,8 @@ impl Admin {
             id: node.id.to_string(),
             site: node.site.to_string(),
             host_name: self.host_name_of(node.id),
-            up: self.cluster.is_up(node.id),
-            last_seen: self.last_seen(node.id).map(date),
+            up: is_up(node.id),
+            last_seen: self.last_seen(node.id, is_up(node.id)).map(date),
             in_layout: held.contains_key(&node.id),
             removed: retired.contains(&node.id),
             safe_to_stop: may_leave(node.id) && !may_relay(node.id) && self.cluster.safe_to_stop(node.id).await,

@@ -85,7 +85,12 @@ pub fn verdict(
         let state = if is_in_doubt { "Some data may be at risk, and" } else { "Data is safe, but" };
         (Safety::Exposed, format!("{state} losing another site would stop some requests: {}.", why()))
     } else {
-        (Safety::Safe, "Data is safe, and any one site can be lost right now without harm.".into())
+        let mut summary = "Data is safe, and any one site can be lost right now without harm.".to_owned();
+        let absent = layout.nodes.iter().map(|node| node.id).filter(|id| nodes.get(id).is_some_and(|node| !node.up));
+        if let absences @ [_, ..] = &ailments(layout, &absent.collect(), nodes)[..] {
+            summary += &format!(" But {}: see `cobble doctor`.", listed(absences));
+        }
+        (Safety::Safe, summary)
     };
     let summary = match (found.with_one_holder, safety) {
         (0, _) | (_, Safety::CutOff) => summary,
@@ -117,13 +122,10 @@ fn gravest_problem(problems: &Problems) -> Option<&'static str> {
     worst_first.into_iter().find_map(|(is_so, words)| is_so.then_some(words))
 }
 
-/// What is wrong with the replicas, such as "porto is away and 2 nodes in lyon are out of reach".
-fn cause(layout: &Layout, counted_sites: &[Sites], proposed: &[Grantors], nodes: &BTreeMap<NodeId, Seen>) -> String {
-    let mut voters: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.voters()).collect();
-    // Changes of rights need these, even if they hold nothing.
-    voters.extend(layout.voters.iter().map(|voter| voter.node));
+/// What is wrong with these nodes, such as "porto is away" and "2 nodes in lyon are out of reach".
+fn ailments(layout: &Layout, ids: &BTreeSet<NodeId>, nodes: &BTreeMap<NodeId, Seen>) -> Vec<String> {
     let sites_up: BTreeSet<&Site> = nodes.values().filter(|node| node.up).map(|node| &node.site).collect();
-    let known = || voters.iter().filter_map(|id| Some((id, nodes.get(id)?)));
+    let known = || ids.iter().filter_map(|id| Some((id, nodes.get(id)?)));
     let verb = |number: usize| agreeing(number as u64, "is", "are");
     let (mut away, mut ailing) = (BTreeSet::new(), BTreeMap::<&str, Vec<&Site>>::new());
     for (&id, node) in known() {
@@ -142,13 +144,20 @@ fn cause(layout: &Layout, counted_sites: &[Sites], proposed: &[Grantors], nodes:
         let (number, sites) = (sites.len(), BTreeSet::from_iter(sites));
         format!("{} in {} {} {state}", counted(number, "node"), listed(sites), verb(number))
     };
-    let gone = voters.len() - known().count();
+    let gone = ids.len() - known().count();
     let away = (!away.is_empty()).then(|| format!("{} {} away", listed(&away), verb(away.len())));
     let gone = (gone > 0).then(|| format!("{} of the layout {} not in the cluster", counted(gone, "node"), verb(gone)));
+    away.into_iter().chain(ailing.into_iter().map(describe)).chain(gone).collect()
+}
+
+/// What is wrong with the replicas, or with the paths between them.
+fn cause(layout: &Layout, counted_sites: &[Sites], proposed: &[Grantors], nodes: &BTreeMap<NodeId, Seen>) -> String {
+    let mut voters: BTreeSet<NodeId> = layout.placements.iter().flat_map(|placement| placement.voters()).collect();
+    // Changes of rights need these, even if they hold nothing.
+    voters.extend(layout.voters.iter().map(|voter| voter.node));
+    let mut causes = ailments(layout, &voters, nodes);
     let relays: BTreeSet<&Site> = nodes.values().filter(|node| node.is_only_relay).map(|node| &node.site).collect();
-    let relays = relays.into_iter().map(|site| format!("two sites reach each other only through {site}"));
-    let mut causes: Vec<_> =
-        away.into_iter().chain(ailing.into_iter().map(describe)).chain(gone).chain(relays).collect();
+    causes.extend(relays.into_iter().map(|site| format!("two sites reach each other only through {site}")));
     let broken = nodes.values().flat_map(|node| node.unreached.iter().map(|other| site_pair(&node.site, other)));
     causes.extend(BTreeSet::from_iter(broken).iter().map(|[a, b]| format!("no full packets pass between {a} and {b}")));
     let own = Sites::present_in(layout);
@@ -220,6 +229,24 @@ mod tests {
         assert_eq!(needed(&found("", "a")), ["a"]);
         assert_eq!(needed(&found("a", "")), ["b", "c", "d"]);
         assert!(found("a", "").summary.ends_with("a is away."));
+    }
+
+    #[test]
+    fn the_first_line_names_absent_nodes_although_no_partition_needs_them() {
+        let node = |index: u8| {
+            let site = ["a", "b", "c", "d", "e", "a"][usize::from(index)].into();
+            LayoutNode { id: NodeId([index; 32]), site, capacity: 1 }
+        };
+        let placements = vec![Placement::settled(Epoch(1), [0, 1, 2].map(|index| node(index).id))];
+        let layout = Layout { nodes: (0..6).map(node).collect(), placements, ..Layout::default() };
+        let seen = (0..6).map(|index| {
+            let (LayoutNode { id, site, .. }, problems) = (node(index), Problems::default());
+            (id, Seen { site, up: index < 4, is_only_relay: false, unreached: [].into(), problems })
+        });
+        let found = verdict(Some(&layout), &[], &[], &seen.collect(), None);
+        assert_eq!(found.safety, Safety::Safe);
+        let absences = "without harm. But e is away and 1 node in a is out of reach: see `cobble doctor`.";
+        assert!(found.summary.ends_with(absences), "{}", found.summary);
     }
 
     #[test]

@@ -101,7 +101,7 @@ fn add_to_history(admin: &Admin, requests: &Requests) {
     let (layout, me) = (cluster.layout().unwrap_or_default(), cluster.id());
     let partitions = layout.placements.iter().filter(|placement| placement.holders().any(|node| node == me)).count();
     let is_filling = admin.behind().is_some() || cluster.recovering_partitions() > 0;
-    let nodes: Vec<_> = cluster.nodes().iter().map(|node| (node.id.to_string(), cluster.is_up(node.id))).collect();
+    let nodes: Vec<_> = cluster.nodes().iter().map(|node| (node.id.to_string(), cluster.shows_life(node.id))).collect();
 
     let mut history = admin.history.lock();
     history.count(now, requests);

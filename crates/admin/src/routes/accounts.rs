@@ -6,7 +6,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_objects::{AccountState, Census, Credential, Date, SharedLink, Usage};
+use cobble_objects::{AccountState, Census, Credential, Date, SharedLink};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
@@ -80,7 +80,7 @@ async fn accounts(
         if limit.is_some_and(|limit| limit <= MOST_COUNTED) {
             usage = timeout_at(until, admin.objects.account_usage(&account.id)).await.ok().and_then(Result::ok);
         }
-        describe(admin, &account, usage)
+        describe(admin, &account, usage.as_ref())
     };
     Ok(Json(Accounts { items: stream::iter(page).map(count).buffered(COUNTS_AT_ONCE).collect().await, total, next }))
 }
@@ -109,10 +109,9 @@ async fn account(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> A
         links.extend(objects.bucket_of_link(&account, link).await?.map(|_| link));
     }
     Ok(Json(AccountDetails {
-        account: describe(&admin, &account, Some(usage)),
+        account: describe(&admin, &account, Some(&census)),
         overhead: Amount::overhead(usage),
         fingerprint: fingerprint.to_string(),
-        usage_is_a_bound: !census.is_exact(),
         buckets: buckets.iter().map(|bucket| bucket.name.clone()).collect(),
         keys: account.keys.iter().map(|key| keys::describe(&admin, &account, key, uses.get(&key.id))).collect(),
         other_access: other_access(&account, &links, admin.cluster.times().later()),
@@ -192,7 +191,7 @@ async fn set_default_quota(State(admin): State<Arc<Admin>>, Json(quota): Json<Qu
     Ok(Json(admin.objects.set_default_quota(quota).await?.into()))
 }
 
-pub(super) fn describe(admin: &Admin, account: &cobble_objects::Account, usage: Option<Usage>) -> Account {
+pub(super) fn describe(admin: &Admin, account: &cobble_objects::Account, census: Option<&Census>) -> Account {
     let now = admin.cluster.times().later();
     let state = match account.state {
         AccountState::Active => "active",
@@ -206,6 +205,7 @@ pub(super) fn describe(admin: &Admin, account: &cobble_objects::Account, usage: 
         state: state.into(),
         active_keys: account.keys.iter().filter(|key| key.works_at(now)).count(),
         quota: account.quota.into(),
-        usage: usage.map(Into::into),
+        usage: census.map(|census| census.usage.into()),
+        doubt: census.map(Into::into).unwrap_or_default(),
     }
 }

@@ -87,7 +87,7 @@ async fn bucket(State(admin): State<Arc<Admin>>, Path(name): Path<String>) -> An
         usage: usage.into(),
         overhead: Amount::overhead(usage),
         fingerprint: fingerprint.to_string(),
-        usage_is_a_bound: !census.is_exact(),
+        doubt: (&census).into(),
         quota: bucket.settings.quota.into(),
         acl: acl.into(),
         policy: bucket.settings.documents.get(&Document::Policy).map(read),

@@ -67,7 +67,7 @@ async fn key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<
         key: describe(&admin, &account, key_in(&account, &id)?, uses.get(&id)),
         buckets: buckets.iter().map(|bucket| bucket.name.clone()).collect(),
         usage: usage.into(),
-        usage_is_a_bound: !census.is_exact(),
+        doubt: (&census).into(),
         overhead: Amount::overhead(usage),
         quota: account.quota.into(),
     }))

@@ -1,6 +1,6 @@
 //! Seeing and changing the layout.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use axum::{
     Json,
@@ -48,7 +48,7 @@ async fn show(State(admin): State<Arc<Admin>>, Query(assumed): Query<Assumptions
         Ok(plan) if plan.is_empty() => (None, None),
         Ok(plan) => {
             let line_mbit = assumed.line_mbit.unwrap_or(DEFAULT_LINE_MBIT).max(1);
-            (Some(describe(&plan, admin.cluster.stored_bytes_per_partition().await, line_mbit)), None)
+            (Some(describe(&admin, &plan, line_mbit).await), None)
         }
         Err(why) => (None, Some(why.to_string())),
     };
@@ -68,12 +68,19 @@ async fn show(State(admin): State<Arc<Admin>>, Query(assumed): Query<Assumptions
     })
 }
 
-pub(super) fn describe(plan: &Plan, partition_bytes: u64, line_mbit: u32) -> Change {
-    let transfer = |transfer: &cobble_model::layout::Transfer| Transfer {
-        from: transfer.from.to_string(),
-        to: transfer.to.to_string(),
-        replicas: transfer.replicas,
-        bytes: partition_bytes.saturating_mul(transfer.replicas.into()),
+pub(super) async fn describe(admin: &Admin, plan: &Plan, line_mbit: u32) -> Change {
+    let sound = async { if plan.transfers.is_empty() { Default::default() } else { admin.sound_nodes().await } };
+    let (partition_bytes, sound) = futures::join!(admin.cluster.stored_bytes_per_partition(), sound);
+    let mut by_link = BTreeMap::<_, u32>::new();
+    for it in &plan.transfers {
+        *by_link.entry((&it.from, &it.to, it.crosses_lines(&sound))).or_default() += it.replicas;
+    }
+    let transfer = |((from, to, crosses_lines), replicas): ((&Site, &Site, bool), u32)| Transfer {
+        from: from.to_string(),
+        to: to.to_string(),
+        crosses_lines,
+        replicas,
+        bytes: partition_bytes.saturating_mul(replicas.into()),
     };
     Change {
         id: Some(plan.id()),
@@ -83,8 +90,8 @@ pub(super) fn describe(plan: &Plan, partition_bytes: u64, line_mbit: u32) -> Cha
         resized: with_shares(&plan.resized, &plan.layout),
         usable_capacity: plan.layout.usable_capacity(),
         fail_together: Some(describe_pairs(&plan.layout)).filter(|it| plan.regroups_sites || it.exposed_partitions > 0),
-        transfers: plan.transfers.iter().map(transfer).collect(),
-        seconds: plan.duration(partition_bytes, u64::from(line_mbit) * 1_000_000 / 8).as_secs(),
+        transfers: by_link.into_iter().map(transfer).collect(),
+        seconds: plan.duration(partition_bytes, u64::from(line_mbit) * 1_000_000 / 8, &sound).as_secs(),
         line_mbit,
     }
 }

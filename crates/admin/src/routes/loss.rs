@@ -43,9 +43,7 @@ async fn describe(admin: &Admin, survey: &LossSurvey) -> Loss {
     let plan = if survey.gone().is_empty() { None } else { cluster.plan_after_loss(survey).await.ok() };
     let plan = plan.filter(|plan| !plan.is_empty());
     let change = match &plan {
-        Some(plan) => {
-            Some(layout::describe(plan, cluster.stored_bytes_per_partition().await, layout::DEFAULT_LINE_MBIT))
-        }
+        Some(plan) => Some(layout::describe(admin, plan, layout::DEFAULT_LINE_MBIT).await),
         None => None,
     };
     let known = cluster.known_nodes();

@@ -136,6 +136,8 @@ impl AuditTrigger {
         let seen = self.state.replace(state.clone());
         if seen.as_ref().is_none_or(|seen| !Arc::ptr_eq(seen, &state)) {
             let has_blocks = blocks.stored_bytes() > 0;
+            // In a new cluster, this run has seen every reference arrive, and so knows which blocks to expect.
+            let is_founder = seen.as_ref().is_some_and(|seen| seen.layout.is_none() && !seen.disk.forgot);
             for partition in (0..blocks.table.partitions()).map(PartitionId) {
                 let duty = blocks.duty(partition);
                 let before =
@@ -147,7 +149,7 @@ impl AuditTrigger {
                     let is_joining = duty.resyncs && !before.is_some_and(|before| before.has_joined && !before.defers);
                     backlog.ledger(partition, |ledger| {
                         ledger.complete_since = None;
-                        if is_joining {
+                        if is_joining && !(is_founder && duty.has_joined) {
                             ledger.doubt_all();
                         }
                     });

@@ -171,11 +171,10 @@ pub(super) fn amounts(amount: Amount) -> String {
     if limits.is_empty() { "any amount".into() } else { limits }
 }
 
-pub(super) fn describe_usage(usage: Amount, is_a_bound: bool, overhead: Amount, quota: Amount) -> String {
+pub(super) fn describe_usage(usage: Amount, doubt: api::UsageDoubt, overhead: Amount, quota: Amount) -> String {
     let (metadata, uploads) = (size(overhead.bytes.unwrap_or(0)), overhead.objects.unwrap_or(0));
     let besides = format!("{metadata} of metadata and {} count too", counted(uploads, "unfinished upload"));
-    let up_to = if is_a_bound { "up to " } else { "" };
-    format!("It holds {up_to}{}, and may hold {}.\n{besides}.", amounts(usage), amounts(quota))
+    format!("It holds {}{}, and may hold {}.\n{besides}.", doubt.words(), amounts(usage), amounts(quota))
 }
 
 pub(super) fn describe_buckets(buckets: &[String]) -> String {
@@ -183,16 +182,14 @@ pub(super) fn describe_buckets(buckets: &[String]) -> String {
 }
 
 fn row(account: &api::Account) -> [String; 5] {
-    let (keys, usage) = (account.active_keys.to_string(), account.usage.map_or("not counted".into(), amounts));
-    [account.name.clone(), account.state.clone(), keys, usage, amounts(account.quota)]
+    let usage = account.usage.map_or("not counted".into(), |usage| account.doubt.words().to_owned() + &amounts(usage));
+    [account.name.clone(), account.state.clone(), account.active_keys.to_string(), usage, amounts(account.quota)]
 }
 
-fn describe(
-    AccountDetails { account, overhead, buckets, keys, other_access, usage_is_a_bound, .. }: &AccountDetails,
-) -> String {
+fn describe(AccountDetails { account, overhead, buckets, keys, other_access, .. }: &AccountDetails) -> String {
     let api::Account { name, id, state, usage, quota, .. } = account;
     let mut lines = vec![format!("{name} ({id}) is {state}, and owns {}.", describe_buckets(buckets))];
-    lines.extend(usage.map(|usage| describe_usage(usage, *usage_is_a_bound, *overhead, *quota)));
+    lines.extend(usage.map(|usage| describe_usage(usage, account.doubt, *overhead, *quota)));
     let row = |key: &api::Key| {
         let [expires, last_used] = [&key.expires, &key.last_used].map(|time| time.as_deref().unwrap_or("never"));
         [

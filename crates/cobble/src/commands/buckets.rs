@@ -158,7 +158,7 @@ fn describe(details: &BucketDetails) -> String {
         format!("{} belongs to {}, and was made at {}.", bucket.name, bucket.account, bucket.created),
         describe_shards(shards, bucket.home.as_deref()),
         describe_requests(requests),
-        describe_usage(*usage, details.usage_is_a_bound, *overhead, *quota),
+        describe_usage(*usage, details.doubt, *overhead, *quota),
     ];
     if bucket.state != "active" {
         let state = if bucket.state == "deleting" { "being deleted" } else { &bucket.state };

@@ -284,12 +284,12 @@ pub(super) fn describe_scope(api::Scope { only, access, except }: &api::Scope) -
     format!("{what}{}{}", places(" in ", only), places("; replace and delete in ", except))
 }
 
-fn describe(KeyDetails { key, buckets, usage, usage_is_a_bound, overhead, quota }: &KeyDetails) -> String {
+fn describe(KeyDetails { key, buckets, usage, doubt, overhead, quota }: &KeyDetails) -> String {
     let used = key.last_used.as_ref().map_or("has not been used".into(), |day| format!("was last used on {day}"));
     let own = format!("{} is {}, and {used}. It may {}.", title(key), describe_state(key), describe_scope(&key.scope));
     format!(
         "{own}\nIts account owns {}.\n{}",
         describe_buckets(buckets),
-        describe_usage(*usage, *usage_is_a_bound, *overhead, *quota)
+        describe_usage(*usage, *doubt, *overhead, *quota)
     )
 }

@@ -197,7 +197,7 @@ pub(super) fn preview(change: &Change, partitions: u16) -> String {
 
 fn moves(change: &Change, partitions: u16) -> [String; 2] {
     let replicas =
-        |within: bool| change.transfers.iter().filter(|t| (t.from == t.to) == within).map(|t| t.replicas).sum::<u32>();
+        |within: bool| change.transfers.iter().filter(|t| t.crosses_lines != within).map(|t| t.replicas).sum::<u32>();
     let (within, between) = (replicas(true), replicas(false));
     let summary = format!(
         "That moves {:.1}% of the replicas, about {}: {}. It takes {} if each site's line carries {} Mbit/s.",
@@ -208,11 +208,15 @@ fn moves(change: &Change, partitions: u16) -> [String; 2] {
         change.line_mbit,
     );
     let mut busiest: Vec<&Transfer> = change.transfers.iter().collect();
-    busiest.sort_by_key(|transfer| (transfer.from == transfer.to, std::cmp::Reverse(transfer.replicas)));
+    busiest.sort_by_key(|transfer| (!transfer.crosses_lines, std::cmp::Reverse(transfer.replicas)));
     let row = |transfer: &&Transfer| {
-        let Transfer { from, to, replicas, bytes } = transfer;
+        let Transfer { from, to, crosses_lines, replicas, bytes } = transfer;
         [
-            if from == to { format!("within {from}") } else { format!("into {to}, in place of {from}") },
+            match (from == to, crosses_lines) {
+                (true, false) => format!("within {to}"),
+                (true, true) => format!("into {to}, from other sites"),
+                (false, _) => format!("into {to}, in place of {from}"),
+            },
             replicas.to_string(),
             size(*bytes),
         ]

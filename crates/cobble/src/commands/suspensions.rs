@@ -5,7 +5,7 @@ use std::{thread, time::Duration};
 use anyhow::{Context, Result};
 use cobble_admin::{
     Client,
-    api::{AccountDetails, Act, Acts, BucketDetails, Contents, Deletion, DeletionOrder, Reason},
+    api::{AccountDetails, Act, Acts, BucketDetails, Contents, Deletion, DeletionOrder, Reason, UsageDoubt},
     escaped,
     words::{counted, size},
 };
@@ -57,10 +57,10 @@ impl Restriction {
                 say(format!("The {kind} {name} is restored."))
             }
             Self::Delete { subject: Subject { name, reason }, no_wait, even_if_locked, consent } => {
-                let (shown, is_a_bound) = (!consent.yes).then(|| contents(kind, &name, client)).transpose()?.unzip();
+                let (shown, doubt) = (!consent.yes).then(|| contents(kind, &name, client)).transpose()?.unzip();
                 if let Some(Contents { buckets, bytes, objects, .. }) = &shown {
                     let (objects, buckets) = (counted(*objects, "object"), counted(buckets.len(), "bucket"));
-                    let up_to = if is_a_bound == Some(true) { "up to " } else { "" };
+                    let up_to = doubt.unwrap_or_default().words();
                     let what = format!("{up_to}{objects} of {} in {buckets}", size(*bytes));
                     consent.ask(&format!("Delete the {kind} {name}? That destroys {what}, and cannot be undone."))?;
                 }
@@ -81,18 +81,18 @@ impl Restriction {
     }
 }
 
-fn contents(kind: &str, name: &str, client: &Client) -> Result<(Contents, bool)> {
+fn contents(kind: &str, name: &str, client: &Client) -> Result<(Contents, UsageDoubt)> {
     let path = format!("{kind}s/{}", escaped(name));
-    let (buckets, usage, fingerprint, is_a_bound) = match kind {
+    let (buckets, usage, fingerprint, doubt) = match kind {
         "account" => client
             .get(&path)
-            .map(|it: AccountDetails| (it.buckets, it.account.usage, it.fingerprint, it.usage_is_a_bound))?,
+            .map(|it: AccountDetails| (it.buckets, it.account.usage, it.fingerprint, it.account.doubt))?,
         _ => client
             .get(&path)
-            .map(|it: BucketDetails| (vec![it.bucket.name], Some(it.usage), it.fingerprint, it.usage_is_a_bound))?,
+            .map(|it: BucketDetails| (vec![it.bucket.name], Some(it.usage), it.fingerprint, it.doubt))?,
     };
     let (bytes, objects) = usage.and_then(|it| it.bytes.zip(it.objects)).unwrap_or_default();
-    Ok((Contents { buckets, bytes, objects, fingerprint: Some(fingerprint).filter(|it| !it.is_empty()) }, is_a_bound))
+    Ok((Contents { buckets, bytes, objects, fingerprint: Some(fingerprint).filter(|it| !it.is_empty()) }, doubt))
 }
 
 #[derive(clap::Args)]

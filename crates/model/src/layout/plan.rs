@@ -43,7 +43,16 @@ fn size(bytes: u64) -> impl std::fmt::Display {
 pub struct Transfer {
     pub from: Site,
     pub to: Site,
+    /// The node that holds them now.
+    pub leaver: NodeId,
     pub replicas: u32,
+}
+
+impl Transfer {
+    /// Whether the blocks come from other sites. Within a site they do if the leaver is not among the `sound` nodes.
+    pub fn crosses_lines(&self, sound: &BTreeSet<NodeId>) -> bool {
+        self.from != self.to || !sound.contains(&self.leaver)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -163,18 +172,24 @@ fn transfers(before: &Layout, after: &Layout) -> Vec<Transfer> {
     let sites_of = |layout: &Layout| layout.nodes.iter().map(|node| (node.id, node.site.clone())).collect();
     let (site_before, site_after): (BTreeMap<NodeId, Site>, BTreeMap<NodeId, Site>) =
         (sites_of(before), sites_of(after));
-    let mut counts = BTreeMap::<(&Site, &Site), u32>::new();
+    let mut counts = BTreeMap::<(NodeId, &Site), u32>::new();
     for (was, is) in before.placements.iter().zip(&after.placements) {
         let (was, is) = (was.regulars(), is.regulars());
-        let going: Vec<_> = was.iter().filter(|id| !is.contains(id)).map(|id| &site_before[id]).collect();
+        let going: Vec<_> = was.into_iter().filter(|id| !is.contains(id)).collect();
         let coming: Vec<_> = is.iter().filter(|id| !was.contains(id)).map(|id| &site_after[id]).collect();
-        let mut going_away = going.iter().filter(|site| !coming.contains(site));
-        for to in &coming {
-            let from = if going.contains(to) { to } else { going_away.next().unwrap_or(to) };
-            *counts.entry((from, to)).or_default() += 1;
+        let mut going_away = going.iter().filter(|id| !coming.contains(&&site_before[id]));
+        for &to in &coming {
+            let leaver = going.iter().find(|id| site_before[id] == *to).or_else(|| going_away.next());
+            *counts.entry((*leaver.unwrap_or(&going[0]), to)).or_default() += 1;
         }
     }
-    counts.into_iter().map(|((from, to), replicas)| Transfer { from: from.clone(), to: to.clone(), replicas }).collect()
+    let transfer = |((leaver, to), replicas): ((NodeId, &Site), u32)| Transfer {
+        from: site_before[&leaver].clone(),
+        to: to.clone(),
+        leaver,
+        replicas,
+    };
+    counts.into_iter().map(transfer).collect()
 }
 
 impl Plan {
@@ -204,16 +219,18 @@ impl Plan {
 
     /// About how long the move takes, if each site's line carries `line_speed` bytes a second each way.
     ///
-    /// A block comes from any of its holders, so the sites that were there before share the sending.
-    pub fn duration(&self, partition_bytes: u64, line_speed: u64) -> Duration {
+    /// A block comes from any of its holders that is `sound`, so the sites that were there before share the sending.
+    pub fn duration(&self, partition_bytes: u64, line_speed: u64, sound: &BTreeSet<NodeId>) -> Duration {
         let stayers = self.layout.nodes.iter().filter(|node| !self.added.contains(node));
-        let senders = stayers.chain(&self.removed).map(|node| &node.site).collect::<BTreeSet<_>>().len().max(1);
+        let holders = stayers.chain(&self.removed).filter(|node| sound.contains(&node.id));
+        let senders = holders.map(|node| &node.site).collect::<BTreeSet<_>>().len().max(1);
         let (mut sending, mut receiving) = (0.0, BTreeMap::<(&Site, bool), f64>::new());
-        for Transfer { from, to, replicas } in &self.transfers {
-            let speed = if from == to { LAN_SPEED as f64 } else { line_speed as f64 * LINE_SHARE };
-            let seconds = f64::from(*replicas) * partition_bytes as f64 / speed;
-            *receiving.entry((to, from == to)).or_default() += seconds;
-            sending += if from == to { 0.0 } else { seconds / senders as f64 };
+        for transfer in &self.transfers {
+            let crosses_lines = transfer.crosses_lines(sound);
+            let speed = if crosses_lines { line_speed as f64 * LINE_SHARE } else { LAN_SPEED as f64 };
+            let seconds = f64::from(transfer.replicas) * partition_bytes as f64 / speed;
+            *receiving.entry((&transfer.to, crosses_lines)).or_default() += seconds;
+            sending += if crosses_lines { seconds / senders as f64 } else { 0.0 };
         }
         let busiest = Duration::try_from_secs_f64(receiving.into_values().fold(sending, f64::max));
         busiest.unwrap_or(Duration::MAX).saturating_add(FORMALITIES)

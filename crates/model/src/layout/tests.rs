@@ -196,7 +196,8 @@ fn a_move_takes_as_long_as_its_busiest_line() {
     let seconds = |from: &[LayoutNode], to: &[LayoutNode]| {
         let plan = next(&first(from), to);
         // A line carries one replica a second.
-        ((plan.duration(1_000_000, 1_250_000) - plan.duration(0, 1)).as_secs_f64().round() as u32, plan)
+        let sound = &from.iter().map(|node| node.id).collect();
+        ((plan.duration(1_000_000, 1_250_000, sound) - plan.duration(0, 1, sound)).as_secs_f64().round() as u32, plan)
     };
     let (adding, plan) = seconds(&all[1..], &all);
     assert_eq!(adding, plan.moved(), "all goes to one site");

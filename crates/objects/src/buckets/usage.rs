@@ -53,6 +53,10 @@ impl Census {
         self.inexact.is_empty()
     }
 
+    fn into_bound(self) -> Self {
+        Self { usage: self.most, ..self }
+    }
+
     /// About how many entries a walk would meet.
     pub(crate) fn entries_to_walk(&self) -> u64 {
         (self.most.objects + self.most.uploads).saturating_sub(self.of_the_rest.objects + self.of_the_rest.uploads)
@@ -66,18 +70,18 @@ impl Objects {
     }
 
     /// Of all the buckets that the account owns.
-    pub async fn account_usage(&self, id: &str) -> Result<Usage> {
+    pub async fn account_usage(&self, id: &str) -> Result<Census> {
         self.usage_of(&self.known_buckets_of(id).await?, drop).await
     }
 
-    /// It is exact unless that takes a long walk. `on_walk` is first told how many entries a short one meets.
-    pub async fn usage_of(&self, buckets: &[Bucket], on_walk: impl FnOnce(u64)) -> Result<Usage> {
+    /// As [`Self::count_closely`], with a shorter walk. `on_walk` is first told how many entries that meets.
+    pub async fn usage_of(&self, buckets: &[Bucket], on_walk: impl FnOnce(u64)) -> Result<Census> {
         let census = self.count(buckets).await?;
         if census.entries_to_walk() > WALKED_FOR_A_GLANCE || !rule("shown_usage_is_walked") {
-            return Ok(census.usage);
+            return Ok(census.into_bound());
         }
         on_walk(census.entries_to_walk());
-        Ok(timeout(LONGEST_GLANCE, self.walk(&census)).await.ok().and_then(Result::ok).unwrap_or(census.usage))
+        Ok(self.walk_within(census, LONGEST_GLANCE).await)
     }
 
     /// This node's copies of the buckets that an account owns.
@@ -92,12 +96,17 @@ impl Objects {
         if !rule("operator_is_shown_all_that_is_there") {
             return Ok(census);
         }
-        if census.entries_to_walk() <= WALKED_FOR_A_LOOK
-            && let Ok(Ok(usage)) = timeout(LONGEST_LOOK, self.walk(&census)).await
-        {
-            return Ok(Census { usage, is_disputed: false, inexact: Vec::new(), ..census });
+        if census.entries_to_walk() > WALKED_FOR_A_LOOK {
+            return Ok(census.into_bound());
         }
-        Ok(Census { usage: census.most, ..census })
+        Ok(self.walk_within(census, LONGEST_LOOK).await)
+    }
+
+    async fn walk_within(&self, census: Census, limit: Duration) -> Census {
+        match timeout(limit, self.walk(&census)).await {
+            Ok(Ok(usage)) => Census { usage, is_disputed: false, inexact: Vec::new(), ..census },
+            _ => census.into_bound(),
+        }
     }
 
     /// The exact usage of the buckets that were counted.

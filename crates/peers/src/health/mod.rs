@@ -301,6 +301,14 @@ impl Health {
         self.with(node, |peer| peer.status()).unwrap_or(Status::Unheard)
     }
 
+    /// Whether it is up by its own answers. A dead node is up too for some seconds after its site has returned.
+    pub fn shows_life(&self, node: NodeId) -> bool {
+        let has_answered = |peer: &PeerTrack<'_>| peer.node.heard.is_some_and(|heard| peer.now - heard < AWAY_AFTER);
+        let is_alive =
+            |peer: PeerTrack<'_>| peer.status().is_up() && (!peer.status().is_suspect() || has_answered(&peer));
+        self.with(node, is_alive).unwrap_or(false)
+    }
+
     /// The nodes, those to ask first coming first. That is by how soon they should answer, unless they are saturated or
     /// worse.
     pub fn rank(&self, nodes: impl Iterator<Item = NodeId>) -> Vec<(NodeId, Status)> {

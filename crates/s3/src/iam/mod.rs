@@ -297,8 +297,8 @@ impl Call<'_> {
         let buckets = objects.known_buckets_of(&self.account.id).await?;
         let shards: usize = buckets.iter().map(|bucket| bucket.all_shards().count()).sum();
         admission.owe(self.payer, shards as u64 * COST_OF_LOOKUP);
-        let usage = objects.usage_of(&buckets, |entries| admission.owe(self.payer, entries * COST_OF_ENTRY)).await?;
-        let Quota { bytes, objects: most } = self.account.quota;
+        let census = objects.usage_of(&buckets, |entries| admission.owe(self.payer, entries * COST_OF_ENTRY)).await?;
+        let (usage, Quota { bytes, objects: most }) = (census.usage, self.account.quota);
         let counts = [
             ("Bytes", Some(usage.bytes)),
             ("MetadataBytes", Some(usage.metadata)),
@@ -306,6 +306,8 @@ impl Call<'_> {
             ("Objects", Some(usage.objects)),
             ("UnfinishedUploads", Some(usage.uploads)),
             ("ObjectsQuota", most),
+            ("UsageIsABound", (!census.is_exact()).then_some(1)),
+            ("UsageIsDisputed", census.is_disputed.then_some(1)),
             ("Buckets", Some(buckets.len() as u64)),
             ("BucketsQuota", Some(MAX_BUCKETS as u64)),
             ("AccessKeysPerUserQuota", Some(MAX_KEYS as u64)),

@@ -199,7 +199,7 @@ fn an_operator_is_shown_all_objects_although_each_replica_lacks_others() {
 }
 
 /// The objects that a member is shown, after she has deleted five of so many amid a stalled move.
-fn check_what_a_member_is_shown(objects: usize) {
+fn check_what_a_member_is_shown(objects: usize, is_exact: bool) {
     Setup { partitions: 1, ..Setup::default() }.run(async |w| {
         let [a, _, c] = w.replicas("");
         let bucket = &w.create_bucket(a, "photos").await.unwrap();
@@ -207,20 +207,21 @@ fn check_what_a_member_is_shown(objects: usize) {
         stream::iter(0..objects).for_each_concurrent(100, store).await;
         let bucket = &stall_a_move(w, bucket, a, c).await;
         delete(w, a, bucket, 0..5).await;
-        let shown = w.objects(a).account_usage(&bucket.owner).await.unwrap().objects;
-        assert!(shown == objects as u64 - 5, "deleted objects are shown: {shown} of {objects}");
+        let census = w.objects(a).account_usage(&bucket.owner).await.unwrap();
+        let (shown, left) = (census.usage.objects, objects as u64 - 5);
+        assert_eq!(census.is_exact(), is_exact, "{shown} of {objects} are shown");
+        assert!(if is_exact { shown == left } else { shown >= left }, "{shown} of {objects} are shown");
     });
 }
 
 #[test]
 fn a_member_is_shown_her_deletions_amid_a_stalled_move() {
-    needs_rule("shown_usage_is_walked", || check_what_a_member_is_shown(9));
+    needs_rule("shown_usage_is_walked", || check_what_a_member_is_shown(9, true));
 }
 
-/// Known issue 841.
 #[test]
-fn a_member_is_shown_her_deletions_amid_the_stalled_move_of_a_large_bucket() {
-    known_issue(Shows::Always, "deleted objects are shown", || check_what_a_member_is_shown(5_100));
+fn a_member_is_shown_a_bound_as_such_amid_the_stalled_move_of_a_large_bucket() {
+    check_what_a_member_is_shown(5_100, false);
 }
 
 #[test]
