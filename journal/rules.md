@@ -600,6 +600,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Saved timers count only if they were kept up to date | `neglected_silences_are_dropped` | the scenarios of `saved_silences.rs` |
 | Timers run out although nodes keep restarting | `hang_outlasts_restarts`, `due_replacement_resumes_at_the_start`, `first_looks_come_soon` | the same |
 | Nobody is replaced while one site hangs and another is away | `hung_site_is_a_fault` | `nobody_is_replaced_while_one_site_hangs_and_another_is_away` |
+| A new cluster that is called safe stays so | `founder_doubts_no_blocks` | `a_new_cluster_that_is_called_safe_stays_so_when_its_first_entries_come` |
 | A change of disks voids every audit | `change_of_disks_voids_every_audit` | `a_disk_that_goes_amid_a_round_of_resyncing_counts_at_once` |
 | A backlog counts overwrites | `backlog_counts_overwrites` | `the_backlog_counts_overwrites` |
 | Another node's clock is no sleep | `another_nodes_clock_is_no_sleep` | `nodes_stay_caught_up_on_lossy_lines_although_the_clocks_of_each_site_disagree` |

@@ -1,12 +1,10 @@
 """Growing, shrinking and replacing nodes, with the commands that an operator types."""
 
-import json
 import os
 import re
-import time
 from concurrent.futures import ThreadPoolExecutor
 
-from harness import ZONES, http, wait_for
+from harness import ZONES, wait_for
 
 
 def fill(cluster):
@@ -117,18 +115,3 @@ def test_two_sites_that_are_gone_for_good_need_an_explicit_command(new_cluster):
     settle(new[0], 2)
     survivor.kill()
     check(new[1])
-
-
-def test_a_new_cluster_that_was_called_safe_has_no_blocks_to_check(new_cluster):
-    """Otherwise `status` would take back what `wait` has just said."""
-    cluster = new_cluster()
-    founder, *_ = [cluster.add(zone) for zone in (*ZONES, "graz", "turku")]
-    founder.cli("layout", "apply", "--yes")
-
-    def summary():
-        return json.loads(http(f"{founder.admin_url}/v1/status", founder.admin_token)[1])["summary"]
-
-    wait_for("a safe cluster", lambda: "any one site can be lost" in summary())
-    until = time.monotonic() + 3
-    while time.monotonic() < until:
-        assert "checking or fetching" not in summary()

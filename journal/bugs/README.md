@@ -301,3 +301,6 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-1041-1042-quotas.md](bug-1041-1042-quotas.md): a disk at its quota counted as having room
 - [unreadable-is-not-absent-on-disk.md](unreadable-is-not-absent-on-disk.md): where the disk's code took "cannot read" for "absent"
 - [bug-1060-1077-what-the-page-claimed.md](bug-1060-1077-what-the-page-claimed.md): the page replaced more than it said, and was untrue about links, locks and websites
+- [bug-540-1040-1047-requests-read-as-others.md](bug-540-1040-1047-requests-read-as-others.md): an upload landed in another bucket, unknown reads were answered as others, and Amazon's newest clients failed
+- [bug-1044-1053-guesses-in-members-lists.md](bug-1044-1053-guesses-in-members-lists.md): guesses about a members' list gave way to rules
+- [bug-841-1020-1026-untrue-status.md](bug-841-1020-1026-untrue-status.md): `status`, the webhook, an estimate and a count said what is not so

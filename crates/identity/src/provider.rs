@@ -148,12 +148,20 @@ impl Provider {
             })?;
             let now = SystemTime::UNIX_EPOCH + Duration::from_micros(now.micros());
             let token = tokens.id_token().ok_or(Error::Provider("sent no ID token"))?;
-            let judge = |by: &Client| token.claims(&by.id_token_verifier().set_time_fn(move || now.into()), &nonce);
+            let judge = |by: &Client| {
+                let verifier = by.id_token_verifier().set_time_fn(move || now.into());
+                token.claims(&verifier.set_other_audience_verifier_fn(|_| true), &nonce)
+            };
             let claims = match judge(&client) {
                 Err(ClaimsVerificationError::SignatureVerification(_)) => judge(&contact.client(Duration::ZERO)?),
                 judged => judged,
             };
             let claims = claims.map_err(failed("sent an ID token that is not valid"))?;
+            // Some providers name further audiences, such as a project. The token must then say that it was issued to us.
+            let is_ours = claims.authorized_party().map_or(claims.audiences().len() == 1, |party| *party == contact.id);
+            if !is_ours {
+                return Err(Error::Provider("sent an ID token that may be another client's"));
+            }
             // Some providers put nothing but the subject into the token.
             let ask = || {
                 let request = client.user_info(tokens.access_token().clone(), Some(claims.subject().clone())).ok()?;

@@ -79,5 +79,7 @@ export async function usage(client: Client) {
     objects: counts.get("Objects") ?? 0,
     unfinished: counts.get("UnfinishedUploads") ?? 0,
     objectsQuota: counts.get("ObjectsQuota"),
+    /** What stands before a number that is not exact. */
+    doubt: counts.has("UsageIsDisputed") ? "Roughly " : counts.has("UsageIsABound") ? "Up to " : "",
   };
 }

@@ -96,11 +96,12 @@ function Row({ client, bucket, firstPages, onChange }: RowProps) {
   );
 }
 
-function Quota({ used, most, show }: { used: number; most?: number; show(amount: number): string }) {
-  if (most === undefined) return <p class="quota">{show(used)} used, with no limit</p>;
+function Quota(props: { doubt: string; used: number; most?: number; show(amount: number): string }) {
+  const { doubt, used, most, show } = props;
+  if (most === undefined) return <p class="quota">{doubt + show(used)} used, with no limit</p>;
   return (
     <label class="quota">
-      {show(used)} of {show(most)} used
+      {doubt + show(used)} of {show(most)} used
       <meter value={used} max={most} low={most * 0.8} high={most * 0.95} optimum={0} />
     </label>
   );
@@ -115,9 +116,14 @@ export function Storage({ member: { client } }: { member: Member }) {
       <Pending of={all} />
       {sums && (
         <>
-          <Quota used={sums.bytes + sums.metadata} most={sums.bytesQuota} show={size} />
+          <Quota doubt={sums.doubt} used={sums.bytes + sums.metadata} most={sums.bytesQuota} show={size} />
           {sums.objectsQuota !== undefined && (
-            <Quota used={sums.objects + sums.unfinished} most={sums.objectsQuota} show={(it) => count(it, "file")} />
+            <Quota
+              doubt={sums.doubt}
+              used={sums.objects + sums.unfinished}
+              most={sums.objectsQuota}
+              show={(it) => count(it, "file")}
+            />
           )}
           <p class="quiet">
             Older versions and unfinished uploads count too, and so do names and other details, which take{" "}

@@ -126,3 +126,13 @@ def test_a_member_signs_in_whatever_form_an_unused_claim_has(lyon, control):
         assert provider.sign_in(aud="another", **claims).status != 200
         answer = provider.sign_in(**claims)
         assert answer.status == 200 and b"SecretAccessKey" in answer.body, f"the sign-in got {answer}"
+
+
+def test_a_token_may_name_further_audiences_if_it_was_issued_to_cobble(lyon):
+    """Zitadel adds its project's id to `aud`."""
+    with ExitStack() as cleanup:
+        provider = Provider(lyon, cleanup)
+        for claims in {"azp": "another"}, {}:
+            assert provider.sign_in(aud=["another", "cobble"], **claims).status != 200, claims
+        assert provider.sign_in(aud=["another", "4711"], azp="cobble").status != 200
+        assert provider.sign_in(aud=["cobble", "4711"], azp="cobble").status == 200

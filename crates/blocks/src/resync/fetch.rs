@@ -137,7 +137,8 @@ impl AuditTrigger {
         if seen.as_ref().is_none_or(|seen| !Arc::ptr_eq(seen, &state)) {
             let has_blocks = blocks.stored_bytes() > 0;
             // In a new cluster, this run has seen every reference arrive, and so knows which blocks to expect.
-            let is_founder = seen.as_ref().is_some_and(|seen| seen.layout.is_none() && !seen.disk.forgot);
+            let is_founder = seen.as_ref().is_some_and(|seen| seen.layout.is_none() && !seen.disk.forgot)
+                && mutation::rule("founder_doubts_no_blocks");
             for partition in (0..blocks.table.partitions()).map(PartitionId) {
                 let duty = blocks.duty(partition);
                 let before =

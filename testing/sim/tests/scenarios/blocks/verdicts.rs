@@ -23,6 +23,24 @@ async fn is_ever_called_safe(w: &World, seconds: u64, check: impl Fn()) -> bool 
     was_safe
 }
 
+#[test]
+fn a_new_cluster_that_is_called_safe_stays_so_when_its_first_entries_come() {
+    needs_rule("founder_doubts_no_blocks", || {
+        Setup { partitions: 256, has_layout: false, ..Setup::default() }.run(async |w| {
+            let nodes = w.nodes();
+            let lacking = w.cluster(nodes[0]).problems().lacking;
+            assert_eq!(lacking.len(), 256, "a node without a layout cannot tell what it should have");
+            nodes.iter().for_each(|&node| w.disk(node).spin(Duration::from_millis(20)));
+            w.apply_layout(nodes[0]).await.unwrap();
+            w.until("any site can be lost", async || w.needed_sites().is_empty()).await;
+            for key in 0..20 {
+                _ = w.put(nodes[0], &key.to_string()).await;
+                assert_eq!(w.needed_sites(), [].into());
+            }
+        })
+    });
+}
+
 /// A new block lies on the stand-in and on one regular replica, and the other is told nothing.
 fn lose_a_second_copy(lose: impl AsyncFn(&World, NodeId)) {
     needs_rule("stand_in_looks_for_lost_second_copies", || {
