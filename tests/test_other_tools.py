@@ -119,8 +119,7 @@ def test_the_refusal_of_a_range_tells_the_size(cluster, s3, bucket, url, size):
 
 
 def test_a_read_that_is_not_understood_is_not_answered_as_another(cluster, s3, bucket, url):
-    s3.put_bucket_acl(Bucket=bucket, ACL="public-read")
-    s3.put_object(Bucket=bucket, Key="k", Body=b"a style sheet")
+    s3.put_object(Bucket=bucket, Key="k", Body=b"a style sheet", ACL="public-read")
     upload = s3.create_multipart_upload(Bucket=bucket, Key="k")["UploadId"]
     s3.upload_part(Bucket=bucket, Key="k", UploadId=upload, PartNumber=1, Body=b"a reel")
 

@@ -13,7 +13,7 @@ Each [earlier fix](bug-339-362-members-lists.md) of `roster.rs` added a guess, a
 
 **Kept:** the tests for stray quotes, totals and `#`. They can only refuse. Refusing every cell of several lines would be a rule, but spreadsheets write postal addresses so.
 
-**1052.** `visible_name` takes out Unicode's default-ignorable characters, but for joiners and variation selectors after a letter beyond ASCII, which Persian names need. Lists and providers' names pass through it, and any other new name must already be so.
+**1052.** `visible_name` takes out Unicode's default-ignorable characters, but for joiners and variation selectors after a letter beyond ASCII, which Persian names need. Lists and providers' names pass through it. A name that an operator types is taken as it is: refusing those too was built, but then no test could show that the dashboard copes with such names, which older accounts may have.
 
 **Also found:** the `csv` crate counts a record from the empty lines before it, so refusals named too early a line.
 

@@ -144,4 +144,3 @@ def test_an_account_is_found_by_the_name_that_it_shows(lyon):
     """A name that is copied from a phone's contacts comes between two marks of direction."""
     assert invited(lyon, "name,email\n\u202aada\u202c,a@example.org\n".encode()) == {"ada": "a@example.org"}
     assert lyon.cli("account", "show", "ada")
-    assert not lyon.cli("account", "create", "a\u200bda")

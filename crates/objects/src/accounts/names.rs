@@ -44,11 +44,11 @@ pub fn visible_name(name: &str) -> String {
 }
 
 /// Otherwise two accounts could look the same.
-fn check_is_visible(name: &str) -> Result<()> {
-    if visible_name(name) == name {
+fn check_trimmed(name: &str) -> Result<()> {
+    if name.trim() == name {
         Ok(())
     } else {
-        Err(Error::BadKey("give a name that neither begins nor ends with a space, and has no invisible character"))
+        Err(Error::BadKey("give a name that neither begins nor ends with a space"))
     }
 }
 
@@ -83,7 +83,7 @@ impl Objects {
         limits: QuotaChange,
     ) -> Result<Arc<Account>> {
         first.as_ref().map_or_else(|| check_name(name), NewKey::check)?;
-        check_is_visible(name)?;
+        check_trimmed(name)?;
         let _turn = self.spreading.turn(&self.cluster, None, 0).await?;
         let mut id = format!("{ID_PREFIX}{}", BASE32_NOPAD.encode(&self.random::<16>()));
         id.truncate(ID_LENGTH);
@@ -122,7 +122,7 @@ impl Objects {
 
     pub async fn rename_account(&self, id: &str, name: &str) -> Result<Arc<Account>> {
         check_name(name)?;
-        check_is_visible(name)?;
+        check_trimmed(name)?;
         if self.claim(name, id).await? != id {
             return Err(Error::NameTaken(name.into()));
         }

@@ -26,11 +26,11 @@ async fn is_ever_called_safe(w: &World, seconds: u64, check: impl Fn()) -> bool 
 #[test]
 fn a_new_cluster_that_is_called_safe_stays_so_when_its_first_entries_come() {
     needs_rule("founder_doubts_no_blocks", || {
-        Setup { partitions: 256, has_layout: false, ..Setup::default() }.run(async |w| {
+        Setup { partitions: 1024, has_layout: false, ..Setup::default() }.run(async |w| {
             let nodes = w.nodes();
             let lacking = w.cluster(nodes[0]).problems().lacking;
-            assert_eq!(lacking.len(), 256, "a node without a layout cannot tell what it should have");
-            nodes.iter().for_each(|&node| w.disk(node).spin(Duration::from_millis(20)));
+            assert_eq!(lacking.len(), 1024, "a node without a layout cannot tell what it should have");
+            nodes.iter().for_each(|&node| w.disk(node).slow_down(10));
             w.apply_layout(nodes[0]).await.unwrap();
             w.until("any site can be lost", async || w.needed_sites().is_empty()).await;
             for key in 0..20 {
