@@ -253,3 +253,12 @@ def test_a_node_that_cannot_start_says_what_to_do(new_cluster):
 @pytest.mark.parametrize("shell", ["bash", "zsh", "fish"])
 def test_completions_know_the_commands(shell):
     assert "accept-loss" in cobble("completions", shell).stdout
+
+
+def test_settings_in_another_encoding_are_refused_with_their_line(new_cluster):
+    node = new_cluster().blank("lyon")
+    node.init()
+    settings = node.dir / "cobble.toml"
+    settings.write_bytes("# Cobble\n# Grenier de Liège\n".encode("cp1252") + settings.read_bytes())
+    refused = node.cli("serve", check=False).stderr
+    assert "line 2 is not in UTF-8" in refused and "sudo" not in refused

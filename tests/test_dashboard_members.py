@@ -227,3 +227,18 @@ def test_no_call_works_without_the_token_and_no_other_page_can_make_one(cluster,
         server.shutdown()
     assert any("frame-ancestors" in entry["message"] for entry in dashboard.driver.get_log("browser"))
     assert site.visits() == {200}
+
+
+@pytest.mark.parametrize("doubt, words", [("usage_is_a_bound", "up to 0 B"), ("usage_is_disputed", "roughly 0 B")])
+def test_an_inexact_usage_is_marked_in_the_list(cluster, dashboard, doubt, words):
+    """A real doubt takes a stalled move of 5,000 objects, as in the scenarios. Here the node's answer is altered."""
+    cluster.nodes[1].cli("account", "create", doubt)
+    mark = """const [doubt, real] = [arguments[0], fetch];
+        window.fetch = async (...request) => {
+          const answer = await real(...request);
+          return new Response((await answer.text()).replaceAll(`"${doubt}":false`, `"${doubt}":true`), answer);
+        };"""
+    dashboard.driver.execute_script(mark, doubt)
+    dashboard.press("Accounts")
+    dashboard.type("#account-search", doubt)
+    dashboard.wait_for("#account-list", words)
