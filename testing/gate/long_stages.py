@@ -5,7 +5,9 @@ They run one after another. Each command's line names the seed that repeats it.
 
 import os
 import secrets
+import shutil
 
+from outside_verdicts import sort_verdicts
 from prepare import VENV, previous_binary
 from runner import LOGS, TARGET, Shell, Stage
 from stages import BUILDS, TIMELESS, nextest
@@ -75,6 +77,17 @@ def dist(shell: Shell) -> None:
         shell.run("tests/release/run")
 
 
+def outside(shell: Shell) -> None:
+    """Each scenario once. The checker exits with 1 or 2 for known issues too, so its verdicts decide."""
+    out, product = LOGS / "outside", TARGET / "release/cobble"
+    shutil.rmtree(out, ignore_errors=True)
+    command = ("testing/outside/run", product, fresh_seed(), "--rounds", 1, "--out", out)
+    shell.run("sh", "-c", '"$@" || [ $? -le 2 ]', "sh", *command, COBBLE_PREVIOUS=previous_binary())
+    failures, notes = sort_verdicts(out)
+    shell.failures += failures
+    shell.notes += notes
+
+
 def soak(shell: Shell) -> None:
     shell.run("testing/checks/soak.py", "--binaries", TARGET / "release", "--out", LOGS / "soak")
 
@@ -88,6 +101,7 @@ STAGES = [
     Stage("fuzzing", fuzzing),
     Stage("slow-faults", slow_faults, needs=["clients", "product", "lab", "last-release"]),
     Stage("dist", dist, needs=["clients"]),
+    Stage("outside", outside, needs=["product", "lab", "last-release"]),
     Stage("soak", soak, needs=["product", "lab"]),
 ]
 for at, stage in enumerate(STAGES):
