@@ -287,8 +287,8 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A node counts only once others have confirmed its position | `confirm_before_counting` | `no_disk_counts_before_its_peers_have_been_asked` |
 | Also those that were away at its start | `every_witness_is_heard` | `an_old_disk_is_exposed_by_a_gateway_that_was_away_when_it_started` |
 | A copied folder waits for both other replicas | `copied_folder_is_noticed` | `a_restored_folder_waits_for_its_only_witness` |
-| An emptied disk cannot vouch for it | `emptied_disk_is_no_witness` | `a_restored_folder_does_not_take_the_word_of_an_emptied_witness` |
-| Folders that were only moved do not wait for each other | `copies_do_not_wait_for_each_other` | `three_folders_that_are_moved_at_once_need_no_command` |
+| An emptied disk cannot vouch for what may be a snapshot | `emptied_disk_is_no_witness` | `a_snapshot_that_doubts_its_start_does_not_take_the_word_of_an_emptied_witness` |
+| Folders that only lost power do not wait for each other | `copies_do_not_wait_for_each_other` | `three_folders_that_restart_in_doubt_at_once_need_no_command` |
 | † A lost disk's vote is void | `incarnations` | `a_vote_from_before_a_disk_was_lost_completes_no_quorum` |
 | † A source syncs the new incarnation before it serves a join | `source_notes_incarnation` | the same |
 | Two lost replicas stop their partition | - | `with_two_disks_lost_a_partition_refuses_requests` |
@@ -498,7 +498,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | | `fence_follows_the_bucket` | `a_gateway_that_has_heard_neither_of_versioning_nor_of_a_move_keeps_versions` |
 | | `learner_takes_the_fence` | `a_new_replica_that_has_pulled_nothing_yet_takes_no_plain_write` |
 | | `versions_pass_all_plain_writes` | `a_failed_plain_write_on_one_replica_replaces_no_version` |
-| | `fence_needs_all_three` | `a_plain_deletion_on_a_replica_that_has_only_just_died_removes_no_version` |
+| | `fence_needs_all_three` | `a_deletion_that_failed_on_the_absent_replica_takes_no_object_once_versioning_is_on` |
 | A fence holds without the third replica | `last_look_heeds_the_record`, `fence_buries_failed_writes` | `versions/by_quorum.rs` |
 | Lifecycle rules keep the newest | `expiry_counts_newer_versions_again` | `a_version_stays_that_has_become_one_of_the_newest_since_the_rules_were_applied_to_it` |
 | A change of the setting holds at once | `change_of_versioning_seals_the_shards`, `writer_heeds_a_change_of_versioning` | `a_gateway_that_has_not_heard_of_the_end_of_a_suspension_keeps_the_null_version` |

@@ -1,6 +1,6 @@
 # Bugs 850 and 851: two losses that earlier fixes left
 
-A model found both by reading the journal, which admitted them with no test. 850 is **open**, and 851 is mended in part.
+A model found both by reading the journal, which admitted them with no test. 850 has [since been mended](bug-850-1001-1003-1007-who-vouches.md), and 851 is mended in part.
 
 ## 850: backups from before a run that left no note
 

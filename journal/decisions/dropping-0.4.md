@@ -19,6 +19,7 @@ Each archive in `tests/stored/` has been taken through 0.5.0, and that of 0.4.0 
 
 **The cost.**
 
+- A new cluster used to make its first layout in format 8. In format 9, sites that had not been called yet seemed away, and a dozen scenarios failed. Now no node is silent before the first layout.
 - A change of rights from format 8 may be under way for 20 s after the switch to 9. So the changelog asks for a minute before the next upgrade.
 - A node knows that it has been upgraded, but not from which release. So a cluster that 0.5 founded is now also taken to have had blackouts that nobody noted, and its first `confirm-time`
   ends the delay of expiries only for new objects. That errs towards keeping data. Telling the two apart would take a record that going back to 0.5 loses.

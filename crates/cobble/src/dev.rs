@@ -14,13 +14,7 @@ use bytesize::ByteSize;
 use cobble_admin::api::{Applied, ConfirmedFolder, Invitation, NewInvitation, NewKey, SecretKey};
 use console::style;
 
-use crate::{
-    commands::spinner,
-    folder::{Folder, write_private},
-    init::Init,
-    lineage,
-    serve::stop_requested,
-};
+use crate::{commands::spinner, files::write_private, folder::Folder, init::Init, lineage, serve::stop_requested};
 
 const SITE_NAMES: [&str; 12] =
     ["lyon", "gent", "porto", "graz", "lund", "cork", "brno", "bari", "tartu", "split", "leeds", "basel"];
@@ -98,7 +92,7 @@ impl Dev {
         })?;
 
         let saved = self.dir.join("key.json");
-        if !saved.exists() {
+        if !saved.try_exists()? {
             write_private(
                 &saved,
                 &serde_json::to_string(
@@ -123,7 +117,8 @@ impl Dev {
     fn existing(&self) -> Result<Vec<Folder>> {
         let mut paths = fs::read_dir(&self.dir)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         paths.sort_by_key(|path| (*path != self.node_dir(0, 0), path.clone()));
-        Ok(paths.into_iter().map(Folder::new).filter(Folder::exists).collect())
+        let folders = paths.into_iter().map(Folder::new);
+        folders.filter_map(|folder| folder.exists().map(|exists| exists.then_some(folder)).transpose()).collect()
     }
 
     fn add_missing(&self, nodes: &mut DevNodes) -> Result<()> {
@@ -131,7 +126,7 @@ impl Dev {
         let mut next_port = || ports.next().context("no free port is left: try a lower --port");
         for (site, index) in (0..self.sites).flat_map(|site| (0..self.nodes).map(move |index| (site, index))) {
             let folder = Folder::new(self.node_dir(site, index));
-            if folder.exists() {
+            if folder.exists()? {
                 continue;
             }
             let invite = |sponsor: &DevNode| {

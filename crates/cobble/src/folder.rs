@@ -3,23 +3,26 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Write},
+    io,
     net::{Ipv4Addr, Ipv6Addr, SocketAddr},
-    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
     path::{Path, PathBuf},
-    thread,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use cobble_admin::Client;
 use cobble_cluster::{Contact, Generation, TrustList};
-use cobble_model::{Format, id::short_hash};
+use cobble_model::Format;
 use cobble_net::NodeKey;
 use data_encoding::HEXLOWER;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize};
 
-use crate::{former, settings::Settings, spare_files, trust_list};
+use crate::{
+    files::{read_if_present, retrying, write_private},
+    former,
+    settings::Settings,
+    spare_files, trust_list,
+};
 
 /// The folder that the package makes and its service runs from.
 pub const SERVICE_FOLDER: &str = "/var/lib/cobble";
@@ -84,15 +87,18 @@ impl Folder {
         self.path.join("cobble.toml")
     }
 
-    pub fn exists(&self) -> bool {
-        self.settings_file().exists()
+    pub fn exists(&self) -> Result<bool> {
+        match self.settings_file().try_exists() {
+            Err(error) if error.kind() == io::ErrorKind::NotADirectory => Ok(false),
+            found => found.with_context(|| format!("cannot read {}", self.path.display())),
+        }
     }
 
     /// Makes a new node. The settings are written last, so an interrupted `init` can be run again. One that `joins` may
     /// find a dead node's blocks in `blocks/`.
     pub fn create(&self, settings: &str, joins: bool) -> Result<()> {
         ensure!(
-            !self.exists(),
+            !self.exists()?,
             "{} already holds a node: choose another --dir, or run `cobble join`",
             self.path.display()
         );
@@ -179,7 +185,7 @@ impl Folder {
     /// Deleting the file and restarting the node makes a new token.
     pub fn ensure_admin_token(&self) -> Result<String> {
         let file = self.path.join("admin.token");
-        if !file.exists() {
+        if !file.try_exists().with_context(|| format!("cannot read {}", file.display()))? {
             write_private(&file, &format!("{}\n", HEXLOWER.encode(&rand::random::<[u8; 24]>())))?;
         }
         self.admin_token()
@@ -214,11 +220,15 @@ impl Folder {
         }
         spare_files::keep_beside(&self.settings_file());
         let (file, node) = (self.label_file(), key.id().to_string());
-        let label = match fs::read_to_string(&file) {
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => bail!("cannot read {}", file.display()),
-            text => text.ok().and_then(|text| toml::from_str::<Label>(&text).ok()),
+        let label = match retrying(|| read_if_present(&file)) {
+            Ok(bytes) => bytes.and_then(|bytes| toml::from_slice::<Label>(&bytes).ok()),
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => bail!(error),
+            Err(error) => {
+                tracing::warn!("{error}, and writes it anew; check this disk");
+                None
+            }
         };
-        // A damaged label is no reason to give up the data beside it.
+        // A damaged label is no reason to give up the data beside it. The store knows its format too.
         let format_of = |label: &Label| u8::try_from(label.format).map(Format).ok();
         let is_own = |label: &Label| {
             format_of(label).is_some_and(|it| (FIRST_LABEL..=Format::NEWEST).contains(&it)) && label.node == node
@@ -270,8 +280,8 @@ impl Folder {
 
     pub fn trust_list(&self) -> Result<Option<TrustList>> {
         let file = self.trust_list_file();
-        let read = || trust_list::parse(&fs::read_to_string(&file)?);
-        file.exists().then(read).transpose().with_context(|| format!("copy {} from another node", file.display()))
+        let read = || read_if_present(&file)?.map(|bytes| trust_list::parse(str::from_utf8(&bytes)?)).transpose();
+        read().with_context(|| format!("copy {} from another node", file.display()))
     }
 
     pub fn save_trust_list(&self, text: &str) -> Result<()> {
@@ -290,16 +300,16 @@ impl Folder {
     }
 
     /// The other nodes, and where each was last seen. They are only hints, so a damaged line is skipped.
-    pub fn peers(&self) -> Vec<(Contact, Option<SocketAddr>)> {
-        let trust_list = self.trust_list().unwrap_or_default();
+    pub fn peers(&self) -> Result<Vec<(Contact, Option<SocketAddr>)>> {
+        let trust_list = self.trust_list()?;
         let contact = |line| {
-            let peer: Peer = serde_json::from_str(line).ok()?;
+            let peer: Peer = serde_json::from_slice(line).ok()?;
             Some((Contact { id: peer.id.parse().ok()?, addresses: peer.addresses }, peer.seen))
         };
-        match fs::read_to_string(self.peers_file(trust_list.as_ref())) {
-            Ok(text) => text.lines().filter_map(contact).collect(),
-            Err(_) => trust_list.iter().flat_map(|list| &list.nodes).map(|node| (node.into(), None)).collect(),
-        }
+        Ok(match retrying(|| read_if_present(&self.peers_file(trust_list.as_ref())))? {
+            Some(bytes) => bytes.split(|&byte| byte == b'\n').filter_map(contact).collect(),
+            None => trust_list.iter().flat_map(|list| &list.nodes).map(|node| (node.into(), None)).collect(),
+        })
     }
 
     pub fn save_peers(&self, trust_list: Option<&TrustList>, peers: &[(Contact, Option<SocketAddr>)]) -> Result<()> {
@@ -309,46 +319,6 @@ impl Folder {
         let lines = peers.iter().map(|peer| Ok(line(peer)? + "\n")).collect::<Result<String>>()?;
         write_private(&self.peers_file(trust_list), &lines)
     }
-}
-
-/// Replaces a file whole and durably. Only its owner can read it.
-pub fn write_private(path: &Path, text: &str) -> Result<()> {
-    let write = || {
-        let draft = path.with_extension("new");
-        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()?;
-        fs::rename(&draft, path)?;
-        File::open(path.parent().unwrap_or(path))?.sync_all()
-    };
-    write().with_context(|| format!("cannot write {}", path.display()))
-}
-
-/// Writes the value as JSON, and then its checksum on a line of its own.
-pub fn write_checked(path: &Path, value: &impl Serialize) -> Result<()> {
-    let json = serde_json::to_string(value)?;
-    write_private(path, &format!("{json}\n{}", short_hash(&[json.as_bytes()])))
-}
-
-/// `None` if the file is missing or damaged. A read error must last to count as damage.
-pub fn read_checked<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    const TRIES: usize = 20;
-    const PAUSE: Duration = Duration::from_millis(100);
-    (0..TRIES).find_map(|_| try_read_checked(path).inspect_err(|_| thread::sleep(PAUSE)).ok())?
-}
-
-/// `None` if the file is missing, or fails its checksum.
-pub fn try_read_checked<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        found => found.map(checked),
-    }
-}
-
-fn checked<T: DeserializeOwned>(bytes: Vec<u8>) -> Option<T> {
-    let text = String::from_utf8(bytes).ok()?;
-    let (json, checksum) = text.split_once('\n')?;
-    serde_json::from_str(json).ok().filter(|_| checksum.parse() == Ok(short_hash(&[json.as_bytes()])))
 }
 
 fn create_private(folder: &Path) -> Result<()> {

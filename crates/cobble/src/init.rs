@@ -46,7 +46,7 @@ pub struct Init {
 
 impl Init {
     pub fn run(self, folder: &Folder) -> Result<()> {
-        if self.join.is_some() && folder.exists() {
+        if self.join.is_some() && folder.exists()? {
             return join::try_again(folder, &self.checked_settings()?);
         }
         self.create(folder)?;

@@ -28,7 +28,7 @@ impl Join {
     pub fn run(self, folder: &Folder) -> Result<()> {
         let Token { cluster, partitions, .. } = self.token;
         let client = folder.client()?;
-        if has_met_others(folder, client.status().ok().as_ref()) && folder.settings()?.origin()?.cluster == cluster {
+        if has_met_others(folder, client.status().ok().as_ref())? && folder.settings()?.origin()?.cluster == cluster {
             client.post::<()>("rejoin", &Invitation { token: self.token.to_string() })?;
             eprintln!("The node has reached its cluster, and catches up by itself.");
             return Ok(());
@@ -38,8 +38,9 @@ impl Join {
     }
 }
 
-pub fn has_met_others(folder: &Folder, status: Option<&Status>) -> bool {
-    status.is_some_and(|status| status.nodes.len() != 1) || !folder.peers().is_empty() || spare_layout::exists(folder)
+pub fn has_met_others(folder: &Folder, status: Option<&Status>) -> Result<bool> {
+    let knows_others = status.is_some_and(|status| status.nodes.len() != 1);
+    Ok(knows_others || !folder.peers()?.is_empty() || spare_layout::exists(folder)?)
 }
 
 /// Puts the settings of `lines` in place of the folder's, and reports what comes of that.
@@ -47,7 +48,7 @@ pub fn try_again(folder: &Folder, lines: &str) -> Result<()> {
     let client = folder.client()?;
     let status = client.status().ok();
     ensure!(
-        !has_met_others(folder, status.as_ref()),
+        !has_met_others(folder, status.as_ref())?,
         "{} already holds a node that is in a cluster, and needs no token: for a new node, choose another --dir",
         folder.path().display()
     );

@@ -1,15 +1,14 @@
-//! Telling whether `meta/` is the one with which this node last ran.
+//! Noticing that `meta/` is from before this node's last start or stop.
 //!
-//! A folder that was moved and one that was restored can hold the very same bytes, so the evidence lies outside it. A
-//! **note** of each start and stop is kept beside `meta/`, and another in the user's cache folder, which neither a move nor
-//! a snapshot of the node's disk takes along. A note that is missing or was itself restored vouches for nothing.
+//! A snapshot of a disk keeps inodes and times, so the evidence lies outside it. A **note** of each start and stop is kept
+//! beside `meta/`, and another in the user's cache folder, which a snapshot of the node's disk does not take along.
 //!
-//! Invariant: a note says that a run has ended only until the next one begins.
+//! Invariant: a note only ever exposes a folder. It never vouches for a copy, since the node may have run on another machine
+//! since. And no note is ahead of the folder's record or its spare.
 
 use std::{
     convert::Infallible,
-    env, fs,
-    io::ErrorKind,
+    env, fs, io,
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -22,8 +21,9 @@ use rustix::fs::{Access, access};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    folder::{Folder, read_checked, write_checked},
-    lineage::{self, FileIdentity, LineageRecord, fingerprint},
+    files::{is_damage, read_checked, write_checked},
+    folder::Folder,
+    lineage::{self, FileIdentity, LineageRecord},
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -37,28 +37,23 @@ struct Note {
     turn: u64,
     /// The lineage's anchor, if it was touched under the running node. No stopped node's files were put back then.
     touched: Option<FileIdentity>,
-    end: Option<End>,
     /// How far the rows had come, if `meta/` could not count this turn. Only they tell it from an earlier snapshot then.
     #[serde(default)]
     uncounted: Option<Progress>,
 }
 
-#[derive(Serialize, Deserialize)]
-struct End {
-    rows: Progress,
-    /// Of an empty file beside the note, which no tool can put back.
-    anchor: FileIdentity,
-}
-
-fn anchor_of(note: &Path) -> PathBuf {
-    note.with_extension("ended")
-}
-
 impl Note {
-    /// Whether the node has had a start or a stop that the folder with this `record` has not seen.
-    fn outdates(&self, record: &LineageRecord) -> bool {
-        record.lineage != self.lineage || record.turn < self.turn
+    /// Whether the node has had a start or a stop that a folder of this lineage and turn has not seen.
+    fn outdates(&self, lineage: u64, turn: u64) -> bool {
+        lineage != self.lineage || turn < self.turn
     }
+}
+
+/// Fails unless the last note that exists can be read. That one lies furthest from `meta/`, so it stands in for the other.
+fn read_notes(files: &[PathBuf]) -> io::Result<Vec<Note>> {
+    let mut found: Vec<_> = files.iter().filter_map(|file| read_checked(file).transpose()).collect();
+    let furthest = found.pop().transpose()?;
+    Ok(found.into_iter().flatten().chain(furthest).collect())
 }
 
 /// What a start finds of the run before it.
@@ -68,47 +63,49 @@ pub struct LastRun {
     notes: Vec<PathBuf>,
     /// Whether no tool and no rollback has touched the lineage's anchor.
     is_in_place: bool,
-    /// How far the rows had come, if a note shows that this folder is from the last stop.
-    ended_with: Option<Progress>,
-    /// The lineage and the turn that `meta/` showed.
-    found: Option<(u64, u64)>,
+    /// What `meta/` held.
+    found: Option<LineageRecord>,
     uncounted: Option<Progress>,
 }
 
 impl LastRun {
-    /// Makes `meta/` count as a copy if a note outdates it. Call it before the rows are opened.
-    pub fn find(folder: &Folder, node: NodeId, generation: Option<&str>) -> Result<Self> {
+    /// Makes `meta/` count as a copy if a note outdates it, or if that cannot be told. Call it before the rows are opened.
+    pub async fn find(folder: &Folder, node: NodeId, generation: Option<String>) -> Result<Self> {
         let in_cache = cache_folder().map(|cache| cache.join(node.to_string()));
         let notes: Vec<_> = [folder.path().join("run-note")].into_iter().chain(in_cache).collect();
-        Self::among(notes, folder.meta(), generation)
+        Self::among(notes, &folder.meta(), generation.as_deref()).await
     }
 
-    fn among(notes: Vec<PathBuf>, meta: PathBuf, generation: Option<&str>) -> Result<Self> {
-        let mut last = Self { meta, notes, ..Self::default() };
-        let record = lineage::read(&last.meta).ok().flatten();
-        let Some(record) = record.filter(|record| !record.is_rolled_back(generation)) else { return Ok(last) };
-        let found: Vec<(_, Note)> = last.notes.iter().filter_map(|file| Some((file, read_checked(file)?))).collect();
-        if found.iter().any(|(_, note)| note.outdates(&record)) {
-            last.disown()?;
-            return Ok(last);
+    async fn among(notes: Vec<PathBuf>, meta: &Path, generation: Option<&str>) -> Result<Self> {
+        let mut last = Self { meta: meta.into(), notes, ..Self::default() };
+        let look = || match lineage::read(meta)?.filter(|record| !record.is_rolled_back(generation)) {
+            Some(record) => Ok(Some((record.is_in_place(meta)?, record, read_notes(&last.notes)?))),
+            None => Ok(None),
+        };
+        match lineage::patiently(look).await {
+            Ok(None) => {}
+            Ok(Some((_, record, notes))) if notes.iter().any(|note| note.outdates(record.lineage, record.turn)) => {
+                last.disown("is not")?
+            }
+            Ok(Some((is_in_place, record, notes))) => {
+                let touched = record.touched_anchor(meta);
+                let was_running = touched.is_some() && notes.iter().any(|note| note.touched == touched);
+                // Release 0.4, which counts no turns, may have been running on a backup.
+                last.is_in_place = record.turn > 0 && (was_running || is_in_place);
+                last.uncounted = notes.iter().filter_map(|note| note.uncounted).max();
+                last.found = Some(record);
+            }
+            Err(error) => {
+                tracing::warn!("{error}; check this disk");
+                last.disown("may not be")?
+            }
         }
-        last.found = Some((record.lineage, record.turn));
-        last.uncounted = found.iter().filter_map(|(_, note)| note.uncounted).max();
-        let touched = record.touched_anchor(&last.meta);
-        let was_running = touched.is_some() && found.iter().any(|(_, note)| note.touched == touched);
-        let ended_with = found.into_iter().find_map(|(file, note)| {
-            let end = note.end.filter(|_| (note.lineage, note.turn) == (record.lineage, record.turn))?;
-            fingerprint(&anchor_of(file)).is_ok_and(|anchor| anchor == end.anchor).then_some(end.rows)
-        });
-        // Release 0.4, which counts no turns, may have been running on a backup.
-        last.is_in_place = record.turn > 0 && (was_running || record.is_in_place(&last.meta).unwrap_or(false));
-        last.ended_with = ended_with;
         Ok(last)
     }
 
-    fn disown(&mut self) -> Result<()> {
-        (self.is_in_place, self.ended_with) = (false, None);
-        tracing::warn!("{} is not the one with which this node last ran", self.meta.display());
+    fn disown(&mut self, verdict: &str) -> Result<()> {
+        self.is_in_place = false;
+        tracing::warn!("{} {verdict} the one with which this node last ran", self.meta.display());
         lineage::end(&self.meta).with_context(|| format!("cannot write to {}", self.meta.display()))
     }
 
@@ -116,23 +113,20 @@ impl LastRun {
     pub fn check(&mut self, rows: &RocksStore) -> Result<()> {
         let (store, commits) = rows.progress_at_opening();
         let lacks_commits = self.uncounted.is_some_and(|last| store == last.0 && commits < last.1);
-        if lacks_commits { self.disown() } else { Ok(()) }
+        if lacks_commits { self.disown("is not") } else { Ok(()) }
     }
 
-    /// Whether the rows are known to be no backup: nobody has touched them, or they hold all that the last run wrote.
+    /// Whether the rows are known to be no backup, since nobody has touched them.
     pub fn vouches_for(&self, rows: &RocksStore) -> bool {
-        let (store, commits) = rows.progress_at_opening();
-        let has_all = self.ended_with.is_some_and(|last| store == last.0 && commits >= last.1);
-        has_all || self.is_in_place && !rows.has_broken_claim()
+        self.is_in_place && !rows.has_broken_claim()
     }
 
-    /// Call it before the node answers anybody.
-    pub fn note_start(self, lineage: u64, rows: &RocksStore) -> Arc<Run> {
-        let record = lineage::recorded(&self.meta).ok().flatten().filter(|record| record.lineage == lineage);
+    /// Call it before the node answers anybody, with what the [start](lineage::Start) has made of the folder.
+    pub fn note_start(self, lineage: u64, record: Option<LineageRecord>, rows: &RocksStore) -> Arc<Run> {
         let turn = record.as_ref().map_or(0, |record| record.turn);
-        let uncounted = (self.found == Some((lineage, turn))).then(|| rows.progress_at_opening());
+        let uncounted = (record.is_some() && record == self.found).then(|| rows.progress_at_opening());
         let run = Run { meta: self.meta, notes: self.notes, record, uncounted };
-        run.write(lineage, turn, None, uncounted);
+        run.write(lineage, turn, uncounted);
         Arc::new(run)
     }
 }
@@ -142,7 +136,7 @@ pub struct Run {
     meta: PathBuf,
     /// The one beside `meta/`, and then that in the cache folder, if there is one.
     notes: Vec<PathBuf>,
-    /// As the start has written it.
+    /// As the start has left it.
     record: Option<LineageRecord>,
     /// Of the start.
     uncounted: Option<Progress>,
@@ -160,10 +154,13 @@ impl Run {
             let run = self.clone();
             let look = move || {
                 let now = run.touched();
-                if now != noted
-                    && let Some(record) = run.own_record()
-                {
-                    run.write(record.lineage, record.turn, None, run.uncounted);
+                if now == noted {
+                    return noted;
+                }
+                // Another record may have been put there.
+                let Ok(record) = lineage::read(&run.meta) else { return noted };
+                if let Some(record) = record.filter(|record| run.record.as_ref() == Some(record)) {
+                    run.write(record.lineage, record.turn, run.uncounted);
                 }
                 now
             };
@@ -171,45 +168,31 @@ impl Run {
         }
     }
 
-    /// The record in `meta/`, unless another has been put there.
-    fn own_record(&self) -> Option<LineageRecord> {
-        let is_ours = |record: &LineageRecord| {
-            record.is_in_place(&self.meta).unwrap_or(false)
-                || self.touched().is_some_and(|it| record.touched_anchor(&self.meta) == Some(it))
-        };
-        lineage::read(&self.meta).ok().flatten().filter(is_ours)
-    }
-
     /// Call it as a stop begins. It touches nothing on the node's disk, which may hang, and so keep the stop from ending.
     pub fn note_progress(&self, rows: Progress) {
         let (Some(record), Some(file)) = (&self.record, self.notes.get(1)) else { return };
-        let touched = read_checked(file).and_then(|note: Note| note.touched);
-        let note = Note { lineage: record.lineage, turn: record.turn, touched, end: None, uncounted: Some(rows) };
+        // Without it, a touched anchor makes the folder count as a copy.
+        let touched = read_checked::<Note>(file).ok().flatten().and_then(|note| note.touched);
+        let note = Note { lineage: record.lineage, turn: record.turn, touched, uncounted: Some(rows) };
         let _ = write_checked(file, &note);
     }
 
-    /// Call it only once the node answers nobody.
-    pub fn note_stop(&self, rows: Progress) {
-        let own = self.own_record();
-        let Some(record) = own.as_ref().or(self.record.as_ref()) else { return };
-        let is_uncounted = self.record.as_ref().is_some_and(|start| start.turn == record.turn);
-        let ended_with = own.is_some().then_some(rows);
-        self.write(record.lineage, record.turn, ended_with, is_uncounted.then_some(rows));
+    /// Counts the stop in `meta/` and in the notes. Call it only once the node answers nobody.
+    pub fn stop(&self, rows: Progress) {
+        let Some(start) = &self.record else { return };
+        match lineage::at_stop(&self.meta, start) {
+            Some(record) => self.write(record.lineage, record.turn, None),
+            None => self.write(start.lineage, start.turn, Some(rows)),
+        }
     }
 
-    fn write(&self, lineage: u64, turn: u64, ended_with: Option<Progress>, uncounted: Option<Progress>) {
+    fn write(&self, lineage: u64, turn: u64, uncounted: Option<Progress>) {
         for file in &self.notes {
-            let write = || {
-                let anchor = anchor_of(file);
-                fs::remove_file(&anchor)
-                    .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
-                let end = ended_with.map(|rows| lineage::make_anchor(&anchor).map(|anchor| End { rows, anchor }));
-                write_checked(file, &Note { lineage, turn, touched: self.touched(), end: end.transpose()?, uncounted })
-            };
-            if let Err(error) = write() {
+            if let Err(error) = write_checked(file, &Note { lineage, turn, touched: self.touched(), uncounted }) {
                 tracing::warn!("cannot note this run in {}: {error:#}", file.display());
                 // The earlier note still outdates earlier snapshots, but must not make this folder a copy at each start.
-                if read_checked(file).is_none_or(|note: Note| note.lineage != lineage || note.turn > turn) {
+                let outdates = |note: Option<Note>| note.is_some_and(|note| note.outdates(lineage, turn));
+                if read_checked(file).map_or_else(|error| is_damage(&error), outdates) {
                     let _ = fs::remove_file(file);
                 }
             }
@@ -224,25 +207,77 @@ fn cache_folder() -> Option<PathBuf> {
     (fs::create_dir_all(&folder).is_ok() && access(&folder, Access::WRITE_OK).is_ok()).then_some(folder)
 }
 
-#[tokio::test]
-async fn a_stop_that_its_folder_could_not_count_outdates_the_rows_from_before_it() {
-    for later_commits in [0, 1] {
-        let folder = tempfile::tempdir().unwrap();
-        let (meta, note) = (folder.path(), folder.path().join("run-note"));
-        let rows = RocksStore::open(&meta.join("rows")).unwrap();
-        let last_run = |uncounted| LastRun {
-            meta: meta.into(),
-            notes: vec![note.clone()],
-            is_in_place: true,
-            uncounted,
-            ..LastRun::default()
-        };
-        let start = lineage::at_start(meta, None, true, async { Ok(()) }).await.unwrap();
-        let (store, commits) = rows.progress_at_opening();
-        last_run(None).note_start(start.lineage, &rows).note_stop((store, commits + later_commits));
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-        let mut next = last_run(read_checked::<Note>(&note).unwrap().uncounted);
-        next.check(&rows).unwrap();
-        assert_eq!(lineage::read(meta).unwrap().is_some(), later_commits == 0);
+    struct Node {
+        folder: tempfile::TempDir,
+        rows: RocksStore,
+    }
+
+    impl Node {
+        fn new() -> Self {
+            let folder = tempfile::tempdir().unwrap();
+            Self { rows: RocksStore::open(&folder.path().join("rows")).unwrap(), folder }
+        }
+
+        fn file(&self, name: &str) -> PathBuf {
+            self.folder.path().join(name)
+        }
+
+        /// Also returns whether the folder has kept its lineage.
+        async fn start(&self) -> (Arc<Run>, bool) {
+            let (meta, notes) = (self.folder.path(), vec![self.file("near"), self.file("far")]);
+            let mut last = LastRun::among(notes, meta, None).await.unwrap();
+            last.check(&self.rows).unwrap();
+            let is_kept = lineage::recorded(meta).unwrap().is_some();
+            let start = lineage::at_start(meta, None, true, async { Ok(()) }).await.unwrap();
+            (last.note_start(start.lineage, start.record, &self.rows), is_kept)
+        }
+
+        /// A folder under the name of its draft fails a file's writes.
+        async fn run_without_writing(&self, name: &str, later_commits: u64) {
+            let (run, (store, commits)) = (self.start().await.0, self.rows.progress_at_opening());
+            let obstacle = self.file(name).with_extension("new");
+            fs::create_dir(&obstacle).unwrap();
+            run.stop((store, commits + later_commits));
+            fs::remove_dir(obstacle).unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_stop_that_its_folder_could_not_count_outdates_the_rows_from_before_it() {
+        for later_commits in [0, 1] {
+            let node = Node::new();
+            node.run_without_writing("lineage", later_commits).await;
+            assert_eq!(node.start().await.1, later_commits == 0);
+        }
+    }
+
+    #[tokio::test]
+    async fn a_failed_write_of_one_file_and_damage_to_another_keep_the_lineage() {
+        for unwritten in ["lineage", "lineage-spare", "near", "far"] {
+            for damaged in ["lineage", "lineage-spare", "near"] {
+                let node = Node::new();
+                node.run_without_writing(unwritten, 0).await;
+                fs::write(node.file(damaged), "rot").unwrap();
+                assert!(node.start().await.1, "{unwritten}, {damaged}");
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_note_that_may_have_exposed_the_folder_is_not_passed_over() {
+        for has_far_note in [true, false] {
+            let node = Node::new();
+            node.start().await;
+            if !has_far_note {
+                fs::remove_file(node.file("far")).unwrap();
+            }
+            fs::write(node.file(if has_far_note { "far" } else { "near" }), "rot").unwrap();
+            assert!(!node.start().await.1);
+            assert!(node.start().await.1, "it is a copy at every start");
+        }
     }
 }

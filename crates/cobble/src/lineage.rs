@@ -19,19 +19,18 @@ use anyhow::Result;
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
-use crate::folder::{try_read_checked, write_checked};
+use crate::files::{RETRY_PAUSE, is_damage, read_checked, write_checked};
 
 const ANCHOR: &str = "anchor.";
 const RECORD: &str = "lineage";
-/// For when the record is damaged. One that has been deleted means a copy.
+/// For when the record cannot be read. It is written first, so it is never behind. A record that has been deleted means a copy.
 const SPARE: &str = "lineage-spare";
 /// An empty file. It outlasts restarts and moves, so that a backup does not come to pass for the last run's folder.
 const MAY_BE_BACKUP: &str = "may-be-backup";
 /// A start waits this long for read errors to pass. A copy counts nowhere while a site is away, which costs more.
 const PATIENCE: Duration = Duration::from_secs(60);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct LineageRecord {
     pub lineage: u64,
     /// Counts the lineage's starts and stops from 1. A record that release 0.4 wrote has none.
@@ -51,7 +50,7 @@ impl LineageRecord {
         Ok(anchor.try_exists()? && fingerprint(&anchor)? == self.fingerprint)
     }
 
-    /// What the anchor has become, if it is the same file and has been touched, as by `chown`.
+    /// What the anchor has become, if it is known to be the same file and to have been touched, as by `chown`.
     pub fn touched_anchor(&self, meta: &Path) -> Option<FileIdentity> {
         fingerprint(&meta.join(&self.anchor)).ok().filter(|now| now.0 == self.fingerprint.0 && *now != self.fingerprint)
     }
@@ -64,12 +63,12 @@ impl LineageRecord {
 /// The inode, and the time of change.
 pub type FileIdentity = (u64, i64, u32);
 
-pub fn fingerprint(file: &Path) -> io::Result<FileIdentity> {
+fn fingerprint(file: &Path) -> io::Result<FileIdentity> {
     let stat = statx(CWD, file, AtFlags::empty(), StatxFlags::INO | StatxFlags::CTIME)?;
     Ok((stat.stx_ino, stat.stx_ctime.tv_sec, stat.stx_ctime.tv_nsec))
 }
 
-pub fn make_anchor(file: &Path) -> io::Result<FileIdentity> {
+fn make_anchor(file: &Path) -> io::Result<FileIdentity> {
     File::create_new(file)?.sync_all()?;
     fingerprint(file)
 }
@@ -79,15 +78,25 @@ pub fn read(meta: &Path) -> io::Result<Option<LineageRecord>> {
     if !meta.join(RECORD).try_exists()? {
         return Ok(None);
     }
-    let mut outcome = Ok(None);
-    for name in [RECORD, SPARE] {
-        match try_read_checked(&meta.join(name)) {
-            Ok(Some(record)) => return Ok(Some(record)),
-            Ok(None) => {}
-            Err(error) => outcome = Err(error),
-        }
+    read_checked(&meta.join(RECORD)).or_else(|error| match read_checked(&meta.join(SPARE)) {
+        Ok(Some(spare)) => Ok(Some(spare)),
+        Err(of_spare) if is_damage(&error) => Err(of_spare),
+        _ => Err(error),
+    })
+}
+
+/// Waits for read errors to pass. It fails for damage, or if they last.
+pub async fn patiently<T>(read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let (began, may_pass) = (Instant::now(), |error: &io::Error| !is_damage(error));
+    let mut found = read();
+    if let Some(error) = found.as_ref().err().filter(|error| may_pass(error)) {
+        tracing::warn!("{error}, and waits for that to pass; check this disk");
     }
-    outcome
+    while found.as_ref().is_err_and(may_pass) && began.elapsed() < PATIENCE {
+        tokio::time::sleep(RETRY_PAUSE).await;
+        found = read();
+    }
+    found
 }
 
 /// `None` if the folder is new, or a copy.
@@ -101,6 +110,8 @@ pub struct Start {
     pub lineage: u64,
     /// Whether it has become a copy for which nothing vouched, and has not counted since.
     pub may_be_backup: bool,
+    /// The record of this lineage in `meta/`. It is the last run's, or there is none, if the disk took no new one.
+    pub record: Option<LineageRecord>,
 }
 
 /// The folder's lineage is new if it may be a copy. Then `if_copied` is done first, so that a crash cannot skip it.
@@ -110,17 +121,8 @@ pub async fn at_start(
     is_vouched_for: bool,
     if_copied: impl Future<Output = Result<()>>,
 ) -> Result<Start> {
-    let (began, mut found) = (Instant::now(), recorded(meta));
-    if let Err(error) = &found {
-        tracing::warn!(
-            "cannot read {} ({error}), and waits for that to pass; check this disk",
-            meta.join(RECORD).display()
-        );
-    }
-    while found.is_err() && began.elapsed() < PATIENCE {
-        tokio::time::sleep(RETRY_PAUSE).await;
-        found = recorded(meta);
-    }
+    // Without proof that the folder is in place, it is a copy.
+    let found = patiently(|| recorded(meta)).await;
     let kept = found.ok().flatten().filter(|record| !record.is_rolled_back(generation.as_deref()));
     let (lineage, turn) = kept.as_ref().map_or_else(|| (rand::random(), 0), |record| (record.lineage, record.turn));
     if kept.is_none() {
@@ -131,10 +133,10 @@ pub async fn at_start(
     let flag = || File::create(meta.join(MAY_BE_BACKUP)).and_then(|_| File::open(meta)?.sync_all());
     // Without a new record, the next start comes here again.
     if is_suspect && flag().is_err() {
-        return Ok(Start { lineage, may_be_backup: true });
+        return Ok(Start { lineage, may_be_backup: true, record: kept });
     }
-    renew(meta, lineage, turn + 1, generation);
-    Ok(Start { lineage, may_be_backup: may_be_backup(meta) })
+    let record = renew(meta, lineage, turn + 1, generation).or(kept);
+    Ok(Start { lineage, may_be_backup: may_be_backup(meta), record })
 }
 
 pub fn may_be_backup(meta: &Path) -> bool {
@@ -154,35 +156,36 @@ pub fn end(meta: &Path) -> io::Result<()> {
     }
 }
 
-/// Any doubt is left to the next start, since a node may be stopping because its disk fails.
-pub fn at_stop(meta: &Path) {
-    let Ok(Some(mut record)) = read(meta) else { return };
+/// Counts a stop of the run that began with this record, and returns the new one. Any doubt is left to the next start, since a
+/// node may be stopping because its disk fails.
+pub fn at_stop(meta: &Path, start: &LineageRecord) -> Option<LineageRecord> {
+    let mut record = read(meta).ok().flatten().filter(|record| record == start)?;
     record.turn += 1;
-    if record.is_in_place(meta).unwrap_or(false) {
-        renew(meta, record.lineage, record.turn, record.generation);
-    } else if record.touched_anchor(meta).is_some() {
-        // It stays a copy, and the stop still outdates its snapshots.
-        let _ = write(meta, &record);
+    if record.is_in_place(meta).ok()? {
+        return renew(meta, record.lineage, record.turn, record.generation);
     }
+    // It stays a copy, and the stop still outdates its snapshots.
+    record.touched_anchor(meta)?;
+    write(meta, record).ok()
 }
 
-fn write(meta: &Path, record: &LineageRecord) -> Result<()> {
-    [RECORD, SPARE].into_iter().try_for_each(|name| write_checked(&meta.join(name), record))
+fn write(meta: &Path, record: LineageRecord) -> Result<LineageRecord> {
+    [SPARE, RECORD].into_iter().try_for_each(|name| write_checked(&meta.join(name), &record)).map(|()| record)
 }
 
-fn renew(meta: &Path, lineage: u64, turn: u64, generation: Option<String>) {
-    if let Err(error) = record_anew(meta, lineage, turn, generation) {
-        tracing::debug!("cannot make a new anchor in {}: {error:#}", meta.display());
-    }
-}
-
-fn record_anew(meta: &Path, lineage: u64, turn: u64, generation: Option<String>) -> Result<()> {
-    let names = fs::read_dir(meta)?.filter_map(|file| file.ok()?.file_name().into_string().ok());
-    let earlier: Vec<String> = names.filter(|name| name.starts_with(ANCHOR)).collect();
+/// `None` unless both files hold the new record.
+fn renew(meta: &Path, lineage: u64, turn: u64, generation: Option<String>) -> Option<LineageRecord> {
     let anchor = format!("{ANCHOR}{:08x}", rand::random::<u32>());
-    let record = LineageRecord { lineage, turn, fingerprint: make_anchor(&meta.join(&anchor))?, anchor, generation };
-    write(meta, &record)?;
-    Ok(earlier.into_iter().try_for_each(|name| fs::remove_file(meta.join(name)))?)
+    let made = make_anchor(&meta.join(&anchor)).map_err(anyhow::Error::from);
+    let record = made
+        .and_then(|fingerprint| write(meta, LineageRecord { lineage, turn, anchor, fingerprint, generation }))
+        .inspect_err(|error| tracing::debug!("cannot make a new anchor in {}: {error:#}", meta.display()))
+        .ok()?;
+    let names = fs::read_dir(meta).into_iter().flatten().filter_map(|file| file.ok()?.file_name().into_string().ok());
+    for earlier in names.filter(|name| name.starts_with(ANCHOR) && *name != record.anchor) {
+        let _ = fs::remove_file(meta.join(earlier));
+    }
+    Some(record)
 }
 
 #[cfg(test)]
@@ -237,13 +240,15 @@ async fn a_stop_neither_spoils_a_record_that_it_cannot_read_nor_accepts_one_that
     let meta = tempfile::tempdir().unwrap();
     let (lineage, files) = (plain_start(meta.path()).await, [RECORD, SPARE].map(|name| meta.path().join(name)));
     let backup = fs::read(&files[0]).unwrap();
+    let start = read(meta.path()).unwrap().unwrap();
     let write = |bytes: &[u8]| files.iter().for_each(|file| fs::write(file, bytes).unwrap());
     write(b"unreadable for a while");
-    at_stop(meta.path());
+    assert!(at_stop(meta.path(), &start).is_none());
     write(&backup);
     assert_eq!(plain_start(meta.path()).await, lineage);
 
+    let start = read(meta.path()).unwrap().unwrap();
     write(&backup);
-    at_stop(meta.path());
+    assert!(at_stop(meta.path(), &start).is_none());
     assert_ne!(plain_start(meta.path()).await, lineage);
 }

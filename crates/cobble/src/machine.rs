@@ -8,7 +8,7 @@ use cobble_admin::{
     AilingDisk, History, Machine, UnloggedAct,
     api::{BlockDisk, Disk, Drain, NewDisk},
 };
-use cobble_cluster::Cluster;
+use cobble_cluster::{Cluster, Contact};
 use cobble_disk::{BlockDisks, Owner, Probe, Reserve, RocksStore, Sizes, StagedBlocks, is_unlabelled};
 use cobble_host::{
     Batch, Host, RealRuntime, Rows, Scan, Store,
@@ -21,7 +21,8 @@ use tokio::sync::watch;
 
 use crate::{
     disks::Disks,
-    folder::{Folder, read_checked, write_checked},
+    files::{read_dispensable, retrying, write_checked},
+    folder::Folder,
     lineage, memory, rot,
     serve::port_advice,
     settings::Settings,
@@ -60,18 +61,23 @@ pub struct RealMachine {
 }
 
 impl RealMachine {
-    pub async fn open(folder: &Folder, settings: &Settings, key: &NodeKey) -> Result<Self> {
+    pub async fn open(
+        folder: &Folder,
+        settings: &Settings,
+        key: &NodeKey,
+        peers: &[(Contact, Option<SocketAddr>)],
+    ) -> Result<Self> {
         let network = cobble_net::Settings {
             advertise: settings.advertise.clone(),
             ..cobble_net::Settings::new(settings.listen)
         };
         let network = Network::bind(key, network).await.with_context(|| port_advice(settings.listen, "listen"))?;
-        for (peer, seen) in folder.peers() {
+        for (peer, seen) in peers {
             seen.inspect(|&address| network.recall(peer.id, address));
         }
         let reserve = Arc::new(Reserve::keeping_back(&folder.meta(), ROOM_FOR_A_COPY));
         // An index that has met a full disk while it was opened takes no commit in this run, even once there is room.
-        if settings.doubt_every_start || matches!(lineage::recorded(&folder.meta()), Ok(None)) {
+        if settings.doubt_every_start || !matches!(lineage::recorded(&folder.meta()), Ok(Some(_))) {
             reserve.release_all();
         }
         let sizes = Sizes {
@@ -89,9 +95,9 @@ impl RealMachine {
             .chain(settings.data_disks.iter().map(|disk| folder.path().join(disk)))
             .collect();
         // Only a node that has served under an older release has blocks of its own without a label.
-        // A new disk has no label either.
-        let is_used = folder.blocks().join("index").exists();
-        let has_unlabelled_blocks = is_used && is_unlabelled(&folder.blocks()) && !folder.peers().is_empty();
+        // A new disk has no label either. In doubt they are not taken for this node's.
+        let is_used = || retrying(|| folder.blocks().join("index").try_exists()).unwrap_or(false);
+        let has_unlabelled_blocks = !peers.is_empty() && is_unlabelled(&folder.blocks()) && is_used();
         let owner = Owner {
             cluster: settings.origin()?.cluster,
             node: key.id().to_string(),
@@ -242,7 +248,7 @@ impl Machine for RealMachine {
     }
 
     fn load_history(&self) -> Option<History> {
-        read_checked(&self.folder.meta().join(HISTORY_FILE))
+        read_dispensable(&self.folder.meta().join(HISTORY_FILE), "the dashboard's history begins anew")
     }
 
     fn save_history(&self, history: &History) {
@@ -254,9 +260,12 @@ impl Machine for RealMachine {
     fn load_unlogged(&self) -> Vec<(u64, UnloggedAct)> {
         let load = |file: std::fs::DirEntry| {
             let number = file.file_name().to_str()?.strip_prefix(UNLOGGED_ACT)?.parse().ok()?;
-            Some((number, read_checked(&file.path())?))
+            Some((number, read_dispensable(&file.path(), "an act is missing from the audit log")?))
         };
-        std::fs::read_dir(self.folder.meta()).into_iter().flatten().flatten().filter_map(load).collect()
+        let files = retrying(|| fs::read_dir(self.folder.meta())?.collect::<Result<Vec<_>, _>>());
+        let files =
+            files.inspect_err(|error| tracing::warn!("acts reach the audit log only at the next start: {error}"));
+        files.into_iter().flatten().filter_map(load).collect()
     }
 
     fn save_unlogged(&self, number: u64, act: Option<&UnloggedAct>) {

@@ -4,6 +4,7 @@ mod cap;
 mod commands;
 mod dev;
 mod disks;
+mod files;
 mod folder;
 mod former;
 mod generation;

@@ -16,12 +16,7 @@ use cobble_admin::api::{Applied, Invitation, NewInvitation};
 use cobble_cluster::Token;
 use toml_edit::DocumentMut;
 
-use crate::{
-    folder::{Folder, write_private},
-    init::Init,
-    join, memory,
-    serve::Serve,
-};
+use crate::{files::write_private, folder::Folder, init::Init, join, memory, serve::Serve};
 
 /// The settings in `cobble.toml` that the flags decide at every start.
 const FROM_FLAGS: [&str; 6] = ["zone", "capacity", "listen", "advertise", "s3_listen", "admin_listen"];
@@ -49,12 +44,12 @@ pub struct Run {
 impl Run {
     pub fn run(mut self, folder: &Folder) -> Result<()> {
         memory::keep_lean();
-        let has_cluster = folder.exists() && join::has_met_others(folder, None);
+        let has_cluster = folder.exists()? && join::has_met_others(folder, None)?;
         if let (Some(file), None, false) = (&self.join_file, self.first_nodes, has_cluster) {
             ensure!(self.init.partitions.is_none(), "a node that joins takes its cluster's partitions: set none");
             self.init.join = Some(await_token(file)?);
         }
-        if folder.exists() {
+        if folder.exists()? {
             self.update(folder, !has_cluster && self.init.join.is_some())?;
         } else {
             self.init.create(folder)?;

@@ -93,24 +93,32 @@ impl Serve {
         let (_claim, labelled_format) = folder.claim(&key, settings.tuning.newest_format())?;
         let meta = folder.meta();
         let generation = Generation::new(meta.clone(), settings.generation_file.clone())?;
-        let mut last_run = LastRun::find(folder, key.id(), generation.digest().as_deref())?;
+        let mut last_run = tokio::select! {
+            biased;
+            found = LastRun::find(folder, key.id(), generation.digest()) => found?,
+            () = stop.clone() => return Ok(()),
+        };
         let s3_port = listen(settings.s3_listen, "s3_listen")?;
         let admin_port = listen(settings.admin_listen, "admin_listen")?;
 
-        let machine = RealMachine::open(folder, &settings, &key).await?;
+        let peers = folder.peers().unwrap_or_else(|error| {
+            tracing::warn!("{error:#}, so this node calls only those that its store names; check this disk");
+            Vec::new()
+        });
+        let machine = RealMachine::open(folder, &settings, &key, &peers).await?;
         let trust_list = folder.trust_list()?;
         if settings.doubt_every_start {
             lineage::end(&meta).with_context(|| format!("cannot write to {}", meta.display()))?;
         }
         last_run.check(machine.rows())?;
         let is_vouched_for = last_run.vouches_for(machine.rows());
-        let Start { lineage, may_be_backup } = tokio::select! {
+        let Start { lineage, may_be_backup, record } = tokio::select! {
             biased;
             start = lineage::at_start(&meta, generation.digest(), is_vouched_for, machine.doubt_contents()) => start?,
             () = stop.clone() => return Ok(()),
         };
         meta_disk::note(folder);
-        let run = last_run.note_start(lineage, machine.rows());
+        let run = last_run.note_start(lineage, record, machine.rows());
         if let Err(error) = generation.clone().watch() {
             tracing::debug!("cannot hear of snapshots: {error}");
         }
@@ -119,7 +127,7 @@ impl Serve {
             site: settings.site.as_str().into(),
             capacity: settings.capacity.0,
             origin: settings.origin()?,
-            known: folder.peers().into_iter().map(|(contact, _)| contact).collect(),
+            known: peers.iter().map(|(contact, _)| contact.clone()).collect(),
             trust_list: trust_list.clone(),
             lineage,
             labelled_format,
@@ -134,14 +142,14 @@ impl Serve {
         tokio::spawn(crate::spare_layout::keep_saved(folder.clone(), machine.host().store, cluster.clone()));
         tokio::spawn(rot::release_orphans(machine.clone(), cluster.clone()));
         if !may_be_backup {
-            cluster.vouch_for_folder();
+            cluster.vouch_for_folder(settings.doubt_every_start);
         }
         tokio::spawn(clear_suspicion(cluster.clone(), folder.clone()));
         tokio::spawn(keep_label(cluster.clone(), folder.clone(), labelled_format));
         let (disks, delay) = (machine.disks.clone(), settings.tuning.shrink_after);
         tokio::spawn(crate::share::follow_disks(cluster.clone(), disks, folder.clone(), delay));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
-        tokio::spawn(remember_peers(cluster.clone(), machine.clone(), folder.clone(), trust_list.clone()));
+        tokio::spawn(remember_peers(cluster.clone(), machine.clone(), folder.clone(), trust_list.clone(), peers));
         tokio::spawn(machine.clone().follow_sites(crate::cap::follow(folder.clone(), &settings), cluster.clone()));
 
         let mut registry = Registry::with_prefix("cobble");
@@ -190,8 +198,7 @@ impl Serve {
         if !cluster.may_wait_as_copy() {
             lineage::clear_suspicion(&meta);
         }
-        lineage::at_stop(&meta);
-        run.note_stop(machine.rows().progress());
+        run.stop(machine.rows().progress());
         tracing::info!("stopped");
         outcome
     }
@@ -267,8 +274,13 @@ async fn keep_label(cluster: Arc<Cluster>, folder: Folder, mut labelled: Format)
 }
 
 /// Keeps the `peers` file current, so that the node finds its cluster even after losing `meta/`, or without DNS.
-async fn remember_peers(cluster: Arc<Cluster>, machine: RealMachine, folder: Folder, trust_list: Option<TrustList>) {
-    let mut saved = folder.peers();
+async fn remember_peers(
+    cluster: Arc<Cluster>,
+    machine: RealMachine,
+    folder: Folder,
+    trust_list: Option<TrustList>,
+    mut saved: Vec<(Contact, Option<SocketAddr>)>,
+) {
     loop {
         let seen = |peer: Contact| (peer.clone(), machine.address_of(peer.id));
         let peers: Vec<_> = cluster.contacts().into_iter().map(seen).collect();

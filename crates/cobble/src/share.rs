@@ -14,7 +14,8 @@ use tokio::{
 
 use crate::{
     disks::Disks,
-    folder::{Folder, read_checked, write_checked},
+    files::{read_dispensable, write_checked},
+    folder::Folder,
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -60,7 +61,8 @@ impl Share {
 pub async fn follow_disks(cluster: Arc<Cluster>, disks: Arc<Disks>, folder: Folder, delay: Duration) -> Option<()> {
     let files = [folder.path().join(FILE), folder.meta().join(FILE)];
     let paths = files.clone();
-    let mut saved: [Option<Share>; 2] = spawn_blocking(move || paths.map(|path| read_checked(&path))).await.ok()?;
+    let read = move || paths.map(|path| read_dispensable(&path, "a loss of disks may be forgotten"));
+    let mut saved: [Option<Share>; 2] = spawn_blocking(read).await.ok()?;
     let mut share = Share::latest(saved, disks.capacity());
     let (mut was_right, mut next_try) = (Instant::now(), Instant::now());
     loop {

@@ -13,7 +13,7 @@ use std::{
 use anyhow::Result;
 use rustix::fs::{FallocateFlags, fallocate};
 
-use crate::folder::write_private;
+use crate::files::write_private;
 
 /// `disk add` changes the file twice, and may first be tried with a wrong folder.
 const SPARES: usize = 4;

@@ -4,14 +4,17 @@
 //! holds what, and not even `accept-loss` could run. The copy may be a few seconds old, as the layout of any old disk
 //! is.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{Cluster, LAYOUT_ROW};
 use cobble_host::{Batch, DiskError, Scan, Store, disk::LOST_TABLE};
 use data_encoding::BASE64;
 
-use crate::folder::{Folder, read_checked, write_checked};
+use crate::{
+    files::{read_dispensable, write_checked},
+    folder::Folder,
+};
 
 const CHECK_EVERY: Duration = Duration::from_secs(2);
 
@@ -20,12 +23,13 @@ fn file(folder: &Folder) -> PathBuf {
 }
 
 /// Whether this node has ever had a layout, since its disk was last emptied.
-pub fn exists(folder: &Folder) -> bool {
-    file(folder).exists()
+pub fn exists(folder: &Folder) -> io::Result<bool> {
+    file(folder).try_exists()
 }
 
 fn read(folder: &Folder) -> Option<Bytes> {
-    BASE64.decode(read_checked::<String>(&file(folder))?.as_bytes()).ok().map(Bytes::from)
+    let text: String = read_dispensable(&file(folder), "the layout must come from another node")?;
+    BASE64.decode(text.as_bytes()).ok().map(Bytes::from)
 }
 
 /// Runs for as long as the node does.

@@ -105,7 +105,7 @@ impl Table {
             peers.clock.calendar().clone(),
         )
         .await?;
-        replica::stamp_clock::load(&*replica.store, peers.clock.stamps()).await;
+        replica::stamp_clock::load(&*replica.store, peers.clock.stamps()).await?;
         let table = Arc::new(Self {
             witness: Witness::load(&*replica.store).await?,
             room: Box::new(room),

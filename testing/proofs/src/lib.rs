@@ -9,6 +9,7 @@ mod agreement;
 mod blocks;
 mod catching_up;
 mod completions;
+mod copies;
 mod displaced;
 mod failed_writes;
 mod fast_writes;

@@ -80,7 +80,7 @@ def test_a_silence_that_ended_beside_full_disks_is_not_added_to_the_next(new_clu
 @with_control
 def test_a_silence_is_not_added_to_the_next_where_the_format_is_held_back(new_cluster, monkeypatch, control):
     """As in the first test, but the nodes have `newest_format`, except in the control."""
-    tuning = 'replace_node_after = "60s"\n' + ("" if control else "newest_format = 0")
+    tuning = 'replace_node_after = "60s"\n' + ("" if control else "newest_format = 9")
     with monkeypatch.context() as older:
         older.setenv("COBBLE", os.environ["COBBLE_PREVIOUS"])
         cluster = new_cluster(zones=("lyon", "gent", "porto", "porto"), tuning=tuning)

@@ -6,8 +6,9 @@ import time
 import pytest
 from support.folders import copy, only_what_differs
 from support.harness import Node, each, eventually, known_issue, need, slow, with_control
-from support.losses import accept_loss, move_folder
-from support.steps import kill
+from support.losses import accept_loss, confirm_folders, move_folder
+from support.snapshots import store_and_restore
+from support.steps import add_setting, kill
 
 
 def into_a_new_folder(backup, folder):
@@ -48,7 +49,7 @@ def test_a_folder_restored_while_its_only_witness_is_away_brings_nothing_back(ne
 
 
 @pytest.mark.parametrize(("moved", "to"), [(1, "machine"), (2, "disk"), (3, "disk"), (3, "machine")])
-def test_moved_folders_lose_nothing_and_only_several_on_new_machines_need_a_command(new_cluster, moved, to):
+def test_moved_folders_lose_nothing_and_only_several_need_a_command(new_cluster, moved, to):
     cluster = new_cluster()
     lyon = cluster.nodes[0]
     objects = lyon.store("small", 50, 1000) | lyon.store("large", 5, 100_000)
@@ -60,9 +61,8 @@ def test_moved_folders_lose_nothing_and_only_several_on_new_machines_need_a_comm
             node.env["XDG_CACHE_HOME"] = cluster.root / f"new-{node.zone}"
     for node in cluster.nodes[:moved]:
         node.start()
-    asked = cluster.nodes[:moved] if moved > 1 and to == "machine" else []
-    confirmed = lambda: all(node.cli("layout", "confirm-folder", "--yes") for node in asked)
-    assert eventually(lambda: confirmed() and cluster.is_whole(), 60), lyon.headline()
+    asked = cluster.nodes[:moved] if moved > 1 else []
+    assert eventually(lambda: confirm_folders(*asked) and cluster.is_whole(), 60), lyon.headline()
     assert not lyon.wrong_reads(objects) and not lyon.failed_writes()
 
     # From now on they are ordinary folders, which count after a power cut even with a site away.
@@ -144,7 +144,6 @@ def test_machines_that_are_restored_with_their_notes_lose_no_write_in_silence(ne
             move_folder(node)
 
 
-@known_issue(850, "objects read as absent")
 @with_control
 def test_backups_from_before_a_run_on_other_machines_lose_no_write_in_silence(new_cluster, control):
     """lyon and gent take uploads on other machines, or in the control on their own, while porto is off. Then their own
@@ -166,3 +165,33 @@ def test_backups_from_before_a_run_on_other_machines_lose_no_write_in_silence(ne
     each(Node.start, cluster.nodes)
     need(eventually(lambda: all(node.status() for node in cluster.nodes), 60), "all to start")
     assert not eventually(lambda: 404 in porto.wrong_reads(newer), 20), "objects read as absent"
+
+
+@pytest.mark.parametrize("case", ["doubt_every_start", "moved", "control"])
+def test_a_restart_beside_a_replaced_disk_needs_no_accepted_loss(new_cluster, case):
+    """Porto's disk is replaced by an empty one. Lyon stops cleanly and starts again, and has lost nothing."""
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    objects = lyon.store("photo", 100, 30_000)
+    kill(porto)
+    porto.wipe("meta", "blocks")
+    lyon.stop()
+    if case == "doubt_every_start":
+        add_setting(lyon, "doubt_every_start = true")
+    if case == "moved":
+        move_folder(lyon)
+    each(Node.start, [lyon, porto])
+    asked = [] if case == "control" else [lyon]
+    assert eventually(lambda: confirm_folders(*asked) and cluster.is_whole(), 60), gent.headline()
+    lyon.stop()
+    assert not porto.wrong_reads(objects)
+
+
+def test_a_backup_beside_a_replaced_disk_loses_no_write_in_silence(new_cluster):
+    cluster = new_cluster()
+    lyon, gent, porto = cluster.nodes
+    newer = store_and_restore(lyon, gent)
+    gent.wipe("meta", "blocks")
+    each(Node.start, cluster.nodes)
+    need(eventually(lambda: all(node.status() for node in cluster.nodes), 60), "all to start")
+    assert not eventually(lambda: 404 in porto.wrong_reads(newer), 15), "objects read as absent"

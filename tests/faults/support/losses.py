@@ -22,6 +22,11 @@ def move_folder(node: Node) -> None:
     copy.rename(node.dir)
 
 
+def confirm_folders(*nodes: Node) -> bool:
+    """As an operator does for folders that were only moved. Returns whether all these nodes took the command."""
+    return all([node.cli("layout", "confirm-folder", "--yes") for node in nodes])
+
+
 def remove(node: Node, *gone: Node) -> list[str]:
     """Stages their removal, and returns the flags that vouch for their end."""
     need(node.cli("layout", "remove", *map(id_of, gone)), "the removals")

@@ -18,6 +18,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 from support.harness import each, eventually, need
+from support.losses import confirm_folders
 from support.steps import kill, run
 
 # The bytes of a disk's switch. Those for failing are chances, in 255. A disk that is lying flushes nothing.
@@ -123,7 +124,7 @@ def on_disks(new_cluster):
                 run("sync", "-f", node.dir)
                 cleanup.callback(kill, node)
                 node.start()
-            need(eventually(cluster.is_whole, 90), "a whole cluster")
+            need(eventually(lambda: confirm_folders(*cluster.nodes) and cluster.is_whole(), 90), "a whole cluster")
             for node in cluster.nodes:
                 os.truncate(node.log, 0)
             return cluster

@@ -136,8 +136,8 @@ impl Findings {
                 Severity::Critical,
                 "no_quorum",
                 format!("Requests fail in {} without a quorum.", counted(status.partitions.unavailable, "partition")),
-                "Bring back one of the missing nodes. If two nodes' folders were only moved, and are no backups, run \
-                 `cobble layout confirm-folder` on them. Only if two replicas are gone for good, \
+                "Bring back one of the missing nodes. If a node's folder was only moved, and is no backup, run \
+                 `cobble layout confirm-folder` on it. Only if two replicas are gone for good, \
                  run `cobble layout accept-loss`.",
             ),
             Safety::Endangered => self.add(

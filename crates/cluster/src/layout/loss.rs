@@ -313,8 +313,8 @@ impl Cluster {
     }
 
     /// Takes the machine's word that this folder is no backup, for as long as the node runs.
-    pub fn vouch_for_folder(&self) {
-        self.table.vouch_for_folder();
+    pub fn vouch_for_folder(&self, may_be_snapshot: bool) {
+        self.table.vouch_for_folder(may_be_snapshot);
     }
 
     /// False once it is certain that no partition waits because this folder is a copy.

@@ -68,7 +68,7 @@ fn describe(loss: &Loss) -> Vec<String> {
                  undo their latest writes and deletions. An object that no disk can read any more is lost, however old.",
                 counted(loss.partitions.len(), "partition")
             ),
-            "If two nodes' folders were only moved, nothing is lost: run `cobble layout confirm-folder` on them.".into(),
+            "If a node's folder was only moved, run `cobble layout confirm-folder` on it first: nothing may be lost.".into(),
             format!("Buckets with entries there: {buckets}."),
             "Buckets and access keys are kept as the nodes that answer last knew them. A bucket of which none has a \
              record will be gone with all its objects, and is missing from that list."

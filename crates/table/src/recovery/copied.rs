@@ -1,15 +1,19 @@
 //! A node whose folder is a copy: it was restored from a backup, or only moved.
 //!
 //! Invariant: a copy votes in a partition only after both other replicas have answered it, and one that may be a backup
-//! votes beside another copy only on an operator's word.
+//! votes beside a replica that does not count only on an operator's word.
 //!
 //! The folder alone does not tell a stale copy from a current one, and the only peer that could tell may be away. So it joins
 //! each partition again, as an old disk does. Where it cannot, it votes as it is, once neither other replica remembers it at a
 //! later log position, and
 //!
 //! - both count, but one is damaged, and joining would spread that. Or
-//! - its machine shows that it is no backup: it was only moved, or lost power on ZFS. Or
-//! - an operator says that it is no backup. Two backups may both lack writes of which the third replica never heard.
+//! - its machine shows that no tool has touched it: it lost power on ZFS, or doubts every start. Or
+//! - an operator says that it is no backup. A backup may lack writes that only a replica had which has lost them too.
+//!
+//! An emptied disk remembers nothing. Its answer will do, unless the folder may be a snapshot that only a witness would expose.
+//!
+//! The model is `testing/proofs/src/copies.rs`.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,7 +26,7 @@ use cobble_model::{
     mutation::{reached, rule},
     position::Memory,
 };
-use cobble_peers::rpc::{Call, Refusal, Router};
+use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -55,13 +59,15 @@ impl Call for AskAboutCopy {
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(|table, from, AskAboutCopy| async move {
         let state = table.replica.state();
+        if !state.is_sound() {
+            return Err(Refusal::NotCounting);
+        }
         let own = || state.own_partitions().map(|(partition, _)| partition);
         let joining: BTreeSet<_> = own().filter(|&partition| state.partition(partition).joining).collect();
         let damaged = own().filter(|&partition| !state.partition(partition).damage.names().is_empty());
         // A disk that is known to be empty or old has lost its memory of the asker too.
-        let remembers = joining.is_empty() || state.disk.copied_in_life == Some(state.disk.history.life());
-        if !state.is_sound() || (!remembers && rule("emptied_disk_is_no_witness")) {
-            return Err(Refusal::NotCounting);
+        if !joining.is_empty() && state.disk.copied_in_life != Some(state.disk.history.life()) {
+            return Err(Refusal::Damaged);
         }
         Ok(CopyEvidence { remembered: table.witness.memory_of(from), is_no_source: damaged.chain(joining).collect() })
     });
@@ -122,13 +128,16 @@ impl Table {
         !state.confirmed || !waiting(&state).is_empty()
     }
 
-    /// Takes the machine's word that this folder is no backup, for as long as the node runs.
-    pub fn vouch_for_folder(self: &Arc<Self>) {
+    /// Takes the machine's word that this folder is no backup, for as long as the node runs. A machine that doubts every
+    /// start says that it `may_be_snapshot` all the same.
+    pub fn vouch_for_folder(self: &Arc<Self>, may_be_snapshot: bool) {
         let table = self.clone();
         self.peers.spawn(async move {
             while table.may_wait_as_copy() && rule("copies_do_not_wait_for_each_other") {
-                if !waiting(&table.replica.state()).is_empty() {
-                    let _ = table.confirm_folder().await;
+                if let Ok(ties) = ties(&table, may_be_snapshot).await
+                    && !ties.is_empty()
+                {
+                    let _ = release(&table, ties).await;
                 }
                 sleep(RETRY_PAUSE).await;
             }
@@ -138,14 +147,14 @@ impl Table {
     /// Takes an operator's word that this folder is the one that the node last used. Returns in how many partitions it
     /// counts because of that, and in how many it still waits.
     pub async fn confirm_folder(self: &Arc<Self>) -> Result<(usize, usize), Refusal> {
-        let released = release(self, ties(self).await?).await?;
+        let released = release(self, ties(self, false).await?).await?;
         let state = self.replica.state();
         Ok((released, state.own_partitions().filter(|&(partition, _)| !state.counts(partition)).count()))
     }
 }
 
 async fn release_unasked(table: &Arc<Table>) -> Result<(), Refusal> {
-    let mut ties = ties(table).await?;
+    let mut ties = ties(table, true).await?;
     if rule("backups_wait_for_an_operator") {
         let due = beside_damage(table, &ties).await;
         ties.retain(|partition, _| due.contains(partition));
@@ -174,11 +183,18 @@ async fn beside_damage(table: &Arc<Table>, ties: &Ties) -> BTreeSet<PartitionId>
 /// The partitions that this copy cannot join, and in which no replica shows it to be old, each with its other replicas.
 type Ties = BTreeMap<PartitionId, Vec<NodeId>>;
 
-async fn ties(table: &Arc<Table>) -> Result<Ties, Refusal> {
+async fn ties(table: &Arc<Table>, may_be_snapshot: bool) -> Result<Ties, Refusal> {
     let mut asked_about = waiting(&table.replica.state());
     asked_about.retain(|_, others| others.iter().all(|&node| table.peers.is_up(node)));
     let witnesses: BTreeSet<NodeId> = asked_about.values().flatten().copied().collect();
-    let ask = async |node| Some((node, timeout(ASKING_LIMIT, table.peers.call(node, &AskAboutCopy)).await.ok()?.ok()?));
+    let needs_memory = may_be_snapshot && rule("emptied_disk_is_no_witness");
+    let ask = async |node| match timeout(ASKING_LIMIT, table.peers.call(node, &AskAboutCopy)).await.ok()? {
+        Err(Failure::Refused(Refusal::Damaged)) if !needs_memory => {
+            let is_no_source = asked_about.keys().copied().collect();
+            Some((node, CopyEvidence { remembered: Memory::default(), is_no_source }))
+        }
+        evidence => Some((node, evidence.ok()?)),
+    };
     let heard: BTreeMap<_, _> = join_all(witnesses.into_iter().map(ask)).await.into_iter().flatten().collect();
     for testimony in heard.values() {
         table.check_position(&testimony.remembered).await?;

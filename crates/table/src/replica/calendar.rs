@@ -3,7 +3,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_host::Store;
+use cobble_host::{DiskError, Store};
 use cobble_model::record;
 use cobble_peers::{Calendar, CalendarNote, TICK};
 use tokio::time::sleep;
@@ -22,11 +22,12 @@ const CALENDAR_ROW: &[u8] = b"calendar";
 pub(super) const LAG_WHEN_BUSY: Duration = Duration::from_secs(10);
 pub(super) const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(60);
 
-pub(super) async fn load(store: &dyn Store, calendar: &Calendar) {
-    if let Ok(Some(note)) = rows::get(store, Keyspace::Disk.key(&[CALENDAR_ROW]), CALENDAR).await {
+pub(super) async fn load(store: &dyn Store, calendar: &Calendar) -> Result<(), DiskError> {
+    if let Some(note) = rows::get(store, Keyspace::Disk.key(&[CALENDAR_ROW]), CALENDAR).await? {
         calendar.hear(note);
         calendar.mark_saved(note);
     }
+    Ok(())
 }
 
 pub(super) fn add(txn: &mut Txn, note: CalendarNote) {

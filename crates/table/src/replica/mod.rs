@@ -96,7 +96,7 @@ impl Replica {
         let store: Arc<dyn Store> = Arc::new(promise_filter::PromiseFilter::new(store));
         let state = State::load(&*store, node, has_served).await?;
         let batches = load_batches(&*store, &formats).await?;
-        calendar::load(&*store, &calendar).await;
+        calendar::load(&*store, &calendar).await?;
         let position = Arc::new(Mutex::new(state.disk.history.position(batches)));
         let (publish, state) = watch::channel(Arc::new(state));
         let (jobs, queue) = jobs::channel();

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use cobble_host::Store;
+use cobble_host::{DiskError, Store};
 use cobble_model::{Date, NodeId, mutation::rule, record};
 use cobble_peers::{
     StampClock, TICK,
@@ -37,11 +37,11 @@ pub(super) fn routes(router: &mut Router<Table>) {
     router.on(advance);
 }
 
-/// One that is unreadable in both its copies is no reason not to start.
-pub(crate) async fn load(store: &dyn Store, clock: &StampClock) {
-    if let Ok(Some(time)) = rows::get(store, Keyspace::Disk.key(&[RESERVATION_ROW]), RESERVATION).await {
+pub(crate) async fn load(store: &dyn Store, clock: &StampClock) -> Result<(), DiskError> {
+    if let Some(time) = rows::get(store, Keyspace::Disk.key(&[RESERVATION_ROW]), RESERVATION).await? {
         clock.mark_reserved(time);
     }
+    Ok(())
 }
 
 /// It is worked out in the writer's turn, so that no reservation replaces a later one.

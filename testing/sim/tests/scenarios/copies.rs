@@ -3,10 +3,10 @@
 use std::{cell::RefCell, collections::BTreeSet};
 
 use cobble_model::NodeId;
-use cobble_sim::{Setup, World, needs_rule};
-use futures::future::join_all;
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
+use futures::{FutureExt, future::join_all};
 
-use crate::staging::recover;
+use crate::staging::{needs_rule_without, recover};
 
 fn three_sites() -> Setup {
     Setup { sites: 3, partitions: 1, ..Setup::default() }
@@ -47,13 +47,26 @@ fn a_restored_folder_waits_for_its_only_witness() {
 
 #[test]
 fn a_restored_folder_does_not_take_the_word_of_an_emptied_witness() {
-    needs_rule("emptied_disk_is_no_witness", || {
+    needs_rule_without("emptied_disk_is_no_witness", "backups_wait_for_an_operator", || {
         three_sites().run(async |w| {
-            let [a, b, c] = restore_with_one_witness(w).await;
+            let [_, b, c] = restore_with_one_witness(w).await;
             w.wipe(b);
             w.heal().await;
             w.wait(120).await;
-            w.on(a, |cluster| async move { cluster.confirm_folder().await }).await.unwrap();
+            w.get(c, "k").await.unwrap_err();
+        })
+    });
+}
+
+#[test]
+fn a_snapshot_that_doubts_its_start_does_not_take_the_word_of_an_emptied_witness() {
+    needs_rule("emptied_disk_is_no_witness", || {
+        three_sites().run(async |w| {
+            let [a, b, c] = restore_with_one_witness(w).await;
+            vouch(w, a, true).await;
+            w.wipe(b);
+            w.heal().await;
+            w.wait(120).await;
             w.get(c, "k").await.unwrap_err();
         })
     });
@@ -72,11 +85,16 @@ fn a_restored_folder_is_exposed_although_its_witness_was_moved() {
     });
 }
 
-async fn move_within_its_machine(w: &World, node: NodeId) {
+/// As after a power cut on ZFS: the folder counts as a copy, and its machine vouches for it.
+async fn restart_in_doubt(w: &World, node: NodeId) {
     w.move_folder(node);
     w.restart(node).await;
-    let vouch = w.on(node, |cluster| async move {
-        cluster.vouch_for_folder();
+    vouch(w, node, false).await;
+}
+
+async fn vouch(w: &World, node: NodeId, may_be_snapshot: bool) {
+    let vouch = w.on(node, move |cluster| async move {
+        cluster.vouch_for_folder(may_be_snapshot);
         Ok::<_, cobble_sim::Failure>(())
     });
     vouch.await.unwrap();
@@ -97,7 +115,7 @@ fn move_folders_under_load(to_other_machines: bool) {
                         w.move_folder(node);
                         w.restart(node).await;
                     } else {
-                        move_within_its_machine(w, node).await;
+                        restart_in_doubt(w, node).await;
                     }
                 }
             };
@@ -143,7 +161,7 @@ async fn confirm_where_two_wait(w: &World, moved: BTreeSet<NodeId>) {
 }
 
 #[test]
-fn folders_that_are_moved_at_any_moments_under_load_lose_nothing_and_need_no_command() {
+fn folders_that_restart_in_doubt_at_any_moments_under_load_lose_nothing_and_need_no_command() {
     move_folders_under_load(false);
 }
 
@@ -177,7 +195,7 @@ fn two_restored_folders_do_not_vouch_for_each_other() {
 fn two_restored_folders_wait_beside_a_moved_one() {
     needs_rule("backups_wait_for_an_operator", || {
         three_sites().run(async |w| {
-            restore_backups_of_which_nobody_knows(w, async |third| move_within_its_machine(w, third).await).await
+            restore_backups_of_which_nobody_knows(w, async |third| restart_in_doubt(w, third).await).await
         })
     });
 }
@@ -190,18 +208,80 @@ fn three_restored_folders_do_not_vouch_for_each_other() {
 }
 
 #[test]
-fn three_folders_that_are_moved_at_once_need_no_command() {
+fn three_folders_that_restart_in_doubt_at_once_need_no_command() {
     needs_rule("copies_do_not_wait_for_each_other", || {
         for seed in 0..10 {
             Setup { seed, ..three_sites() }.run(async |w| {
                 let value = w.put(w.nodes()[0], "k").await.unwrap();
                 w.nodes().into_iter().for_each(|node| w.move_folder(node));
                 for node in w.nodes() {
-                    move_within_its_machine(w, node).await;
+                    restart_in_doubt(w, node).await;
                 }
                 w.recover().await;
                 assert_eq!(w.get(w.nodes()[1], "k").await.unwrap(), Some(value));
             });
         }
+    });
+}
+
+/// Only a and b have "k". The disk of b is replaced while a restarts, in any order, and clients go on meanwhile.
+fn restart_beside_a_replaced_disk(restart: impl AsyncFn(&World, NodeId)) {
+    for seed in 0..20 {
+        Setup { seed, ..three_sites() }.run(async |w| {
+            let ([a, b, c], repair) = (w.replicas("k"), w.stop_repair());
+            let pause = async || tokio::time::sleep(w.dice().millis(0..=3000)).await;
+            w.crash(c);
+            let value = w.put(a, "k").await.unwrap();
+            w.crash(a);
+            w.wipe(b);
+            repair.release();
+            w.restart(c).await;
+            let member = async {
+                for _ in 0..8 {
+                    pause().await;
+                    drop(tokio::join!(w.put(c, "other"), w.get(c, "k")));
+                }
+            };
+            tokio::join!(member, pause().then(|()| w.restart(b)), pause().then(|()| restart(w, a)));
+            w.recover().await;
+            w.crash(a);
+            assert_eq!(w.get(c, "k").await.unwrap(), Some(value));
+        });
+    }
+}
+
+#[test]
+fn a_restart_in_doubt_beside_a_replaced_disk_needs_no_command() {
+    restart_beside_a_replaced_disk(restart_in_doubt);
+}
+
+#[test]
+fn a_moved_folder_beside_a_replaced_disk_counts_once_an_operator_confirms_it() {
+    restart_beside_a_replaced_disk(async |w, node| {
+        w.move_folder(node);
+        w.restart(node).await;
+        w.wait(60).await;
+        let confirmed = w.on(node, |cluster| async move { cluster.confirm_folder().await });
+        assert_eq!(confirmed.await.unwrap(), (1, 0));
+    });
+}
+
+/// Known issue 1001.
+#[test]
+fn a_disk_that_is_lost_while_a_copy_joins_from_it_needs_no_command() {
+    known_issue(Shows::Always, "it waits for accept-loss", || {
+        three_sites().run(async |w| {
+            let [a, b, c] = w.replicas("k");
+            w.put(a, "k").await.unwrap();
+            w.converge().await;
+            let pulls = w.net().hold(Calls::named("Open").from(a));
+            restart_in_doubt(w, a).await;
+            w.wait(10).await;
+            w.wipe(b);
+            pulls.release();
+            w.heal().await;
+            w.wait(120).await;
+            assert!(w.get(c, "k").await.is_ok(), "it waits for accept-loss");
+        })
     });
 }

@@ -24,8 +24,10 @@ fn scene(scenario: impl AsyncFnOnce(Scene)) {
 
 #[test]
 fn a_deletion_that_failed_on_the_absent_replica_takes_no_object_once_versioning_is_on() {
-    for unnoticed in [0, 30] {
-        needs_rule("fence_buries_failed_writes", || {
+    for (rule, unnoticed) in
+        [("fence_buries_failed_writes", 0), ("fence_buries_failed_writes", 30), ("fence_needs_all_three", 0)]
+    {
+        needs_rule(rule, || {
             scene(async |s| {
                 let ([a, b, third], repair) = (s.w.replicas(""), s.w.stop_repair());
                 let lost = missing_writes(s.w, &[a, b]);

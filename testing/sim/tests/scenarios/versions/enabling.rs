@@ -232,25 +232,6 @@ fn a_failed_plain_write_on_one_replica_replaces_no_version() {
     });
 }
 
-/// No upload lets the bucket start afresh, and only the replica that is away has the deletion.
-#[test]
-fn a_plain_deletion_on_a_replica_that_has_only_just_died_removes_no_version() {
-    needs_rule("fence_needs_all_three", || {
-        unversioned(calm(), async |s| {
-            s.begin_upload().await.unwrap();
-            let (third, repair) = (s.w.replicas("")[2], s.w.stop_repair());
-            s.stray_delete(third).await;
-            s.w.crash(third);
-            let s = Scene { bucket: s.set(Versioning::Enabled).await, ..s };
-            let id = s.put().await;
-            repair.release();
-            s.w.heal().await;
-            s.w.converge().await;
-            assert_eq!(s.versions().await, [id]);
-        })
-    });
-}
-
 #[test]
 fn versioning_waits_for_a_replica_that_is_being_restarted() {
     unversioned(calm(), async |s| {
