@@ -43,6 +43,8 @@ pub enum NodeFault {
     Start { nodes: String },
     /// NODES: stops them cleanly, and starts them again.
     Restart { nodes: String },
+    /// Restarts every node in turn, spread over the rest of the phase. Its clients go to other nodes until it is healthy.
+    RestartInTurn,
     /// NODES: freezes them.
     Pause { nodes: String },
     /// NODES: ends a pause.

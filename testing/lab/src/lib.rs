@@ -18,4 +18,5 @@ pub mod sandbox;
 pub mod scenario;
 pub mod script;
 pub mod slow_motion;
+pub mod variants;
 pub mod wan;

@@ -220,15 +220,15 @@ impl Cli {
 }
 
 fn show(report: &Report, folder: &Path) -> bool {
-    print!("\n{report}");
     eprintln!("The plots are in {}", folder.join("report.html").display());
+    print!("\n{report}");
     report.passed()
 }
 
-fn read_disk(path: &PathBuf) -> Result<Vec<Reading>> {
+fn read_disk(path: &PathBuf) -> Result<(String, Vec<Reading>)> {
     let lines = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
     // The last line may still be being written.
-    Ok(lines.lines().map_while(|line| serde_json::from_str(line).ok()).collect())
+    Ok((path.display().to_string(), lines.lines().map_while(|line| serde_json::from_str(line).ok()).collect()))
 }
 
 fn read_holdings(plan: &Plan, entries: &[String]) -> Result<Holdings> {
@@ -256,6 +256,7 @@ fn read_evidence(plan: Plan, paths: &[PathBuf], clock_error_ms: u64) -> Result<E
         absences,
         samples: Vec::new(),
         disks: Vec::new(),
+        restarts: None,
         replicas: None,
         has_wan: true,
         clock_error,

@@ -98,6 +98,11 @@ impl Network {
         })
     }
 
+    /// One that another process has made, by its [`path`](Self::path).
+    pub fn open(path: &Path) -> Result<Self> {
+        Ok(Self(File::open(path)?))
+    }
+
     /// Runs `work` inside. The sockets that it opens and the processes that it starts stay there.
     pub fn enter<T: Send>(&self, work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
         on_own_thread(|| {

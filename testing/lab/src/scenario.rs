@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::desktop::Desktops;
 use crate::fault::{Fault, LinkFault, NodeFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
+use crate::variants::{self, Run};
 use crate::wan::{Links, Topology};
 
 const BUILT_IN: &[(&str, &str)] = &[
@@ -40,6 +41,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("dead-node", include_str!("../scenarios/dead-node.toml")),
     ("drain", include_str!("../scenarios/drain.toml")),
     ("old-desktops", include_str!("../scenarios/old-desktops.toml")),
+    ("cobblenet", include_str!("../scenarios/cobblenet.toml")),
     ("hostile", include_str!("../scenarios/hostile.toml")),
     ("versions", include_str!("../scenarios/versions.toml")),
     ("training", include_str!("../scenarios/training.toml")),
@@ -61,6 +63,18 @@ pub struct Scenario {
     /// TOML to append to each node's `cobble.toml`.
     #[serde(default)]
     pub settings: String,
+    /// Follows that as the table `[tuning]`, so that `--set` can change one line of it.
+    #[serde(default)]
+    pub tuning: toml::Table,
+    #[serde(default)]
+    pub run: Run,
+    /// The lines have their rates only during the phases, and afterwards no delays either. The fill and the last checks
+    /// would otherwise take far longer than the phases.
+    #[serde(default)]
+    pub thin_only_in_phases: bool,
+    /// Seconds that the replicas may take to converge, on top of `--settle`.
+    #[serde(default)]
+    pub more_settle: u64,
     pub desktops: Option<Desktops>,
     #[serde(default)]
     pub links: Links,
@@ -79,6 +93,13 @@ pub struct Phase {
     /// Its answers are checked, but its waits are not reported.
     #[serde(default)]
     pub preparation: bool,
+    /// It is run only if `run.phases` names it.
+    #[serde(default)]
+    pub optional: bool,
+    /// Another phase, with which it is run or left out.
+    pub part_of: Option<String>,
+    /// In this phase alone, photos and backups fill this share of every line, so that a wide line sends more of them.
+    pub line_share: Option<f64>,
     /// Multiplies the rates of small requests.
     pub load: Option<f64>,
     #[serde(default)]
@@ -123,7 +144,7 @@ pub struct Absence {
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, swaps, grow,
     /// grow-faults, grow-homes, grow-lines, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, dead-node,
-    /// stale-site, full-line, refill, refill-site, drain, old-desktops, hostile, versions, training, evening.
+    /// stale-site, full-line, refill, refill-site, drain, old-desktops, cobblenet, hostile, versions, training, evening.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]
@@ -142,7 +163,8 @@ pub struct Choice {
     /// Leaves out the phases after this one.
     #[arg(long, value_name = "PHASE")]
     pub until: Option<String>,
-    /// Changes any value of the file, such as load.buckets=1 or links.mbit=200.
+    /// Changes any value of the file, such as load.buckets=1 or links.mbit=200. run.phases=healthy,cut:60 runs
+    /// only those phases, and run.peak=1.25 multiplies the rates.
     #[arg(long, value_name = "TABLE.KEY=VALUE")]
     pub set: Vec<String>,
 }
@@ -154,11 +176,8 @@ impl Choice {
             None => std::fs::read_to_string(&self.scenario)
                 .with_context(|| format!("cannot read the scenario {}", self.scenario.display()))?,
         };
-        let mut file: toml::Table = text.parse()?;
-        for change in &self.set {
-            overlay(&mut file, change.parse().with_context(|| format!("--set {change} is not TOML"))?);
-        }
-        let mut scenario: Scenario = file.try_into()?;
+        let mut scenario: Scenario = variants::resolve(text.parse()?, &self.set)?.try_into()?;
+        scenario.run.select(&mut scenario.phases)?;
         scenario.load.scale(self.scale.unwrap_or(1.0) * self.shrink.unwrap_or(1.0));
         if let Some(shrink) = self.shrink {
             *scenario.links.rate_scale.get_or_insert(1.0) *= shrink;
@@ -180,15 +199,6 @@ impl Choice {
         ensure!(scenario.phases.iter().all(|phase| phase.seconds > 0), "a phase lasts a second or more");
         scenario.outages()?;
         Ok(scenario)
-    }
-}
-
-fn overlay(table: &mut toml::Table, changes: toml::Table) {
-    for (key, change) in changes {
-        match (table.get_mut(&key), change) {
-            (Some(toml::Value::Table(inner)), toml::Value::Table(changes)) => overlay(inner, changes),
-            (_, change) => drop(table.insert(key, change)),
-        }
     }
 }
 
@@ -288,6 +298,14 @@ mod tests {
         for &(name, _) in BUILT_IN {
             assert_eq!(Scenario::named(name).unwrap().name, name);
         }
+    }
+
+    /// Figures of different releases compare only on the same file. Give a different load a different name.
+    #[test]
+    fn cobblenet_is_pinned() {
+        use sha2::{Digest, Sha256};
+        let digest = Sha256::digest(include_str!("../scenarios/cobblenet.toml"));
+        assert_eq!(data_encoding::HEXLOWER.encode(&digest[..8]), "6aaf21a60d774f39");
     }
 
     #[test]

@@ -219,6 +219,36 @@ fn cobble_keeps_versions_under_faults() {
     assert!(number_after(&printed, "0 wrong answers in") > 2_000.0, "{printed}");
 }
 
+/// Whether requests fail, and how many nodes get their turn to restart, depends on the machine, and is not asserted.
+#[test]
+fn cobble_gives_right_answers_and_converges_in_a_small_cobblenet() {
+    if !nix::unistd::geteuid().is_root() || !has_wan() {
+        return eprintln!("SKIPPED: old desktops need root");
+    }
+    let (out, phases) =
+        (tempfile::tempdir().unwrap(), "half:1,warm-up:1,cut:2,healed:3,restarting:4,joining:4,growing:4");
+    let small = "--sites 8 --nodes 8 --scale 0.01 --set partitions=32 --set load.buckets=8 --set desktops.disk_gb=1 \
+                 --set tuning.least_file_size=0MiB --set run.disks=7200rpm";
+    let output =
+        lab(&format!("run cobblenet {small} --set run.phases={phases} --out")).arg(out.path()).output().unwrap();
+    let printed = String::from_utf8(output.stdout).unwrap();
+    eprintln!("{}{printed}", String::from_utf8_lossy(&output.stderr));
+    let summary = printed.rsplit_once("\n\n").unwrap().1;
+    assert!(summary.len() < 2_000 && summary.contains(" small_p99_ms="));
+    assert!(
+        number_after(summary, ": 0 wrong answers in") > 2_000.0 && summary.contains("; 0 keys whose replicas differ")
+    );
+    assert_eq!(output.status.success(), !summary.contains("cobblenet FAILED"));
+
+    let report = std::fs::read(out.path().join("cobblenet/report.json")).unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&report).unwrap();
+    let phases = || report["phases"].as_array().unwrap().iter().map(|phase| &phase["disks"]);
+    assert!(phases().any(|disks| disks["files"]["meta/rows/values/*.log"]["writes"].as_f64() > Some(0.0)));
+    for disk in phases().filter_map(|disks| disks["each"].as_array()).flatten() {
+        assert!(disk["writes"] == 0.0 || disk["busy_percent"] != 0.0, "an added node's disk is slow too: {disk}");
+    }
+}
+
 #[test]
 fn an_old_desktop_has_one_budget_for_reads_writes_and_flushes() {
     if !nix::unistd::geteuid().is_root() {

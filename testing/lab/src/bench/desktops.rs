@@ -49,7 +49,11 @@ fn compare(slow: &Report, fast: &Report) -> Result<Vec<Figure>> {
     }
     let disks = slow.phase("healthy").and_then(|phase| phase.disks.as_ref()).context("the disks were not read")?;
     figures.extend([
-        Figure::new("  healthy: the busiest disk", disks.busiest_percent, "%"),
+        Figure::new(
+            "  healthy: the busiest disk",
+            disks.each.iter().map(|disk| disk.rates.busy_percent).fold(0.0, f64::max),
+            "%",
+        ),
         Figure::new("    operations of all disks, for a request", disks.operations_per_request, ""),
         Figure::new("    seeks", disks.seeks_per_request, ""),
         Figure::new("    read", disks.read_bytes_per_request, "B"),

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -21,13 +22,14 @@ pub use self::node::{Node, Usage};
 pub use self::replicas::{Convergence, Holdings};
 use crate::desktop::{Desktop, Reading};
 use crate::fault::{Fault, NodeFault};
-use crate::load::{Credentials, Workload};
+use crate::load::{Credentials, Rota, Workload};
 use crate::rig::Rig;
 use crate::scenario::Scenario;
 use crate::wan::Limit;
 
 /// Only a hang should run into this, even with 1,000 nodes or on two busy cores.
 const PATIENCE: Duration = Duration::from_secs(300);
+const COMMANDS_AT_ONCE: usize = 128;
 const NODE_GB: f64 = 100.0;
 const POLL: Duration = Duration::from_millis(100);
 
@@ -64,6 +66,11 @@ pub fn wait_for<T>(what: &str, mut check: impl FnMut() -> Result<Option<T>>) -> 
     }
 }
 
+/// For commands that spend most of their time waiting for a node, of which far more run at once than there are cores.
+fn waiting_threads(commands: usize) -> Result<rayon::ThreadPool> {
+    Ok(rayon::ThreadPoolBuilder::new().num_threads(commands.min(COMMANDS_AT_ONCE)).build()?)
+}
+
 pub struct Cluster<'a> {
     pub rig: &'a Rig,
     store: Store,
@@ -71,6 +78,7 @@ pub struct Cluster<'a> {
     /// Of a node in each site, in GB. They give each site its share of the space, however its nodes were rounded.
     capacities: Vec<f64>,
     nodes: RwLock<Vec<Arc<Node>>>,
+    has_slow_disks: AtomicBool,
 }
 
 impl<'a> Cluster<'a> {
@@ -82,7 +90,14 @@ impl<'a> Cluster<'a> {
             _ => NODE_GB,
         };
         let capacities = rig.topology.sizes.iter().enumerate().map(capacity).collect();
-        let cluster = Self { rig, store, scenario: scenario.clone(), capacities, nodes: RwLock::default() };
+        let cluster = Self {
+            rig,
+            store,
+            scenario: scenario.clone(),
+            capacities,
+            nodes: RwLock::default(),
+            has_slow_disks: false.into(),
+        };
         let nodes = sites.iter().map(|&site| cluster.new_node(site)).collect::<Result<Vec<_>>>()?;
         cluster.prepare_for_faults(scenario)?;
         let key = match &cluster.store {
@@ -110,7 +125,8 @@ impl<'a> Cluster<'a> {
         let nodes = self.nodes();
         let create =
             |bucket: u32| self.member(&nodes[bucket as usize % nodes.len()], &format!("member-{bucket}"), quota);
-        (0..load.buckets).into_par_iter().map(create).collect()
+        waiting_threads(load.buckets as usize)?
+            .install(|| (0..load.buckets).into_par_iter().with_max_len(1).map(create).collect())
     }
 
     pub fn member(&self, through: &Node, name: &str, quota: &str) -> Result<Credentials> {
@@ -137,7 +153,30 @@ impl<'a> Cluster<'a> {
 
     /// Holds the old desktops' disks to their pace, or lets them go.
     pub fn set_disks_slow(&self, slow: bool) {
+        self.has_slow_disks.store(slow, Relaxed);
         self.nodes.read().iter().flat_map(|node| &node.desktop).for_each(|desktop| desktop.set_slow(slow));
+    }
+
+    /// Takes all but the indexes out of the page cache, if the scenario asks for that.
+    pub fn forget_bodies(&self) -> Result<()> {
+        let is_cold = self.scenario.desktops.as_ref().is_some_and(|desktops| desktops.cold_page_cache);
+        self.nodes().iter().filter(|_| is_cold).flat_map(|node| &node.desktop).try_for_each(Desktop::forget_bodies)
+    }
+
+    /// What the load needs to take a node's requests elsewhere.
+    pub fn rota(&self) -> Rota {
+        let network = |site| self.rig.wan.as_ref().map(|wan| wan.network(site).path().into());
+        let sites = (0..self.rig.topology.sites()).map(|site| (network(site), self.endpoints(site)));
+        Rota { resting: self.rig.sandbox.scratch().join("resting"), sites: sites.collect() }
+    }
+
+    /// As an operator would behind a load balancer: it gets no new request from before its stop until it is healthy.
+    pub fn restart_gently(&self, node: &Node) -> Result<()> {
+        self.rota().without(node.s3(), || {
+            node.stop(Signal::SIGTERM)?;
+            self.serve(node)?;
+            self.wait_while_alive(&format!("{} to be healthy", node.name), || node.is_healthy(self.rig))
+        })
     }
 
     pub fn read_disks(&self) -> Vec<Reading> {
@@ -166,6 +205,7 @@ impl<'a> Cluster<'a> {
             NodeFault::Kill { nodes } => each(nodes, &|node| node.stop(Signal::SIGKILL)),
             NodeFault::Start { nodes } => each(nodes, &|node| self.serve(node)),
             NodeFault::Restart { nodes } => while_stopped(nodes, Signal::SIGTERM, &|_| Ok(())),
+            NodeFault::RestartInTurn => self.nodes().iter().try_for_each(|node| self.restart_gently(node)),
             NodeFault::Pause { nodes } => each(nodes, &|node| node.signal(Signal::SIGSTOP)),
             NodeFault::Resume { nodes } => each(nodes, &|node| node.signal(Signal::SIGCONT)),
             NodeFault::Wipe { nodes } => while_stopped(nodes, Signal::SIGKILL, &Node::wipe),
@@ -228,7 +268,8 @@ impl<'a> Cluster<'a> {
         std::fs::create_dir(&node.disk)?;
         if self.scenario.desktops.is_some() {
             let site = &self.rig.topology.names[site];
-            node.desktop = Some(Desktop::new(&self.rig.sandbox, &self.scenario, site, &node.disk)?);
+            let desktop = node.desktop.insert(Desktop::new(&self.rig.sandbox, &self.scenario, site, &node.disk)?);
+            desktop.set_slow(self.has_slow_disks.load(Relaxed));
         }
         let node = Arc::new(node);
         self.nodes.write().push(node.clone());
@@ -277,7 +318,11 @@ impl<'a> Cluster<'a> {
         let init = format!("init --zone {site} --capacity {size}GB --listen {listen} --s3 {s3} --admin {admin}");
         self.cobble(node, &init.split(' ').chain(more.iter().copied()).collect::<Vec<_>>())?;
         let mut settings = std::fs::File::options().append(true).open(node.dir().join("cobble.toml"))?;
-        Ok(writeln!(settings, "\n{}", self.scenario.settings)?)
+        writeln!(settings, "\n{}", self.scenario.settings)?;
+        if !self.scenario.tuning.is_empty() {
+            writeln!(settings, "[tuning]\n{}", self.scenario.tuning)?;
+        }
+        Ok(())
     }
 
     fn found(&self, founder: &Node, partitions: Option<u16>) -> Result<()> {

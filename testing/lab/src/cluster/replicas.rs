@@ -10,11 +10,10 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::{Cluster, Node, Store};
+use super::{Cluster, Node, Store, waiting_threads};
 
 const COPIES: usize = 3;
-/// A node spends most of an inspection waiting for its store, so far more are asked at once than there are cores.
-const INSPECTED_AT_ONCE: usize = 128;
+const TELL_EVERY: Duration = Duration::from_secs(20);
 
 #[derive(Deserialize)]
 struct Inspected {
@@ -85,12 +84,16 @@ impl Cluster<'_> {
     /// Inspects every node until all agree or `patience` has run out. Only Cobble can be inspected.
     pub fn converge(&self, patience: Duration) -> Result<Option<(Convergence, Holdings)>> {
         let Store::Cobble(_) = self.store else { return Ok(None) };
-        let start = Instant::now();
+        let (start, mut told) = (Instant::now(), Duration::ZERO);
         loop {
             let (waited, holdings) = (start.elapsed(), self.inspect()?);
             let convergence = holdings.convergence(waited.as_secs_f64());
             if convergence.unsettled == 0 || start.elapsed() >= patience {
                 return Ok(Some((convergence, holdings)));
+            }
+            if waited >= told + TELL_EVERY {
+                eprintln!("after {} s, the replicas of {} keys differ", waited.as_secs(), convergence.unsettled);
+                told = waited;
             }
             std::thread::sleep(Duration::from_secs(1));
         }
@@ -102,8 +105,7 @@ impl Cluster<'_> {
             let lines = self.cobble(node, &["inspect", "entries"])?;
             holdings.lock().add(node.site, &lines)
         };
-        let inspectors = rayon::ThreadPoolBuilder::new().num_threads(nodes.len().min(INSPECTED_AT_ONCE)).build()?;
-        inspectors.install(|| nodes.par_iter().with_max_len(1).try_for_each(inspect))?;
+        waiting_threads(nodes.len())?.install(|| nodes.par_iter().with_max_len(1).try_for_each(inspect))?;
         Ok(holdings.into_inner())
     }
 }

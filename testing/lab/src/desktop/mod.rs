@@ -2,18 +2,24 @@
 //!
 //! Its disk is held to its pace only while the load runs, so that filling it and warming its caches take minutes.
 
+mod arm;
+mod files;
 mod platter;
 
-use std::fs;
+use std::collections::BTreeMap;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::SystemTime;
 
 use anyhow::{Context, Result};
+use rustix::fs::{Advice, fadvise};
 use serde::{Deserialize, Serialize};
 
+pub use self::arm::Drive;
+use self::arm::Pace;
 pub use self::platter::Counts;
-use self::platter::{Pace, Platter};
+use self::platter::Platter;
 use crate::load::{Plan, SECOND};
 use crate::sandbox::{Sandbox, sleep_until_next_second};
 use crate::scenario::Scenario;
@@ -26,9 +32,15 @@ const STORED_OVER_MEMORY: f64 = 4.0;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Desktops {
-    /// Reads, writes and flushes together, a second. Zero is a disk as fast as the machine's.
+    pub drive: Drive,
+    /// An even drive's reads, writes and flushes together, a second. Zero makes either drive as fast as the machine's.
     pub operations: f64,
     pub mb_per_s: f64,
+    /// The share of a rotating drive's tracks over which its data is spread. A small disk partition is 0.01.
+    pub spread: f64,
+    /// Takes all but the indexes out of the page cache before the load. A small store would fit there whole, and a real
+    /// one does not.
+    pub cold_page_cache: bool,
     /// Instead of a quarter of what the shared keys take on a node.
     pub memory_mib: Option<u64>,
     pub disk_gb: u64,
@@ -38,7 +50,16 @@ pub struct Desktops {
 
 impl Default for Desktops {
     fn default() -> Self {
-        Self { operations: 150.0, mb_per_s: 120.0, memory_mib: None, disk_gb: 20, only: Vec::new() }
+        Self {
+            drive: Drive::Even,
+            operations: 150.0,
+            mb_per_s: 120.0,
+            spread: 1.0,
+            cold_page_cache: false,
+            memory_mib: None,
+            disk_gb: 20,
+            only: Vec::new(),
+        }
     }
 }
 
@@ -48,11 +69,15 @@ pub struct Reading {
     pub at: SystemTime,
     #[serde(flatten)]
     pub counts: Counts,
+    /// What the desktop has in its page cache.
+    #[serde(default)]
+    pub cached_bytes: u64,
 }
 
 pub struct Desktop {
     platter: Platter,
     pace: Option<Pace>,
+    folder: PathBuf,
     /// The control group that limits its memory.
     group: PathBuf,
 }
@@ -62,7 +87,8 @@ impl Desktop {
     pub fn new(sandbox: &Sandbox, scenario: &Scenario, site: &str, folder: &Path) -> Result<Self> {
         let desktops = scenario.desktops.as_ref().context("the scenario has no [desktops]")?;
         let is_slow = desktops.only.is_empty() || desktops.only.iter().any(|only| only == site);
-        let pace = Pace { operations: desktops.operations, bytes: desktops.mb_per_s * 1e6 };
+        let Desktops { drive, operations, mb_per_s, spread, .. } = *desktops;
+        let pace = Pace { drive, operations, bytes: mb_per_s * 1e6, spread };
         let stored = f64::from(scenario.load.shared_keys) * scenario.load.mean_bytes * COPIES / scenario.nodes as f64;
         let memory = desktops.memory_mib.map_or((stored / STORED_OVER_MEMORY) as u64, |mib| mib << 20);
         let platter = Platter::mount(sandbox, folder, desktops.disk_gb * 1_000_000_000)?;
@@ -74,7 +100,7 @@ impl Desktop {
             group.join(if is_first_version { "memory.limit_in_bytes" } else { "memory.max" }),
             memory.to_string(),
         )?;
-        Ok(Self { platter, pace: (is_slow && pace.operations > 0.0).then_some(pace), group })
+        Ok(Self { platter, pace: (is_slow && pace.operations > 0.0).then_some(pace), folder: folder.into(), group })
     }
 
     /// A command that runs within its memory from its first instruction.
@@ -89,7 +115,26 @@ impl Desktop {
     }
 
     pub fn read(&self) -> Reading {
-        Reading { at: SystemTime::now(), counts: self.platter.counts() }
+        let (at, counts) = (SystemTime::now(), self.platter.counts());
+        let memory = fs::read_to_string(self.group.join("memory.stat")).unwrap_or_default();
+        let cached = |line: &str| line.strip_prefix("cache ").or(line.strip_prefix("file "))?.parse().ok();
+        Reading { at, counts, cached_bytes: memory.lines().find_map(cached).unwrap_or(0) }
+    }
+
+    /// What its disk has done since the last call, by kind of file.
+    pub fn take_counts_by_file(&self) -> BTreeMap<String, Counts> {
+        self.platter.take_counts_by_file()
+    }
+
+    /// Takes every file out of the page cache that is in no folder named `index`.
+    pub fn forget_bodies(&self) -> Result<()> {
+        let is_of_index = |path: &PathBuf| path.parent().is_some_and(|folder| folder.ends_with("index"));
+        for file in files::files_in(&self.folder).iter().filter(|path| !is_of_index(path)).flat_map(File::open) {
+            // Dirty pages would stay.
+            file.sync_data()?;
+            fadvise(&file, 0, None, Advice::DontNeed)?;
+        }
+        Ok(())
     }
 }
 

@@ -20,6 +20,7 @@ use sha2::{Digest, Sha256};
 use super::body::Checker;
 use super::connection::{Connection, Head};
 use super::record::Answer;
+use crate::sandbox::Network;
 
 const SIGNED_HEADERS: &str = "host;x-amz-content-sha256;x-amz-date";
 const PAYLOAD: &str = "UNSIGNED-PAYLOAD";
@@ -52,6 +53,8 @@ pub struct Refused {
 /// A client of one endpoint, with a stack of connections to it.
 pub struct Client {
     endpoint: SocketAddr,
+    /// Where its sockets are, if not where this process is.
+    network: Option<Arc<Network>>,
     host: String,
     credentials: Credentials,
     /// The day for which it was derived, and the key that signs.
@@ -93,12 +96,27 @@ struct Begun {
 /// Paths are `/bucket/key`, of characters that need no escaping.
 impl Client {
     pub fn new(endpoint: SocketAddr, credentials: Credentials) -> Self {
-        Self { endpoint, host: endpoint.to_string(), credentials, signing_key: Mutex::default(), idle: Arc::default() }
+        Self {
+            endpoint,
+            network: None,
+            host: endpoint.to_string(),
+            credentials,
+            signing_key: Mutex::default(),
+            idle: Arc::default(),
+        }
+    }
+
+    pub fn entering(self, network: Option<Arc<Network>>) -> Self {
+        Self { network, ..self }
+    }
+
+    pub fn endpoint(&self) -> SocketAddr {
+        self.endpoint
     }
 
     /// Another member, on the same connections.
     pub fn signing_as(&self, credentials: Credentials) -> Self {
-        Self { idle: self.idle.clone(), ..Self::new(self.endpoint, credentials) }
+        Self { idle: self.idle.clone(), network: self.network.clone(), ..Self::new(self.endpoint, credentials) }
     }
 
     pub async fn put(&self, path: &str, body: Bytes) -> Result<()> {
@@ -241,7 +259,7 @@ impl Client {
             |(connection, used): &(Connection, Instant)| used.elapsed() < IDLE_CONNECTION && connection.is_usable();
         match std::iter::from_fn(|| self.idle.lock().pop()).find(is_fresh) {
             Some((connection, _)) => Ok(connection),
-            None => Box::pin(Connection::open(self.endpoint)).await,
+            None => Box::pin(Connection::open(self.endpoint, self.network.as_deref())).await,
         }
     }
 

@@ -9,8 +9,10 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::{Buf, BytesMut};
 use httparse::Status;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ErrorKind};
-use tokio::net::TcpStream;
 use tokio::net::tcp::ReadHalf;
+use tokio::net::{TcpSocket, TcpStream};
+
+use crate::sandbox::Network;
 
 const MAX_HEADERS: usize = 48;
 /// Most answers fit in one read of this size.
@@ -31,8 +33,11 @@ pub struct Head {
 }
 
 impl Connection {
-    pub async fn open(endpoint: SocketAddr) -> Result<Self> {
-        let stream = TcpStream::connect(endpoint).await?;
+    pub async fn open(endpoint: SocketAddr, network: Option<&Network>) -> Result<Self> {
+        let stream = match network {
+            Some(network) => network.enter(|| Ok(TcpSocket::new_v4()?))?.connect(endpoint).await?,
+            None => TcpStream::connect(endpoint).await?,
+        };
         stream.set_nodelay(true)?;
         Ok(Self(stream))
     }
@@ -151,7 +156,7 @@ impl Head {
 async fn a_body_is_whole_or_an_error_however_it_is_framed() {
     let get = async |answer: &'static str| {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-        let connection = Connection::open(listener.local_addr()?).await?;
+        let connection = Connection::open(listener.local_addr()?, None).await?;
         let (mut server, _) = listener.accept().await?;
         server.write_all(format!("HTTP/1.1 200 OK\r\n{answer}").as_bytes()).await?;
         server.shutdown().await?;

@@ -7,6 +7,7 @@ mod client;
 mod connection;
 mod prefill;
 mod record;
+mod rota;
 mod schedule;
 mod versions;
 mod workload;
@@ -19,8 +20,8 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures::future::OptionFuture;
 use futures::{StreamExt, TryStreamExt, stream};
-use rand::Rng;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -30,6 +31,8 @@ use self::client::NotSent;
 pub(crate) use self::client::Refused;
 pub use self::client::{Client, Credentials};
 pub use self::record::{Answer, Micros, Record, Request, SECOND};
+use self::rota::Balancer;
+pub use self::rota::Rota;
 pub use self::schedule::Stream;
 use self::schedule::{Due, PART_BYTES, Schedule, Task};
 pub use self::workload::{Family, Key, Workload};
@@ -38,7 +41,7 @@ use crate::scenario::Scenario;
 use crate::wan::Topology;
 
 /// A request that takes longer has failed. Bodies get more time, at `SLOWEST_BYTES_PER_S`.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_S: u64 = 100_000;
 /// How long a new access key or bucket may take to reach every node of a store.
 const SETUP_PATIENCE: Duration = Duration::from_secs(60);
@@ -62,12 +65,22 @@ pub struct Plan {
     /// Decides the schedule, the bodies and the buckets' names.
     pub seed: u64,
     pub start: SystemTime,
+    /// Only if nodes restart in turn.
+    pub rota: Option<Rota>,
 }
 
 impl Plan {
     pub fn new(scenario: Scenario, credentials: Credentials) -> Result<Self> {
         let topology = scenario.topology()?;
-        Ok(Self { scenario, topology, credentials, owners: Vec::new(), seed: rand::random(), start: SystemTime::now() })
+        Ok(Self {
+            scenario,
+            topology,
+            credentials,
+            owners: Vec::new(),
+            seed: rand::random(),
+            start: SystemTime::now(),
+            rota: None,
+        })
     }
 
     pub fn read(path: &Path) -> Result<Self> {
@@ -174,12 +187,8 @@ pub fn run(
         Urgency::Load.claim();
     }
     let (records, to_write) = mpsc::unbounded_channel();
-    let clients_of = |&endpoint| {
-        let client = Client::new(endpoint, plan.credentials.clone());
-        (0..plan.owners.len().max(1) as u32).map(|bucket| client.signing_as(plan.owner_of(bucket).clone())).collect()
-    };
-    let clients = endpoints.iter().map(clients_of).collect();
-    let members = Arc::new(Members { start: plan.start_instant().into(), plan, sender, clients, records });
+    let nodes = Balancer::new(&plan, sender.site, endpoints)?;
+    let members = Arc::new(Members { start: plan.start_instant().into(), plan, sender, nodes, records });
     let nap = move || std::thread::sleep(if matches!(stage, Stage::Traffic) { NAP } else { Duration::ZERO });
     let runtime = tokio::runtime::Builder::new_current_thread().on_thread_park(nap).enable_all().build()?;
     std::thread::scope(|scope| {
@@ -193,7 +202,13 @@ pub fn run(
                 Stage::Fill => members.fill().await?,
                 Stage::Warm => members.warm().await?,
                 Stage::Churn => members.churn().await?,
-                Stage::Traffic => _ = futures::join!(members.clone().use_versions(), members.send_traffic()),
+                Stage::Traffic => {
+                    let traffic = futures::future::join(members.clone().use_versions(), members.clone().send_traffic());
+                    tokio::select! {
+                        _ = traffic => {}
+                        Some(()) = OptionFuture::from(members.plan.rota.as_ref().map(|it| members.nodes.follow(it))) => {}
+                    }
+                }
                 Stage::Sweep => {
                     members.sweep_versions().await;
                     members.sweep().await
@@ -223,8 +238,7 @@ struct Members {
     plan: Plan,
     start: Instant,
     sender: Sender,
-    /// By node, then by owner.
-    clients: Vec<Vec<Client>>,
+    nodes: Balancer,
     records: mpsc::UnboundedSender<Record>,
 }
 
@@ -234,7 +248,7 @@ impl Members {
     }
 
     fn owner(&self, node: usize, bucket: u32) -> &Client {
-        self.clients[node].get(bucket as usize).unwrap_or(&self.clients[node][0])
+        self.nodes.client(node, bucket)
     }
 
     fn client(&self, node: usize, key: Key) -> &Client {
@@ -285,6 +299,8 @@ impl Members {
             Task::Put(body) | Task::Swap(body) | Task::Backup { body, .. } => Some((due.key, body.size)),
             _ => None,
         });
+        let prefilled = if plan.scenario.load.sweeps_prefilled { plan.shared_keys() } else { Vec::new() };
+        let ours = ours.chain(prefilled.into_iter().map(|key| (key, plan.scenario.load.size_of(key))));
         let reader = |key: &Key| {
             let point = body::scramble(key.number.into()) as f64 / u64::MAX as f64;
             schedule::index_at(plan.topology.sizes.iter().copied(), point)
@@ -378,13 +394,13 @@ impl Members {
         answer: impl FnOnce(&T) -> Answer,
     ) -> Option<T> {
         let start = self.now();
-        let mut node = rand::rng().random_range(0..self.clients.len());
+        let mut node = self.nodes.pick();
         let sent = timeout(PATIENCE + Duration::from_secs(size / SLOWEST_BYTES_PER_S), async {
-            let mut others = 1..self.clients.len();
+            let mut others = 1..self.nodes.own();
             loop {
                 match send(node).await {
                     Err(error) if error.is::<NotSent>() && others.next().is_some() => {
-                        node = (node + 1) % self.clients.len()
+                        node = (node + 1) % self.nodes.own()
                     }
                     outcome => return outcome,
                 }

@@ -113,7 +113,7 @@ impl Members {
     ) -> Result<()> {
         let succeeded = Cell::new(Instant::now());
         let insist = async |key| loop {
-            let client = self.client(rand::random_range(0..self.clients.len()), key);
+            let client = self.client(self.nodes.pick(), key);
             match timeout(PATIENCE, send(client, key)).await.context("no answer").flatten() {
                 Err(_) if succeeded.get().elapsed() < SETUP_PATIENCE => sleep(Duration::from_millis(500)).await,
                 outcome => {

@@ -21,6 +21,8 @@ const MEAN_BACKUP_PARTS: f64 = 30.0;
 const NEW_SECONDS: f64 = 10.0;
 /// How photo uploads, backups and photo downloads share what a line carries.
 const LINE_SHARES: [f64; 3] = [0.5, 0.3, 0.2];
+/// A share may lose its last bit on its way to another process. A number of keys that is whole but for that stays whole.
+const ROUNDING: f64 = 1e-6;
 
 /// A kind of traffic, which a phase can go without.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,18 +104,37 @@ pub(super) fn index_at(shares: impl Iterator<Item = f64>, mut point: f64) -> usi
     last
 }
 
+/// The photo uploads, parts of backups and photo downloads a second with which one site takes `mbit` of its line.
+fn large_per_s(mbit: f64, sites: usize) -> [f64; 3] {
+    let [photos, backups, downloads] = LINE_SHARES.map(|share| share * mbit * PAYLOAD_SHARE * 1e6 / 8.0);
+    // An upload crosses the WAN twice, and a download once unless its site holds one of the three copies.
+    let crossing = (1.0 - 3.0 / sites as f64).max(0.25);
+    [photos / 2.0 / PHOTO_MEAN_BYTES, backups / 2.0 / PART_BYTES as f64, downloads / crossing / PHOTO_MEAN_BYTES]
+}
+
+/// Each site's photos and backups in the phases that have a share of the lines of their own.
+fn large_in_phases(plan: &Plan) -> Vec<Source> {
+    let (sites, mut sources) = (plan.topology.sites(), Vec::new());
+    for (index, (phase, span)) in plan.scenario.spans().enumerate() {
+        for (site, line) in plan.topology.lines.iter().enumerate() {
+            let rates = large_per_s(phase.line_share.unwrap_or(0.0) * line.mbit.unwrap_or(0.0), sites);
+            for (stream, per_s) in [Stream::Photos, Stream::Backups, Stream::Downloads].into_iter().zip(rates) {
+                let next = span.start as f64 / 1e6 + site as f64 / sites as f64 / per_s;
+                sources.push(Source { stream, per_s, next, site: Some(site), phase: Some(index) });
+            }
+        }
+    }
+    sources
+}
+
 impl<'a> Schedule<'a> {
     pub fn new(plan: &'a Plan) -> Self {
         let (load, sites) = (&plan.scenario.load, plan.topology.sites());
         let thinnest = plan.topology.lines.iter().filter_map(|line| line.mbit).reduce(f64::min).unwrap_or(0.0);
-        let [photos, backups, downloads] =
-            LINE_SHARES.map(|share| share * load.line_share * PAYLOAD_SHARE * thinnest * 1e6 / 8.0);
-        // An upload crosses the WAN twice, and a download once unless its site holds one of the three copies.
-        let photos_per_s = photos / 2.0 / PHOTO_MEAN_BYTES * sites as f64;
-        let downloads_per_s = downloads / (1.0 - 3.0 / sites as f64).max(0.25) / PHOTO_MEAN_BYTES * sites as f64;
-        let parts_per_s = backups / 2.0 / PART_BYTES as f64;
+        let [photos, parts_per_s, downloads] = large_per_s(load.line_share * thinnest, sites);
+        let (photos_per_s, downloads_per_s) = (photos * sites as f64, downloads * sites as f64);
         let pool = |&share: &f64| {
-            let shared_keys = (f64::from(load.shared_keys) * share).ceil() as u32;
+            let shared_keys = (f64::from(load.shared_keys) * share - ROUNDING).ceil() as u32;
             Pool { share, shared_keys, popular_keys: Ranks::new(shared_keys, load.key_skew), written: [0; 4] }
         };
         let pools: Vec<_> =
@@ -153,7 +174,9 @@ impl<'a> Schedule<'a> {
         });
         let sources =
             rates.into_iter().map(|(stream, per_s)| Source { stream, per_s, next: 0.0, site: None, phase: None });
-        let sources = sources.chain(backups).chain(surges.flatten()).filter(|source| source.per_s > 0.0).collect();
+        let sources = sources.chain(backups).chain(surges.flatten()).chain(large_in_phases(plan));
+        let sources: Vec<_> = sources.filter(|source| source.per_s > 0.0).collect();
+        let photos_per_s = sources.iter().filter(|it| it.stream == Stream::Photos).map(|it| it.per_s).sum();
         Self { plan, random: SmallRng::seed_from_u64(plan.seed), sources, pools, versions: 0, photos_per_s }
     }
 
@@ -278,7 +301,9 @@ impl<'a> Schedule<'a> {
             Stream::Backups => {
                 let gap = (SECOND as f64 / self.sources[source].per_s) as Micros;
                 let wanted = log_normal(MEAN_BACKUP_PARTS, 1.5, &mut self.random).ceil() as u64;
-                let parts = wanted.min((self.plan.scenario.end() - at).div_ceil(gap));
+                let own_phase = self.sources[source].phase.and_then(|phase| self.plan.scenario.spans().nth(phase));
+                let end = own_phase.map_or(self.plan.scenario.end(), |(_, span)| span.end);
+                let parts = wanted.min((end - at).div_ceil(gap));
                 self.sources[source].next += ((parts - 1) * gap) as f64 / 1e6;
                 let body = self.body(parts * PART_BYTES);
                 Some((self.first_version_of(pool, Family::Backup), Task::Backup { body, gap }))
@@ -372,6 +397,33 @@ mod tests {
         }
         let fill: Vec<_> = Schedule::new(&plan).take_while(|due| plan.scenario.phase_at(due.at) == Some(0)).collect();
         assert!(fill.len() >= 40_000 && fill.iter().all(is_at_home));
+    }
+
+    #[test]
+    fn the_judge_and_the_load_agree_on_the_shared_keys_although_the_plan_travels_as_text() {
+        let (mut plan, _) = healthy("cobblenet", 1);
+        for keys in (1..=10).map(|step| step * 12_000) {
+            plan.scenario.load.shared_keys = keys;
+            let sent: Plan = serde_json::from_slice(&serde_json::to_vec(&plan).unwrap()).unwrap();
+            assert_eq!([&plan, &sent].map(|plan| plan.shared_keys().len()), [keys as usize; 2]);
+        }
+    }
+
+    #[test]
+    fn in_cobblenet_each_node_has_its_share_of_the_peak_and_one_phase_adds_photos_and_backups() {
+        let (plan, requests) = healthy("cobblenet", 10);
+        assert_near("requests a node", requests.len() as f64 / 10.0 / plan.scenario.nodes as f64, 320.0);
+        let large = Schedule::new(&plan).filter(|due| matches!(due.key.family, Family::Photo | Family::Backup));
+        let large: Vec<_> = large.collect();
+        let phase_at = |time| &*plan.scenario.phases[plan.scenario.phase_at(time).unwrap()].name;
+        let last_due = |due: &Due| match due.task {
+            Task::Backup { body, gap } => due.at + (body.size / PART_BYTES - 1) * gap,
+            _ => due.at,
+        };
+        assert!(large.iter().all(|due| [due.at, last_due(due)].map(phase_at) == ["photos"; 2]));
+        let count = |kind: fn(&Task) -> bool| large.iter().filter(|due| kind(&due.task)).count();
+        assert!(count(|task| matches!(task, Task::Put(_))) > 50 && count(|task| matches!(task, Task::Get)) > 50);
+        assert!(count(|task| matches!(task, Task::Backup { .. })) >= 4);
     }
 
     #[test]

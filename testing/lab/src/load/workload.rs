@@ -27,6 +27,8 @@ pub struct Workload {
     pub prefilled: bool,
     /// Holds that to so many small objects a second, for a store that a flood would leave with gaps to repair.
     pub fill_per_s: Option<f64>,
+    /// The last reads of the run cover all of those keys, and not only the ones that have been written again.
+    pub sweeps_prefilled: bool,
     /// Further keys that are prefilled, and that no request of the timetable touches.
     pub idle_keys: u32,
     pub mean_bytes: f64,
@@ -70,6 +72,7 @@ impl Default for Workload {
             shared_keys: 40_000,
             prefilled: false,
             fill_per_s: None,
+            sweeps_prefilled: false,
             idle_keys: 0,
             mean_bytes: 5_000.0,
             size_spread: 1.2,

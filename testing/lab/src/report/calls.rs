@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::{Sample, Site};
+
 /// The kinds, each with its calls. Members wait for the first [`AWAITED`].
 pub const KINDS: [(&str, &[&str]); 7] = [
     ("reads", &["Read", "Range", "Sketch", "FoundFolders"]),
@@ -16,6 +18,7 @@ pub const KINDS: [(&str, &[&str]); 7] = [
     ("repair", &["Compare", "Summarise", "Open", "Descend", "Fetch", "Fill"]),
 ];
 const AWAITED: usize = 4;
+const MISSES: &str = "cache_misses";
 
 /// One node's metrics of its line, by their names with their labels.
 #[derive(Clone, Default)]
@@ -28,6 +31,32 @@ impl LineMetrics {
             Some((name.to_owned(), value.parse().ok()?))
         };
         Self(metrics.lines().filter_map(parse).collect())
+    }
+
+    /// Adds to these totals what a node has counted between two answers, across a restart too, and takes its gauges.
+    pub fn go_on(&mut self, last: &mut Self, now: Self) {
+        let is_count = |name: &str| name.starts_with("line_bytes") || name == MISSES;
+        let has_restarted = last.0.iter().any(|(name, value)| is_count(name) && now.gauge(name) < *value);
+        for (name, value) in &now.0 {
+            let (total, before) = (self.gauge(name), if has_restarted { 0.0 } else { last.gauge(name) });
+            self.0.insert(name.clone(), if is_count(name) { total + value - before } else { *value });
+        }
+        *last = now;
+    }
+
+    pub fn has_late_copies(&self) -> bool {
+        self.0.iter().any(|(name, count)| name.starts_with("late_copies") && *count > 0.0)
+    }
+
+    pub(super) fn cache_misses(&self) -> f64 {
+        self.gauge(MISSES)
+    }
+
+    /// The bytes that it has sent up its line, by call.
+    fn sent(&self) -> impl Iterator<Item = (&str, f64)> {
+        self.0.iter().filter_map(|(name, bytes)| {
+            Some((name.strip_prefix(r#"line_bytes{call=""#)?.strip_suffix(r#"",direction="up"}"#)?, *bytes))
+        })
     }
 
     fn gauge(&self, name: &str) -> f64 {
@@ -45,14 +74,25 @@ pub struct LateCopies {
     pub entries: f64,
     pub blocks: f64,
     pub seconds: f64,
+    /// How far into the phase it first fell to a hundredth of what it was at its start, in seconds.
+    pub made_after: Option<usize>,
 }
 
 impl LateCopies {
-    pub(super) fn of<'a>(nodes: impl Iterator<Item = &'a LineMetrics>) -> Self {
-        nodes.fold(Self::default(), |sum, node| Self {
+    /// At the last of a phase's samples.
+    pub(super) fn after(samples: &[Sample]) -> Option<Self> {
+        let (first, last) = (Self::at(samples.first()?), Self::at(samples.last()?));
+        let is_made = |now: Self| (now.entries + now.blocks) * 100.0 < first.entries + first.blocks;
+        let made_after = samples.iter().position(|sample| !sample.calls.is_empty() && is_made(Self::at(sample)));
+        Some(Self { made_after, ..last })
+    }
+
+    fn at(sample: &Sample) -> Self {
+        sample.calls.values().fold(Self::default(), |sum, node| Self {
             entries: sum.entries + node.gauge(r#"late_copies{kind="entries"}"#),
             blocks: sum.blocks + node.gauge(r#"late_copies{kind="blocks"}"#),
             seconds: sum.seconds.max(node.gauge("late_copy_seconds")),
+            made_after: None,
         })
     }
 }
@@ -91,6 +131,48 @@ impl LineUse {
     pub fn total(&self) -> f64 {
         self.kinds.iter().sum::<f64>() + self.rest
     }
+}
+
+/// All lines together in one phase, upwards.
+#[derive(Serialize)]
+pub struct AllLines {
+    pub used: LineUse,
+    /// In Mbit/s. These include calls that belong to none of the [`KINDS`].
+    pub calls: BTreeMap<String, f64>,
+}
+
+impl AllLines {
+    pub(super) fn new(sites: &[Site], samples: &[Sample]) -> Option<Self> {
+        let [first, .., last] = samples else { return None };
+        let lines = || sites.iter().flat_map(|site| &site.line).filter(|used| used.direction == "up");
+        let used = LineUse {
+            direction: lines().next()?.direction,
+            rate: sites.iter().map(|site| site.rate_mbit).sum(),
+            kinds: std::array::from_fn(|kind| lines().map(|used| used.kinds[kind]).sum()),
+            rest: lines().map(|used| used.rest).sum(),
+        };
+        let mut calls = BTreeMap::new();
+        for (sample, sign) in [(last, 1.0), (first, -1.0)] {
+            for (call, bytes) in sample.calls.values().flat_map(LineMetrics::sent) {
+                *calls.entry(call.to_owned()).or_default() += sign * bytes * 8e-6 / (samples.len() - 1) as f64;
+            }
+        }
+        Some(Self { used, calls })
+    }
+
+    pub fn percent(&self, mbit: f64) -> f64 {
+        100.0 * mbit / self.used.rate
+    }
+}
+
+#[test]
+fn counts_go_on_across_a_restart_and_gauges_do_not() {
+    let (mut totals, mut last) = (LineMetrics::default(), LineMetrics::default());
+    for (misses, late) in [(10, 7), (25, 9), (4, 2), (6, 1)] {
+        let metrics = format!("cobble_cache_misses {misses}\ncobble_late_copy_seconds {late}");
+        totals.go_on(&mut last, LineMetrics::from_metrics(&metrics));
+    }
+    assert_eq!([totals.cache_misses(), totals.gauge("late_copy_seconds")], [31.0, 1.0]);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod compare;
 mod disks;
 mod page;
 mod sites;
+mod summary;
 mod text;
 mod trace;
 mod waits;
@@ -22,7 +23,7 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
 
-pub use self::calls::{LateCopies, LineMetrics, LineUse};
+pub use self::calls::{AllLines, LateCopies, LineMetrics, LineUse};
 pub use self::compare::Plot;
 pub use self::disks::DiskCosts;
 pub use self::sites::Site;
@@ -30,7 +31,7 @@ pub use self::text::{millis, table};
 pub use self::waits::{Apart, Class, Waits, percentile};
 use self::waits::{Writes, due_in, p99};
 use crate::cluster::Convergence;
-use crate::desktop::Reading;
+use crate::desktop::{self, Reading};
 use crate::load::{Answer, Micros, Plan, Record, SECOND};
 use crate::scenario::{Absence, Phase, Scenario};
 use crate::wan::{Counts, Topology};
@@ -46,7 +47,7 @@ pub struct Sample {
     pub wan: Counts,
     /// At the end of a phase: the ends of connections that sent anything over the WAN in it.
     pub flows: usize,
-    /// At the end of a phase, or in a trace: what each node that answered has put on its line, by its site and number.
+    /// At the end of a phase, or every second: what each node has counted, by its site and number.
     pub calls: BTreeMap<(usize, usize), LineMetrics>,
     pub nodes: usize,
     pub nodes_cpu_s: f64,
@@ -55,7 +56,9 @@ pub struct Sample {
     pub resident_bytes: u64,
     pub most_resident_bytes: u64,
     pub disks: Vec<Reading>,
-    /// As the first node sees them. It is asked only in a scenario that applies a layout.
+    /// What each disk did in the second before, by kind of file.
+    pub files: Vec<BTreeMap<String, desktop::Counts>>,
+    /// As the first node sees them. It is asked only once a layout has been applied.
     pub moving_partitions: Option<f64>,
 }
 
@@ -65,12 +68,21 @@ pub struct Evidence {
     pub records: Vec<Record>,
     pub absences: Vec<Absence>,
     pub samples: Vec<Sample>,
-    /// For each old desktop.
-    pub disks: Vec<Vec<Reading>>,
+    /// For each old desktop, with its name.
+    pub disks: Vec<(String, Vec<Reading>)>,
+    pub restarts: Option<Restarts>,
     pub replicas: Option<Convergence>,
     pub has_wan: bool,
     /// How far the clocks of the load's processes may differ.
     pub clock_error: Micros,
+}
+
+/// A round in which every node was to restart.
+#[derive(Clone, Serialize)]
+pub struct Restarts {
+    pub nodes: usize,
+    /// For each node that had its turn within the phase: how long it got no requests.
+    pub seconds: Vec<f64>,
 }
 
 impl Evidence {
@@ -103,6 +115,7 @@ pub struct Report {
     /// Failed requests at connected sites, by phase and cause.
     pub failures: BTreeMap<String, usize>,
     pub convergence: Option<Convergence>,
+    pub restarts: Option<Restarts>,
     /// Why the waits cannot be trusted.
     pub void: Vec<String>,
     pub phases: Vec<PhaseReport>,
@@ -119,6 +132,7 @@ pub struct PhaseReport {
     pub apart: Option<Apart>,
     pub costs: Option<Costs>,
     pub sites: Vec<Site>,
+    pub lines: Option<AllLines>,
     pub disks: Option<DiskCosts>,
     pub moves: Option<Moves>,
     /// At the phase's end.
@@ -131,6 +145,8 @@ pub struct Moves {
     pub most: f64,
     /// From the start of the phase until the last was seen moving.
     pub seconds: usize,
+    /// All that their number fell by, from each second to the next. Moves that begin as others end hide those.
+    pub moved: f64,
     pub left_at_the_end: f64,
 }
 
@@ -183,6 +199,8 @@ impl Report {
                 .iter()
                 .for_each(|&record| by_class.entry(Class::of(record)).or_default().push(record));
             let apart = due_in(&apart, span.clone());
+            let (sites, samples) =
+                (Site::all(evidence, due_in(&sorted, span.clone()), span), samples_of(evidence, span));
             PhaseReport {
                 name: phase.name.clone(),
                 waits: by_class
@@ -191,25 +209,24 @@ impl Report {
                     .collect(),
                 apart: (!apart.is_empty()).then(|| Apart::new(apart, span.clone())),
                 costs: Costs::new(evidence, due_in(&sorted, span.clone()).len(), span),
-                sites: Site::all(evidence, due_in(&sorted, span.clone()), span),
+                lines: samples.and_then(|samples| AllLines::new(&sites, samples)),
+                sites,
                 disks: DiskCosts::new(
                     evidence,
                     due_in(&sorted, span.clone()).iter().filter(|record| !record.failed()).count(),
                     span,
                 ),
-                late_copies: samples_of(evidence, span)
-                    .and_then(<[_]>::last)
-                    .map(|last| LateCopies::of(last.calls.values()))
-                    .unwrap_or_default(),
-                moves: samples_of(evidence, span).and_then(Moves::new),
+                late_copies: samples.and_then(LateCopies::after).unwrap_or_default(),
+                moves: samples.and_then(Moves::new),
             }
         };
-        let (verdict, phases) = rayon::join(
+        let (verdict, phases): (_, Vec<PhaseReport>) = rayon::join(
             || answers::judge(plan, records, evidence.clock_error),
             || reported.par_iter().map(describe).collect(),
         );
-        let complaints = reported.iter().flat_map(|(phase, span)| {
+        let complaints = reported.iter().zip(&phases).flat_map(|((phase, span), described)| {
             complaints(evidence, due_in(&sorted, span.clone()), span)
+                .chain(described.disks.as_ref().and_then(DiskCosts::complaint))
                 .map(|complaint| format!("{}: {complaint}", phase.name))
         });
         let sent = samples.last().map_or(&[][..], |last| &last.wan.sent);
@@ -223,6 +240,7 @@ impl Report {
             violations: verdict.violations.iter().take(VIOLATIONS_KEPT).map(ToString::to_string).collect(),
             failures: failures(&plan.scenario, &counted),
             convergence: evidence.replicas.clone(),
+            restarts: evidence.restarts.clone(),
             void: if evidence.has_wan { complaints.collect() } else { vec!["there was no WAN".into()] },
             phases,
             seconds: (0..plan.scenario.end() / SECOND)
@@ -233,19 +251,20 @@ impl Report {
     }
 
     pub fn passed(&self) -> bool {
-        let converged = self.convergence.as_ref().is_none_or(|convergence| convergence.unsettled == 0);
-        self.requests > 0 && self.wrong_answers == 0 && self.failures.is_empty() && converged
+        self.requests > 0 && self.gates().iter().all(|(holds, _)| *holds)
     }
 
     pub fn phase(&self, name: &str) -> Option<&PhaseReport> {
         self.phases.iter().find(|phase| phase.name == name)
     }
 
-    /// Writes `report.txt`, `lines.txt`, `report.json` and `report.html`.
+    /// Writes `report.txt`, `lines.txt`, `disks.txt`, `report.json` and `report.html`.
     pub fn save(&self, folder: &Path) -> Result<()> {
         fs::create_dir_all(folder)?;
         fs::write(folder.join("report.txt"), self.to_string())?;
         fs::write(folder.join("lines.txt"), table(&self.line_rows(), 3).trim_fmt() + "\n")?;
+        let disks = self.all_disk_rows().map(|rows| table(&rows, 2).trim_fmt() + "\n");
+        fs::write(folder.join("disks.txt"), disks.join("\n"))?;
         fs::write(folder.join("report.json"), serde_json::to_vec_pretty(self)?)?;
         Ok(fs::write(folder.join("report.html"), page::render(self)?)?)
     }
@@ -306,6 +325,7 @@ impl Moves {
         Some(Self {
             most: seen().fold(0.0, f64::max),
             seconds: samples.iter().rposition(|sample| sample.moving_partitions > Some(0.0))?,
+            moved: seen().zip(seen().skip(1)).map(|(before, after)| (before - after).max(0.0)).fold(0.0, |a, b| a + b),
             left_at_the_end: seen().next_back()?,
         })
     }
@@ -370,6 +390,7 @@ mod tests {
             absences,
             samples,
             disks: Vec::new(),
+            restarts: None,
             replicas: None,
             has_wan: true,
             clock_error: 0,

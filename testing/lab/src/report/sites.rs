@@ -5,12 +5,14 @@ use std::ops::Range;
 use serde::Serialize;
 
 use super::waits::{Class, percentile};
-use super::{Evidence, LineUse, samples_of};
+use super::{Evidence, LineMetrics, LineUse, samples_of};
 use crate::load::{Micros, Record, SECOND};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Site {
     pub name: String,
+    /// Of its line, without faults.
+    pub rate_mbit: f64,
     /// What was offered to its line, packets that the line then dropped included.
     pub up_mbit: f64,
     pub down_mbit: f64,
@@ -43,13 +45,16 @@ impl Site {
             let mut small: Vec<_> = small.map(|record| record.wait_ms()).collect();
             let mut refusals: Vec<_> = failed.iter().map(|record| record.to_answer_ms()).collect();
             let rate = topology.lines[site].mbit?;
-            let before = first.calls.range((site, 0)..(site + 1, 0));
-            let nodes: Vec<_> = before.filter_map(|(node, before)| Some((before, last.calls.get(node)?))).collect();
+            let (after, of_newcomer) = (last.calls.range((site, 0)..(site + 1, 0)), LineMetrics::default());
+            let after = after.filter(|_| !first.calls.is_empty());
+            let nodes =
+                Vec::from_iter(after.map(|(node, after)| (first.calls.get(node).unwrap_or(&of_newcomer), after)));
             let line = [("up", up_mbit), ("down", down_mbit)]
                 .map(|(direction, offered)| LineUse::new(direction, (offered, rate), &nodes, seconds));
             Some(Self {
                 line: line.into_iter().filter(|used| used.total() > used.rest).collect(),
                 name: topology.names[site].clone(),
+                rate_mbit: rate,
                 up_mbit,
                 down_mbit,
                 full_percent: up_mbit.max(down_mbit) * 100.0 / rate,

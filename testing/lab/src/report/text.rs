@@ -1,13 +1,15 @@
 //! The report in words and tables, which the terminal and the page share.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use comfy_table::{CellAlignment, Table};
 
 use super::calls::KINDS;
-use super::{Class, LateCopies, Moves, Report};
+use super::{AllLines, Class, LateCopies, Moves, Report};
 
 const FULLEST: usize = 4;
+const LEAST_CALL_PERCENT: f64 = 0.2;
 
 /// A header, then rows.
 pub type Rows = Vec<Vec<String>>;
@@ -17,7 +19,7 @@ pub fn millis(wait: f64) -> String {
     if wait.is_infinite() { "failed".into() } else { number(wait, 0) }
 }
 
-fn number(value: f64, decimals: usize) -> String {
+pub(super) fn number(value: f64, decimals: usize) -> String {
     if value.is_finite() { format!("{value:.decimals$}") } else { "-".into() }
 }
 
@@ -35,15 +37,36 @@ pub fn table(rows: &Rows, labels: usize) -> Table {
     table
 }
 
-fn header(titles: &str) -> Vec<String> {
+pub(super) fn header(titles: &str) -> Vec<String> {
     titles.split('|').map(String::from).collect()
+}
+
+/// A column's title, and for each row a weight and a text.
+type Column<'a> = (&'a str, BTreeMap<&'a str, (f64, String)>);
+
+/// The rows that weigh `least` in some column, heaviest first.
+pub(super) fn columns(title: &str, columns: Vec<Column>, least: f64) -> Rows {
+    let mut weights = BTreeMap::<&str, f64>::new();
+    for (name, (weight, _)) in columns.iter().flat_map(|(_, cells)| cells).filter(|(_, cell)| cell.0 >= least) {
+        *weights.entry(name).or_default() += weight;
+    }
+    let mut names = Vec::from_iter(weights.keys().copied());
+    names.sort_by(|a, b| weights[b].total_cmp(&weights[a]));
+    let titles = [title].into_iter().chain(columns.iter().map(|column| column.0)).map(String::from).collect();
+    let row = |name: &str| {
+        let cells = columns.iter().map(|(_, cells)| cells.get(name).map_or("-".into(), |cell| cell.1.clone()));
+        [name.to_owned()].into_iter().chain(cells).collect()
+    };
+    [titles].into_iter().chain(names.into_iter().map(row)).collect()
 }
 
 impl Report {
     pub(super) fn setting(&self) -> String {
         let (scenario, load) = (&self.scenario, &self.scenario.load);
         let rates = format!("{:.0} PUT/s and {:.0} GET/s", load.puts_per_s, load.gets_per_s);
-        format!("{} nodes in {} sites, {rates}, on {}", scenario.nodes, scenario.sites, self.machine)
+        let peak = scenario.run.peak.map(|peak| format!(" times {peak}")).unwrap_or_default();
+        let variants = String::from_iter(scenario.run.variants.iter().map(|(key, name)| format!(", {name} {key}")));
+        format!("{} nodes in {} sites, {rates}{peak}{variants}, on {}", scenario.nodes, scenario.sites, self.machine)
     }
 
     pub(super) fn wait_rows(&self) -> Rows {
@@ -83,16 +106,17 @@ impl Report {
 
     pub(super) fn move_rows(&self) -> Rows {
         let rows = self.phases.iter().filter_map(|phase| {
-            let Moves { most, seconds, left_at_the_end } = phase.moves.as_ref()?;
-            Some(vec![phase.name.clone(), most.to_string(), seconds.to_string(), left_at_the_end.to_string()])
+            let &Moves { most, seconds, moved, left_at_the_end } = phase.moves.as_ref()?;
+            let figures = [most, seconds as f64, moved, left_at_the_end].map(|it| number(it, 0));
+            Some([phase.name.clone()].into_iter().chain(figures).collect())
         });
-        [header("phase|most at once|for seconds|left at its end")].into_iter().chain(rows).collect()
+        [header("phase|most at once|for seconds|moved|left at its end")].into_iter().chain(rows).collect()
     }
 
     pub(super) fn late_rows(&self) -> Rows {
         let has_any = self.phases.iter().any(|phase| phase.late_copies.seconds > 0.0);
         let rows = self.phases.iter().filter(|_| has_any).map(|phase| {
-            let LateCopies { entries, blocks, seconds } = phase.late_copies;
+            let LateCopies { entries, blocks, seconds, .. } = phase.late_copies;
             [phase.name.clone()].into_iter().chain([entries, blocks, seconds].map(|it| number(it, 0))).collect()
         });
         [header("phase|entries|blocks|the oldest, s")].into_iter().chain(rows).collect()
@@ -129,25 +153,24 @@ impl Report {
         [header(titles)].into_iter().chain(rows).collect()
     }
 
-    pub(super) fn disk_rows(&self) -> Rows {
-        let titles = "phase|answered/s|a disk, a second: reads|writes|flushes|busiest %|a request: operations|seeks|\
-                      B read|B written";
+    pub(super) fn all_line_rows(&self) -> Rows {
+        let kinds = KINDS.map(|(kind, _)| kind).join("|");
         let rows = self.phases.iter().filter_map(|phase| {
-            let disks = phase.disks.as_ref()?;
-            let rates = [
-                disks.answered_per_s,
-                disks.reads_per_s,
-                disks.writes_per_s,
-                disks.flushes_per_s,
-                disks.busiest_percent,
-            ];
-            let mut row = vec![phase.name.clone()];
-            row.extend(rates.map(|rate| number(rate, 0)));
-            row.extend([disks.operations_per_request, disks.seeks_per_request].map(|count| number(count, 3)));
-            row.extend([disks.read_bytes_per_request, disks.written_bytes_per_request].map(|bytes| number(bytes, 0)));
-            Some(row)
+            let lines @ AllLines { used, .. } = phase.lines.as_ref()?;
+            let mbits = used.kinds.into_iter().chain([used.rest, used.awaited(), used.total()]);
+            Some([phase.name.clone()].into_iter().chain(mbits.map(|mbit| number(lines.percent(mbit), 1))).collect())
         });
-        [header(titles)].into_iter().chain(rows).collect()
+        [header(&format!("phase|{kinds}|rest|awaited|all"))].into_iter().chain(rows).collect()
+    }
+
+    /// A column for each phase.
+    pub(super) fn call_rows(&self) -> Rows {
+        let by_phase = self.phases.iter().filter_map(|phase| {
+            let lines = phase.lines.as_ref()?;
+            let cell = |mbit| (lines.percent(mbit), number(lines.percent(mbit), 1));
+            Some((&*phase.name, lines.calls.iter().map(|(call, mbit)| (&**call, cell(*mbit))).collect()))
+        });
+        columns("call", by_phase.collect(), LEAST_CALL_PERCENT)
     }
 
     pub(super) fn apart_rows(&self) -> Rows {
@@ -205,6 +228,15 @@ impl Report {
                 format!("{} keys whose replicas differ, {:.0} s after the load", found.unsettled, found.seconds),
             )
         }));
+        gates.extend(self.restarts.as_ref().map(|restarts| {
+            let (done, nodes) = (restarts.seconds.len(), restarts.nodes);
+            let longest = restarts.seconds.iter().copied().fold(0.0, f64::max);
+            let mean = restarts.seconds.iter().sum::<f64>() / done as f64;
+            (
+                done == nodes,
+                format!("{done} of {nodes} nodes restarted, in {mean:.1} s each and {longest:.1} s at most"),
+            )
+        }));
         gates
     }
 
@@ -235,14 +267,18 @@ impl fmt::Display for Report {
             ("The fullest lines, and their sites' clients", self.site_rows(), 2),
             ("Partitions that were moving", self.move_rows(), 1),
             ("With only two copies, at the end of each phase", self.late_rows(), 1),
+            ("All lines together, upwards, in % of their rates", self.all_line_rows(), 1),
+            ("The same by call", self.call_rows(), 1),
             ("Costs", self.cost_rows(), 1),
             ("Disks", self.disk_rows(), 1),
+            ("The mean disk's reads/writes/flushes a second, by file", self.file_rows(), 1),
         ];
         for (title, rows, labels) in tables.iter().filter(|(_, rows, _)| rows.len() > 1) {
             writeln!(f, "\n{title}\n{}", table(rows, *labels).trim_fmt())?;
         }
         writeln!(f)?;
         self.findings().iter().try_for_each(|finding| writeln!(f, "{finding}"))?;
+        self.summary().iter().try_for_each(|summary| writeln!(f, "\n{summary}"))?;
         let gates: Vec<_> = self.gates().into_iter().map(|(_, found)| found).collect();
         writeln!(f, "{} {}: {}", self.scenario.name, self.verdict(), gates.join("; "))
     }

@@ -10,7 +10,8 @@ use super::{Class, Evidence};
 use crate::load::{Answer, Record};
 
 impl Evidence {
-    /// Writes `requests.tsv`, `nodes.tsv` and `wan.tsv`. Counters are totals since the start.
+    /// Writes `requests.tsv`, `nodes.tsv`, `disks.tsv` and `wan.tsv`. Counters are totals since the start, but the disks'
+    /// are of one second.
     pub fn save_trace(&self, folder: &Path) -> Result<()> {
         let (names, seconds) = (&self.plan.topology.names, || self.samples.iter().enumerate());
         let requests = self.records.iter().map(|record| {
@@ -26,6 +27,17 @@ impl Evidence {
             metrics.0.iter().map(move |(name, value)| format!("{second}\t{}\t{node}\t{name}\t{value}", names[site]))
         });
         save(&folder.join("nodes.tsv"), "second site node metric value", gauges)?;
+
+        let files = seconds().flat_map(|(second, sample)| {
+            self.disks.iter().zip(&sample.files).flat_map(move |((node, _), files)| {
+                files.iter().map(move |(file, it)| {
+                    let counts = [it.reads, it.writes, it.flushes, it.read_bytes, it.written_bytes, it.busy_us];
+                    format!("{second}\t{node}\t{file}\t{}", counts.map(|count| count.to_string()).join("\t"))
+                })
+            })
+        });
+        let columns = "second node file reads writes flushes read_bytes written_bytes busy_us";
+        save(&folder.join("disks.tsv"), columns, files)?;
 
         let lines = seconds().flat_map(|(second, sample)| {
             sample.wan.sent.iter().zip(&sample.wan.received).zip(names).map(move |((up, down), name)| {

@@ -153,6 +153,19 @@ impl Wan {
         change(&mut self.ports[from].outbound.lock().pairs[to].0.conditions);
     }
 
+    /// Takes the rates off all lines, until they are restored.
+    pub fn widen_lines(&self) {
+        (0..self.topology.sites()).for_each(|site| self.change_line(site, |line| line.mbit = None));
+    }
+
+    /// Takes the delays and losses off as well. Nodes would take the delays' return for queues, so it is for good.
+    pub fn make_perfect(&self) {
+        for from in 0..self.topology.sites() {
+            self.change_line(from, |line| *line = Conditions::default());
+            (0..self.topology.sites()).for_each(|to| self.change_pair(from, to, |pair| *pair = Conditions::default()));
+        }
+    }
+
     /// Puts every link back as it started.
     pub fn restore(&self) {
         for (from, pairs) in self.topology.pairs.iter().enumerate() {
