@@ -21,6 +21,7 @@ mod fresh_start;
 mod given_up;
 mod grantors;
 mod heirs;
+mod imports;
 mod intents;
 mod late_writes;
 mod leases;
