@@ -547,6 +547,18 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Receipts do not pile up | `receipts_run_out` | `a_receipt_takes_no_room_keeps_no_bucket_and_runs_out` |
 | A copy onto itself undoes nothing | `copy_onto_itself_replaces_what_it_read` | `a_copy_onto_itself_undoes_neither_a_write_of_the_same_bytes_nor_new_tags_nor_a_deletion` |
 
+## Imports
+
+| Must hold | Rule | Scenario |
+|---|---|---|
+| What a member has deleted stays deleted | `change_leaves_a_trace` | `what_a_member_has_deleted_stays_deleted_once_its_tombstone_is_gone` |
+| Also amid a run | `import_looks_at_traces_last` | `a_deletion_amid_a_run_is_not_undone` |
+| And so does a bucket | `import_spares_a_deleted_bucket` | `a_deleted_bucket_is_not_made_again_nor_is_a_new_one_of_its_name_filled` |
+| A member's object is not replaced | `import_replaces_only_what_it_saw` | `a_write_amid_a_run_is_not_replaced` |
+| Nor is anything beneath it changed | `import_reaches_under_no_members_version` | `nothing_beneath_a_version_that_a_member_writes_amid_a_run_is_retagged_or_removed` |
+| An expiry keeps no later version out | `import_passes_an_expiry` | `what_a_rule_has_expired_stays_gone_and_the_sources_later_versions_arrive` |
+| No listing deletes by itself | `import_asks_before_it_deletes` | `a_listing_that_breaks_or_leaves_a_key_out_deletes_nothing` |
+
 ## Upgrades
 
 | Must hold | Rule | Scenario |

@@ -19,6 +19,7 @@ MIXES = (
     *("", "--moves", "--expiries", "--damage", "--shards", "--versions"),
     *("--swaps", "--shards --swaps", "--shards --versions", "--swaps --small-limits"),
     *("--locks", "--shards --locks"),
+    *("--imports", "--shards --imports"),
     *("--interruptions", "--shards --interruptions"),
     *("--deaths", "--absence"),
 )

@@ -8,7 +8,7 @@ from prepare import BUILT_TESTS, CARGO_FLAGS, VENV, previous_binary
 from runner import COMPUTING, IS_WIDE, LOGS, ROOT, WAITING, Shell, Stage
 
 # The packages whose tests never look at the real clock.
-TIMELESS = "package(/^cobble-(blocks|cluster|fakes|formats|fuzz|judge|model|objects|peers|proofs|sim|table)$/)"
+TIMELESS = "package(/^cobble-(blocks|cluster|fakes|formats|fuzz|import|judge|model|objects|peers|proofs|sim|table)$/)"
 
 
 def lint_rust(shell: Shell) -> None:

@@ -1,10 +1,10 @@
 //! The admin API from the other side, as the command line uses it.
 
-use std::{net::SocketAddr, time::Duration};
+use std::{io::BufReader, net::SocketAddr, time::Duration};
 
 use serde::{Serialize, de::DeserializeOwned};
 use ureq::{
-    Agent,
+    Agent, Body,
     http::{Method, Request},
 };
 
@@ -74,7 +74,32 @@ impl Client {
         self.send(Method::POST, path, serde_json::to_vec(body).expect("the API's types have string keys"))
     }
 
+    /// Posts a request whose answer is a series of values, and gives each as it comes.
+    pub fn follow<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<impl Iterator<Item = serde_json::Result<T>>, ClientError> {
+        let body = self.ask(Method::POST, path, serde_json::to_vec(body).expect("the API's types have string keys"))?;
+        Ok(serde_json::Deserializer::from_reader(BufReader::new(body.into_reader())).into_iter())
+    }
+
     fn send<T: DeserializeOwned>(&self, method: Method, path: &str, body: Vec<u8>) -> Result<T, ClientError> {
+        let body = self.read(self.ask(method, path, body)?)?;
+        serde_json::from_slice(&body)
+            .map_err(|error| ClientError::Garbled { address: self.address, reason: error.to_string() })
+    }
+
+    fn unreachable(&self, error: ureq::Error) -> ClientError {
+        ClientError::Unreachable { address: self.address, reason: error.to_string() }
+    }
+
+    fn read(&self, body: Body) -> Result<Vec<u8>, ClientError> {
+        body.into_with_config().limit(MAX_REPLY).read_to_vec().map_err(|error| self.unreachable(error))
+    }
+
+    /// The body of an answer that is no refusal.
+    fn ask(&self, method: Method, path: &str, body: Vec<u8>) -> Result<Body, ClientError> {
         let address = self.address;
         let request = Request::builder()
             .method(method)
@@ -84,17 +109,14 @@ impl Client {
             .header("Content-Type", "application/json")
             .body(body)
             .map_err(|_| ClientError::Refused("that is not a name or an id: check for spaces and quotes".into()))?;
-        let unreachable = |error: ureq::Error| ClientError::Unreachable { address, reason: error.to_string() };
-        let mut reply = self.agent.run(request).map_err(unreachable)?;
-        let body = reply.body_mut().with_config().limit(MAX_REPLY).read_to_vec().map_err(unreachable)?;
-        if reply.status().is_success() {
-            return serde_json::from_slice(&body)
-                .map_err(|error| ClientError::Garbled { address, reason: error.to_string() });
+        let (reply, body) = self.agent.run(request).map_err(|error| self.unreachable(error))?.into_parts();
+        if reply.status.is_success() {
+            return Ok(body);
         }
-        Err(match serde_json::from_slice::<Problem>(&body) {
+        Err(match serde_json::from_slice::<Problem>(&self.read(body)?) {
             Ok(Problem { error, keys }) if keys.is_empty() => ClientError::Refused(error),
             Ok(Problem { error, keys }) => ClientError::InDoubt(error, keys),
-            Err(_) => ClientError::Garbled { address, reason: reply.status().to_string() },
+            Err(_) => ClientError::Garbled { address, reason: reply.status.to_string() },
         })
     }
 }

@@ -76,6 +76,9 @@ pub trait Machine: Send + Sync + 'static {
     /// How long a read of a small object that is not in memory has lately taken, with its time in the disk's queue.
     fn read_time(&self) -> Duration;
 
+    /// Another S3 store, or what is wrong with its address.
+    fn connect(&self, address: cobble_import::Address) -> Result<Arc<dyn cobble_import::Source>, String>;
+
     /// How many reads of small objects have missed the cache since the start.
     fn cache_misses(&self) -> u64;
 }

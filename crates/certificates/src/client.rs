@@ -16,7 +16,7 @@ use http_body_util::{BodyExt, Full};
 use instant_acme::{BodyWrapper, BytesResponse, HttpClient};
 use ureq::{
     Agent,
-    tls::{Certificate, RootCerts, TlsConfig},
+    tls::{Certificate, PemItem, RootCerts, TlsConfig, parse_pem},
 };
 
 const TIME_LIMIT: Duration = Duration::from_secs(20);
@@ -31,14 +31,26 @@ pub(crate) struct Client {
     retry_after: Arc<AtomicU64>,
 }
 
-/// A client that speaks only HTTPS. With a `root` in PEM, it trusts that alone.
-pub fn https_agent(root: Option<&str>, time_limit: Duration) -> Result<Agent, ureq::Error> {
-    let roots = match root {
-        Some(root) => RootCerts::new_with_certs(&[Certificate::from_pem(root.as_bytes())?]),
+/// With `roots` in PEM, a client trusts those alone.
+pub fn tls_trusting(roots: Option<&str>) -> Result<TlsConfig, ureq::Error> {
+    let certificate = |item| if let PemItem::Certificate(it) = item { Some(it) } else { None };
+    let roots = match roots {
+        Some(pem) => {
+            // It fails if there is none.
+            Certificate::from_pem(pem.as_bytes())?;
+            parse_pem(pem.as_bytes())
+                .filter_map(|item| item.map(certificate).transpose())
+                .collect::<Result<Vec<_>, _>>()?
+                .into()
+        }
         None => RootCerts::WebPki,
     };
-    let tls = TlsConfig::builder().unversioned_rustls_crypto_provider(crate::provider()).root_certs(roots).build();
-    let config = Agent::config_builder().tls_config(tls).https_only(true).http_status_as_error(false);
+    Ok(TlsConfig::builder().unversioned_rustls_crypto_provider(crate::provider()).root_certs(roots).build())
+}
+
+/// A client that speaks only HTTPS, and [trusts](tls_trusting) these `roots`.
+pub fn https_agent(roots: Option<&str>, time_limit: Duration) -> Result<Agent, ureq::Error> {
+    let config = Agent::config_builder().tls_config(tls_trusting(roots)?).https_only(true).http_status_as_error(false);
     Ok(config.timeout_global(Some(time_limit)).build().new_agent())
 }
 

@@ -38,7 +38,7 @@ use self::{
     store::Store,
 };
 pub use self::{
-    client::https_agent,
+    client::{https_agent, tls_trusting},
     files::{FilePair, FileStatus},
     pem::{Validity, provider},
     renewal::Summary,

@@ -247,6 +247,10 @@ impl Machine for RealMachine {
         &self.host_name
     }
 
+    fn connect(&self, address: cobble_import::Address) -> Result<Arc<dyn cobble_import::Source>, String> {
+        cobble_remote::connect(address)
+    }
+
     fn load_history(&self) -> Option<History> {
         read_dispensable(&self.folder.meta().join(HISTORY_FILE), "the dashboard's history begins anew")
     }

@@ -101,6 +101,8 @@ enum Command {
     Key(On<keys::Key>),
     /// See, limit, share, suspend and delete members' buckets
     Bucket(On<buckets::Bucket>),
+    /// Move in from another S3 store
+    Import(On<commands::import::Import>),
     /// Show what operators have done, with who and when
     Audit(On<suspensions::Audit>),
     /// Show or change what is set for the whole cluster, such as its domain
@@ -141,6 +143,7 @@ impl Command {
             Self::Account(On { command, folder }) => command.run(&folder.client()?),
             Self::Key(On { command, folder }) => command.run(&folder.client()?),
             Self::Bucket(On { command, folder }) => command.run(&folder.client()?),
+            Self::Import(On { command, folder }) => command.run(&folder.client()?),
             Self::Audit(On { command, folder }) => command.run(&folder.client()?),
             Self::Settings(On { command, folder }) => command.run(&folder.client()?),
             Self::Contact(On { command, folder }) => command.run(&folder.client()?),

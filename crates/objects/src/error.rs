@@ -87,6 +87,10 @@ pub enum Error {
         "this needs a newer release on every node; an operator can see with `cobble status` how far the upgrade is"
     )]
     NeedsUpgrade,
+    #[error("its import has been finished, so nothing more can be imported into it")]
+    ImportFinished,
+    #[error("it was imported before, and has been deleted here since; to import it anew, name it with --again")]
+    ImportWasDeleted,
     #[error("a stored record is unreadable; a newer version of Cobble may have written it")]
     Unreadable,
     #[error("{}", .0.cause)]

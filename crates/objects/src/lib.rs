@@ -12,6 +12,7 @@ mod audit;
 mod buckets;
 mod entries;
 mod error;
+mod foreign;
 mod import;
 mod inspect;
 mod quota;
@@ -42,7 +43,9 @@ pub use buckets::{
 use cobble_cluster::Cluster;
 pub use cobble_cluster::Times;
 pub use cobble_model::{BLOCK_SIZE, Date, Format, lock, shards::MAX_SHARDS};
+pub use entries::pace::Feed;
 pub use error::{Doubt, Error, ProposedKey, Result};
+pub use foreign::versions::Arrival;
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry, blocks_named_in};
 pub use reads::listing::{ListRequest, Page};
@@ -51,8 +54,11 @@ pub use schema::{
     attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, StorageClass, Tag},
     bucket::{Bucket, BucketSettings, Document, Rights},
     bucket_state::Standing,
+    import::{Import, ImportStage, Setting},
     lifecycle::{DAY, Expiry, Rule, VersionRule},
+    names::is_fit as is_fit_key,
     object::{Began, INLINE_LIMIT, Object, Segment, Summary, split_head},
+    origin::{Alias, Origin, SourceId},
     part::{MultipartId, Part},
     receipt::Receipt,
     upload::{ChecksumPlan, Multipart, UploadSummary},

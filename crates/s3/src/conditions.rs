@@ -98,6 +98,7 @@ pub(crate) fn of_change(headers: &HeaderMap) -> Result<Condition> {
         modified: parse(headers, "x-amz-if-match-last-modified-time", parse_http_date)?,
         keeps_old_versions: false,
         original: None,
+        origin: None,
         bounds: None,
     })
 }
@@ -140,6 +141,7 @@ mod tests {
             modified: Date::from_micros(10_000_500),
             began: None,
             version: cobble_objects::VersionId::Null,
+            origin: None,
             is_marker: false,
             class: Default::default(),
         };

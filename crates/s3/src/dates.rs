@@ -54,7 +54,7 @@ pub(crate) fn parse_http_date(text: &str) -> Option<Date> {
     Some(Date::from_seconds(httpdate::parse_http_date(text).ok()?.duration_since(UNIX_EPOCH).ok()?.as_secs()))
 }
 
-pub(crate) fn amz_date(time: Date) -> Option<AmzDate> {
+pub fn amz_date(time: Date) -> Option<AmzDate> {
     AmzDate::parse(&iso_date(time).replace(['-', ':'], "")).ok()
 }
 

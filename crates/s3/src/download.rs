@@ -75,7 +75,7 @@ impl Call<'_> {
         let mut headers = HeaderMap::with_capacity(TYPICAL_HEADERS);
         headers.insert(header::ETAG, etag_header(summary.etag)?);
         headers.insert(header::LAST_MODIFIED, header_value(http_date(summary.last_modified()))?);
-        versions::add_to_headers(versions::shown(bucket, summary.version), &mut headers)?;
+        versions::add_to_headers(versions::shown(bucket, summary.id()), &mut headers)?;
         attributes::add_to_headers(attributes, &mut headers)?;
         self.add_lock(bucket, key, &attributes.lock, &mut headers)?;
         if bucket.settings.documents.contains_key(&Document::Cors) {

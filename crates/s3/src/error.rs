@@ -104,7 +104,9 @@ impl From<Error> for Refusal {
                 S3ErrorCode::SlowDown
             }
             Error::UploadInDoubt => S3ErrorCode::ServiceUnavailable,
-            Error::NoSuchSite(_) | Error::NotAVersionId => S3ErrorCode::InvalidArgument,
+            Error::NoSuchSite(_) | Error::NotAVersionId | Error::ImportFinished | Error::ImportWasDeleted => {
+                S3ErrorCode::InvalidArgument
+            }
             Error::BucketReplaced
             | Error::StillMoving
             | Error::ReplicaAway

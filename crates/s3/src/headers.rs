@@ -45,7 +45,7 @@ pub(crate) fn is_chunked(headers: &HeaderMap) -> bool {
     text(headers, X_AMZ_CONTENT_SHA256).is_some_and(|hash| hash.starts_with(CHUNKED_PAYLOAD))
 }
 
-pub(crate) fn encode_path(path: &str) -> String {
+pub fn encode_path(path: &str) -> String {
     utf8_percent_encode(path, ESCAPED_IN_PATH).to_string()
 }
 

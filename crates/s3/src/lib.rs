@@ -32,6 +32,7 @@ mod conditions;
 mod dates;
 mod download;
 mod encryption;
+pub mod foreign;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
 mod headers;

@@ -20,7 +20,7 @@ use crate::{
     call::Call,
     dates::{exact_iso_date, from_exact_timestamp},
     error::{Refusal, Result},
-    headers::header_value,
+    headers::{header_value, text},
 };
 
 pub(crate) fn mode_name(mode: Mode) -> &'static str {
@@ -62,21 +62,29 @@ impl From<Locked> for Refusal {
     }
 }
 
+/// The lock that a request or a response spells. `retention` judges the end of one.
+pub(crate) fn from_headers(
+    headers: &HeaderMap,
+    retention: impl Fn(Mode, Timestamp) -> Result<Retention>,
+) -> Result<Lock> {
+    let hold = text(headers, HOLD).map(|it| parse_hold(it).ok_or_else(|| refusal!(InvalidArgument, "{HOLDS}")));
+    let retention = match (text(headers, MODE), text(headers, UNTIL)) {
+        (None, None) => None,
+        (Some(mode), Some(until)) => {
+            let mode = parse_mode(mode).ok_or_else(|| refusal!(InvalidArgument, "{MODES}"))?;
+            let until = Timestamp::parse(TimestampFormat::DateTime, until)
+                .map_err(|_| refusal!(InvalidArgument, "Write {UNTIL} as in 2030-01-31T12:00:00Z."))?;
+            Some(retention(mode, until)?)
+        }
+        _ => return Err(refusal!(InvalidArgument, "Send both {MODE} and {UNTIL}, or neither.")),
+    };
+    Ok(Lock { retention, hold: hold.transpose()?, kept_until: None })
+}
+
 impl Call<'_> {
     /// The lock that the headers ask for a new version.
     pub(crate) fn asked_lock(&self) -> Result<Lock> {
-        let hold = self.header(HOLD).map(|it| parse_hold(it).ok_or_else(|| refusal!(InvalidArgument, "{HOLDS}")));
-        let retention = match (self.header(MODE), self.header(UNTIL)) {
-            (None, None) => None,
-            (Some(mode), Some(until)) => {
-                let mode = parse_mode(mode).ok_or_else(|| refusal!(InvalidArgument, "{MODES}"))?;
-                let until = Timestamp::parse(TimestampFormat::DateTime, until)
-                    .map_err(|_| refusal!(InvalidArgument, "Write {UNTIL} as in 2030-01-31T12:00:00Z."))?;
-                Some(self.new_retention(mode, until)?)
-            }
-            _ => return Err(refusal!(InvalidArgument, "Send both {MODE} and {UNTIL}, or neither.")),
-        };
-        Ok(Lock { retention, hold: hold.transpose()?, kept_until: None })
+        from_headers(&self.headers, |mode, until| self.new_retention(mode, until))
     }
 
     pub(crate) fn new_retention(&self, mode: Mode, until: Timestamp) -> Result<Retention> {

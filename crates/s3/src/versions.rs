@@ -55,7 +55,7 @@ pub(crate) fn absence(wanted: Option<VersionId>, marker: Option<Summary>) -> Res
             (amz::X_AMZ_DELETE_MARKER, HeaderValue::from_static("true")),
         ]);
         headers.extend(wanted.map(|_| (header::ALLOW, HeaderValue::from_static("DELETE"))));
-        add_to_headers(Some(marker.version.to_string()), &mut headers)?;
+        add_to_headers(Some(marker.id().to_string()), &mut headers)?;
         refusal = refusal.with_headers(headers);
     }
     Ok(refusal)

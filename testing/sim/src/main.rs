@@ -48,6 +48,9 @@ struct Options {
     /// Dwells on object lock
     #[arg(long, global = true)]
     locks: bool,
+    /// Also import another store, again and again
+    #[arg(long, global = true)]
+    imports: bool,
     /// Makes pages, batches and caps so small that every run crosses them
     #[arg(long, global = true)]
     small_limits: bool,
@@ -98,6 +101,7 @@ fn main() -> anyhow::Result<ExitCode> {
         interruptions,
         versions,
         locks,
+        imports,
         small_limits,
         deaths,
         absence,
@@ -114,6 +118,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let mix = &if swaps { mix.with_swaps() } else { mix.clone() };
     let mix = &if interruptions { mix.with_interruptions() } else { mix.clone() };
     let mix = &if locks { mix.with_locks() } else { mix.clone() };
+    let mix = &if imports { mix.with_imports() } else { mix.clone() };
     let mix = &if small_limits { mix.with_small_limits() } else { mix.clone() };
     let mix = &if deaths { mix.with_deaths() } else { mix.clone() };
     let mix = &if absence { mix.with_an_absence() } else { mix.clone() };

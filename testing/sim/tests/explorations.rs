@@ -76,6 +76,16 @@ fn the_first_seeds_with_object_lock_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_imports_keep_every_promise() {
+    let (broad, moving) = (explore::Mix::BROAD.with_imports(), explore::Mix::SHARDS.with_imports().with_small_limits());
+    let reports = (0..12).into_par_iter().map(|seed| explore::run_in(if seed < 8 { &broad } else { &moving }, seed));
+    let report = reports.reduce(explore::Report::default, explore::Report::plus);
+    assert!(report.branches.contains_key("import_planned_again"), "{report}");
+    let rules = ["change_leaves_a_trace", "import_looks_at_traces_last", "import_replaces_only_what_it_saw"];
+    find_planted_bugs(&broad, "an import has changed", &rules.map(|rule| (rule, 0)));
+}
+
+#[test]
 fn the_first_seeds_with_conditional_writes_keep_every_promise() {
     let mixes = [explore::Mix::BROAD.with_swaps(), explore::Mix::SHARDS.with_swaps()];
     let reports = (0..32).into_par_iter().map(|seed| explore::run_in(&mixes[usize::from(seed >= 24)], seed));

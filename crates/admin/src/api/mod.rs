@@ -7,6 +7,7 @@ mod accounts;
 mod audit;
 mod disks;
 mod health;
+mod imports;
 mod layout;
 mod name;
 
@@ -15,6 +16,7 @@ pub use accounts::*;
 pub use audit::*;
 pub use disks::*;
 pub use health::*;
+pub use imports::*;
 pub use layout::*;
 pub use name::*;
 use serde::{Deserialize, Serialize};

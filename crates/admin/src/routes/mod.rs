@@ -6,6 +6,7 @@ mod buckets;
 mod contacts;
 mod disks;
 mod health;
+mod imports;
 mod invitations;
 mod keys;
 mod layout;
@@ -94,6 +95,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .merge(keys::routes())
         .merge(suspensions::routes())
         .merge(audit::routes())
+        .merge(imports::routes())
         .merge(buckets::routes());
     let (api, mut description) = Routes::with_openapi(Description::openapi()).nest("/v1", v1).split_for_parts();
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -77,6 +77,9 @@ fn kind_of<'a>(route: &'a str, body: &Value) -> Option<(&'a str, Log, Order)> {
         "buckets/{name}/grants" => ("set grant", Log::Main, Urgent),
         "buckets/{name}/domains" => ("set domain", Log::Main, LogFirst),
         "buckets/{name}/move" => ("move bucket", Log::Main, Urgent),
+        "imports/buckets" if body["dry_run"] == true => return None,
+        "imports/buckets" => ("import buckets", Log::Main, LogFirst),
+        "imports/finish" => ("finish import", Log::Main, LogFirst),
         "settings" => ("change settings", Log::Main, Urgent),
         "contacts/{site}/test" => ("test contact", Log::Main, Urgent),
         "disks" => ("add disk", Log::Main, Urgent),
@@ -226,7 +229,8 @@ fn fields(Understood { query, body, .. }: &Understood) -> String {
         .chain(query.iter().map(|(name, value)| (name, value.clone())))
         .collect();
     let room = MAX_DETAIL / all.len().max(1);
-    let describe = |(name, value): &(&String, String)| match is_secret(name) {
+    let describe = |(name, value): &(&String, String)| match is_secret(name) || (*name == "from" && value.contains('@'))
+    {
         true => format!("{name}=…"),
         false => one_line(&format!("{name}={value}"), room - room.min(2)),
     };

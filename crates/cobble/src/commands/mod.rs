@@ -6,6 +6,7 @@ pub mod accounts;
 pub mod buckets;
 pub mod disks;
 pub mod health;
+pub mod import;
 pub mod inspect;
 mod invitations;
 pub mod keys;

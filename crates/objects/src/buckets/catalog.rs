@@ -17,7 +17,7 @@ use cobble_model::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
-    Error, Objects, Result, Spender, Standing,
+    Error, Import, Objects, Result, Spender, Standing,
     record::Registered,
     schema::{
         bucket::{Bucket, BucketSettings, Rights},
@@ -143,6 +143,7 @@ impl Objects {
             // Nobody can know of it without knowing of its versioning, so its shards need no seal.
             fence: new.settings.versioning.map(|_| Fence { set: id, floor: Watermark::default() }),
             is_first_of_its_name: true,
+            import: None,
             settings: new.settings,
             standing: Standing::InService,
         };
@@ -155,11 +156,17 @@ impl Objects {
         let (first_found, times) = (OnceLock::new(), AtomicU32::new(0));
         let make = |held: Option<Bucket>| {
             times.fetch_add(1, Relaxed);
+            // No later import may take a new bucket of this name for one that has yet to be filled.
+            let import = held.as_ref().and_then(Bucket::import_stage).map(|_| Import::inherited());
             let (found, is_free) = (held.as_ref().map(|held| held.id), held.is_none_or(|held| !held.exists()));
             let is_first = *first_found.get_or_init(|| found) == found || !rule("bucket_id_lives_once");
             // A register keeps the record of a deleted bucket for good.
             let is_first_of_its_name = bucket.is_first_of_its_name && found.is_none();
-            (is_free && is_first && found != Some(bucket.id)).then(|| Bucket { is_first_of_its_name, ..bucket.clone() })
+            (is_free && is_first && found != Some(bucket.id)).then(|| Bucket {
+                is_first_of_its_name,
+                import,
+                ..bucket.clone()
+            })
         };
         let change = async {
             if needs_most_sites { self.change_rights(name, make).await } else { self.change(name, make).await }

@@ -16,6 +16,7 @@ pub(crate) mod queues;
 pub(crate) mod scan;
 pub(crate) mod seals;
 mod swap;
+pub(crate) mod traces;
 
 use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 

@@ -56,7 +56,7 @@ impl Batches {
 }
 
 /// Takes a job's entries.
-pub(crate) struct Feed<T> {
+pub struct Feed<T> {
     batches: mpsc::Sender<Arc<[T]>>,
     may_go_in_bulk: bool,
 }
@@ -68,7 +68,7 @@ pub(crate) fn size_of_entry(size: u64) -> u64 {
 
 impl<T> Feed<T> {
     /// Waits until there is room for them. Returns false if the job has failed.
-    pub(crate) async fn give(&self, items: Vec<T>, size: fn(&T) -> u64) -> bool {
+    pub async fn give(&self, items: Vec<T>, size: fn(&T) -> u64) -> bool {
         let (mut batch, mut bytes, mut items) = (Vec::new(), 0, items.into_iter());
         while let Some(item) = items.next() {
             bytes += size(&item);
@@ -147,7 +147,7 @@ impl Objects {
     }
 
     /// Has `work` done for all that `source` gives, perhaps more than once. After a failure it begins no further batch.
-    pub(crate) async fn work_off<T, S, F>(
+    pub async fn work_off<T, S, F>(
         &self,
         source: impl FnOnce(Feed<T>) -> S,
         work: impl Fn(Arc<Self>, Arc<[T]>) -> F,

@@ -15,7 +15,7 @@ pub struct Attributes {
     pub acl: Acl,
     pub checksum: Option<Checksum>,
     pub encryption: Option<Encryption>,
-    /// It is [stored apart](crate::schema::lock), and counts toward no quota.
+    /// It is [stored apart](crate::schema::tail), and counts toward no quota.
     #[serde(skip)]
     pub lock: Lock,
 }

@@ -9,7 +9,7 @@ use cobble_model::{BucketId, Date, lock::BucketLock};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acl, Quota, Rule, Standing, VersionRule, Versioning,
+    Acl, Import, Quota, Rule, Standing, VersionRule, Versioning,
     schema::{
         bucket_state::State,
         shards::{Move, ShardSet},
@@ -45,6 +45,9 @@ pub struct Bucket {
     /// Whether it is known that no bucket has had its name before.
     #[serde(skip)]
     pub(crate) is_first_of_its_name: bool,
+    /// From the first import into it, or into an earlier bucket of its name.
+    #[serde(skip)]
+    pub import: Option<Import>,
 }
 
 /// Everything about a bucket that can change.
@@ -146,6 +149,7 @@ impl Bucket {
             held_bytes: 0,
             fence: None,
             is_first_of_its_name: false,
+            import: None,
             settings: BucketSettings::default(),
             standing: Standing::InService,
         }

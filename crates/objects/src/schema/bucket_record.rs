@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_model::lock::BucketLock;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Result, Standing, VersionRule, Versioning, record::Registered, schema::versioning::Fence};
+use crate::{Bucket, Import, Result, Standing, VersionRule, Versioning, record::Registered, schema::versioning::Fence};
 
 #[derive(Serialize, Deserialize)]
 enum Stored {
@@ -40,6 +40,9 @@ impl Additions {
 }
 
 cobble_model::record!(const BUCKET: enum Stored = "bucket");
+cobble_model::record!(
+/// It follows the record of a bucket that has one.
+const IMPORT: Import = "import after a bucket");
 
 impl Registered for Bucket {
     const PREFIX: &str = "bucket/";
@@ -47,23 +50,27 @@ impl Registered for Bucket {
     fn encode(&self) -> Bytes {
         let (mut bucket, mut additions) = (self.clone(), Additions::default());
         additions.exchange_with(&mut bucket);
-        BUCKET.encode(&match self.settings.lock {
+        let stored = match self.settings.lock {
             lock if self.is_first_of_its_name => Stored::V4(bucket, additions, lock),
             Some(lock) => Stored::V3(bucket, additions, lock),
             None if additions == Additions::default() => Stored::V1(bucket),
             None => Stored::V2(bucket, additions),
-        })
+        };
+        BUCKET.encode_with_tail(&stored, &self.import.as_ref().map(|it| IMPORT.encode(it)).unwrap_or_default())
     }
 
     fn decode(bytes: &[u8]) -> Result<Self> {
-        let (mut bucket, mut additions, lock) = match BUCKET.decode_or_pad(bytes)? {
-            Stored::V1(bucket) => return Ok(bucket),
+        let (stored, tail) =
+            BUCKET.decode_with_tail(bytes).or_else(|_| BUCKET.decode_or_pad(bytes).map(|it| (it, &[][..])))?;
+        let import = if tail.is_empty() { None } else { Some(IMPORT.decode(tail)?) };
+        let (mut bucket, mut additions, lock) = match stored {
+            Stored::V1(bucket) => return Ok(Bucket { import, ..bucket }),
             Stored::V2(bucket, additions) => (bucket, additions, None),
             Stored::V3(bucket, additions, lock) => (bucket, additions, Some(lock)),
             Stored::V4(bucket, additions, lock) => (Bucket { is_first_of_its_name: true, ..bucket }, additions, lock),
         };
         additions.exchange_with(&mut bucket);
-        bucket.settings.lock = lock;
+        (bucket.settings.lock, bucket.import) = (lock, import);
         Ok(bucket)
     }
 

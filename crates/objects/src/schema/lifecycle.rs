@@ -115,6 +115,7 @@ mod tests {
             modified: Date::UNIX_EPOCH + 10 * DAY + Duration::from_micros(1),
             version: crate::VersionId::Null,
             is_marker: false,
+            origin: None,
         };
         settings.expiry(key, &summary, tags).map(|(time, _)| time.seconds() / DAY.as_secs())
     }

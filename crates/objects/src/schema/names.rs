@@ -9,6 +9,7 @@
 //! | receipt of an upload | by the upload | a hash of the bucket's id and the key, upload id |
 //! | notice of deletions | by the bucket | bucket id, 0, a random number |
 //! | sighting | by the permit | bucket id, 1, the permit's id |
+//! | trace | by the key | bucket id, 2, a hash of the key, and for one version its fingerprint |
 //! | holding | by the owner | account id, 0, bucket name, 0, bucket id, and for all but the first a random number |
 //! | operator's act | one for all | its [place in the log](crate::ActId) |
 
@@ -19,7 +20,7 @@ use cobble_model::{
     versions::{self, Number},
 };
 
-use crate::{Bucket, Error, MultipartId, Result};
+use crate::{Bucket, Error, MultipartId, Origin, Result};
 
 /// A hint that an account may own a bucket, so that listing one member's buckets does not read everybody's.
 /// It also [charges](crate::buckets::holdings) the bucket's record to that account.
@@ -46,7 +47,7 @@ pub(crate) const BUCKET_PREFIX: usize = 1 + 8;
 pub(crate) const AFTER_ALL_TEXT: u8 = 0xff;
 
 /// Whether an object can have this key.
-pub(crate) fn is_fit(key: &str) -> bool {
+pub fn is_fit(key: &str) -> bool {
     let is_unfit =
         |char| (char < ' ' && !matches!(char, '\t' | '\n' | '\r')) || matches!(char, '\u{fffe}' | '\u{ffff}');
     (1..=1024).contains(&key.len()) && !key.contains(is_unfit)
@@ -121,6 +122,13 @@ impl Bucket {
     pub(crate) fn sighting_key(&self, permit: UploadId, partitions: u16) -> Key {
         let permit = permit.0.to_be_bytes();
         Key::new(PartitionId::of(&permit, partitions), Kind::NOTE, &[&self.id.0, &[1], &permit])
+    }
+
+    /// Of one imported version, or else of the whole key.
+    pub(crate) fn trace_key(&self, key: &str, version: Option<Origin>, partitions: u16) -> Key {
+        let hash = blake3::Hasher::new().update(&self.id.0).update(key.as_bytes()).finalize();
+        let (hash, version) = (&hash.as_bytes()[..16], version.as_ref().map_or(&[][..], |it| &it.fingerprint));
+        Key::new(PartitionId::of(hash, partitions), Kind::NOTE, &[&self.id.0, &[2], hash, version])
     }
 
     pub(crate) fn holding_key(&self, partitions: u16) -> Key {

@@ -1,5 +1,6 @@
 //! **Notes**: entries that tell other nodes of work that is under way in a bucket. They are the
-//! [notices](crate::upkeep::notice) of lifecycle passes and the [sightings](crate::entries::notes) of provisional objects.
+//! [notices](crate::upkeep::notice) of lifecycle passes, the [sightings](crate::entries::notes) of provisional objects,
+//! and the [traces](crate::entries::traces) that imports heed.
 //!
 //! Notes lie outside the bucket's shards, so nothing counts, lists or moves them, and a full disk takes them.
 
@@ -17,8 +18,15 @@ pub(crate) struct Note {
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Subject {
-    Deletions { is_recalled: bool },
-    Sighting { key: String, upload: MultipartId },
+    Deletions {
+        is_recalled: bool,
+    },
+    Sighting {
+        key: String,
+        upload: MultipartId,
+    },
+    /// Since [`Format::RELEASE_0_6`](cobble_model::Format::RELEASE_0_6).
+    Trace,
 }
 
 cobble_model::record!(pub(crate) const NOTE: Note = "note");

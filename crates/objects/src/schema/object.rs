@@ -8,8 +8,8 @@ use cobble_model::{BlockRef, Content, Date, Entry, Key, Kind, Stamp, UploadId, f
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Checksum, Etag, MultipartId, Nonce, Objects, Receipt, Result, StorageClass, VersionId,
-    schema::{body, compression, lock::Locks, table::Table, versioning::History},
+    Attributes, Checksum, Etag, MultipartId, Nonce, Objects, Origin, Receipt, Result, StorageClass, VersionId,
+    schema::{body, compression, table::Table, tail::Locks, versioning::History},
 };
 
 /// A body of up to this many bytes lives in its entry.
@@ -23,10 +23,13 @@ pub struct Summary {
     /// When it was stored. Lifecycle rules count from this, and clients are shown [`Self::last_modified`].
     pub modified: Date,
     pub began: Option<Began>,
+    /// Cobble's own id. Clients are shown [`Self::id`].
     pub version: VersionId,
     /// Only the operations that deal in versions ever show a delete marker.
     pub is_marker: bool,
     pub class: StorageClass,
+    /// Only an imported version has one.
+    pub origin: Option<Origin>,
 }
 
 /// When the upload in parts began that an object came from.
@@ -64,6 +67,8 @@ pub(crate) struct Head {
     pub provisional: Option<Arc<Provisional>>,
     #[serde(skip)]
     pub lock: Lock,
+    #[serde(skip)]
+    pub origin: Option<Origin>,
 }
 
 /// The completion that a [provisional](crate::entries::notes) object came from.
@@ -125,12 +130,14 @@ impl Head {
             class: attributes.class(),
             provisional: None,
             lock: attributes.lock,
+            origin: None,
         }
     }
 
     pub(crate) fn encode(mut self) -> Bytes {
         let amended = self.history.as_ref().and_then(|history| Some(history.amended.as_ref()?.1.lock));
-        let (class, tail) = (self.class, Locks { own: self.lock, amended: amended.unwrap_or_default() }.to_tail());
+        let (class, tail) =
+            (self.class, Locks { own: self.lock, amended: amended.unwrap_or_default(), origin: self.origin }.to_tail());
         if let Some((began, provisional)) = self.began.zip(self.provisional.take()).filter(|_| self.history.is_none()) {
             return HEAD.encode_with_tail(&StoredHead::Provisional(self, began, class, provisional), &tail);
         }
@@ -158,11 +165,11 @@ impl Head {
                 Self { began: Some(began), class, provisional: Some(it), ..head }
             }
         };
-        let Locks { own, amended } = Locks::from_tail(tail)?;
+        let Locks { own, amended, origin } = Locks::from_tail(tail)?;
         if let Some((_, amendment)) = head.history.as_mut().and_then(|history| history.amended.as_mut()) {
             amendment.lock = amended;
         }
-        Ok(Self { lock: own, ..head })
+        Ok(Self { lock: own, origin, ..head })
     }
 
     /// With a date that no longer depends on this stamp.
@@ -185,11 +192,17 @@ impl Head {
             version: self.history.as_ref().map_or(VersionId::Null, |it| VersionId::of(it.current, it)),
             is_marker: self.is_marker,
             class: self.class,
+            origin: self.origin,
         }
     }
 }
 
 impl Summary {
+    /// An imported version keeps the id that it had.
+    pub fn id(&self) -> VersionId {
+        self.origin.and_then(Origin::alias).map_or(self.version, VersionId::Alias)
+    }
+
     /// As on S3, an object that was uploaded in parts shows the start of its upload.
     pub fn last_modified(&self) -> Date {
         self.began.map_or(self.modified, |began| began.date.min(self.modified))

@@ -32,6 +32,7 @@ impl Receipt {
             version,
             is_marker: false,
             class: Default::default(),
+            origin: None,
         }
     }
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Algorithm, Attributes, Bucket, Etag, Receipt, Result, StorageClass,
     schema::{
-        lock::Locks,
         part::{Counted, MultipartId},
+        tail::Locks,
     },
 };
 

@@ -11,7 +11,7 @@ use cobble_model::{
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 
-use crate::{Acl, Bucket, Error, Result, Tag};
+use crate::{Acl, Alias, Bucket, Error, Result, Tag};
 
 /// A bucket that has had either never goes back to having none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +46,8 @@ pub enum VersionId {
     /// The one version of a key that was made while versioning was not enabled.
     Null,
     Numbered(Number),
+    /// What a client may send for an imported version. It is [looked up](crate::versions::aliases) before anything else.
+    Alias(Alias),
 }
 
 impl VersionId {
@@ -58,6 +60,7 @@ impl VersionId {
         match self {
             Self::Null => history.null,
             Self::Numbered(number) => Some(number).filter(|_| history.null != Some(number)),
+            Self::Alias(_) => None,
         }
     }
 }
@@ -67,6 +70,7 @@ impl fmt::Display for VersionId {
         match *self {
             Self::Null => f.write_str("null"),
             Self::Numbered(number) => f.write_str(&HEXLOWER.encode(&<[u8; 16]>::from(number))),
+            Self::Alias(alias) => f.write_str(alias.as_str()),
         }
     }
 }
@@ -76,7 +80,8 @@ impl FromStr for VersionId {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let bytes = || <[u8; 16]>::try_from(HEXLOWER.decode(text.as_bytes()).ok()?).ok();
-        if text == "null" { Ok(Self::Null) } else { Ok(Self::Numbered(bytes().ok_or(Error::NotAVersionId)?.into())) }
+        let other = || bytes().map(|it| Self::Numbered(it.into())).or_else(|| Alias::new(text).map(Self::Alias));
+        if text == "null" { Ok(Self::Null) } else { other().ok_or(Error::NotAVersionId) }
     }
 }
 

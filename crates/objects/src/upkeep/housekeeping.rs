@@ -228,7 +228,8 @@ impl Objects {
             return Ok(());
         };
         let is_unchanged = Condition { original: Some(self.original(&object)), ..Condition::default() };
-        match self.replace_unversioned(bucket, &object.place, Change::delete(), &is_unchanged).await {
+        let delete = self.replace_unversioned(bucket, &object.place, Change::delete(), &is_unchanged);
+        match self.tracing_expiry(bucket, &key, &[listed.origin], delete).await {
             Ok(_) | Err(Error::Conflict | Error::PreconditionFailed) => Ok(()),
             Err(error) => Err(error),
         }

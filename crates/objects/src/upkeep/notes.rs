@@ -34,11 +34,17 @@ impl Objects {
     async fn clear_note(&self, row: Row) -> Result<()> {
         let Note { bucket, subject } = NOTE.decode(&row.head)?;
         let is_its_bucket = |bucket: &Bucket| bucket.exists() && names::is_note_of(&row.key, bucket);
+        // Traces may be millions, and one that is kept a day too long does no harm.
+        if subject == Subject::Trace && self.cached(&bucket).is_some_and(|it| is_its_bucket(&it) && it.keeps_traces()) {
+            return Ok(());
+        }
         let Some(bucket) = self.lookup(&bucket).await?.filter(is_its_bucket) else {
             return self.delete_note(&row.key).await;
         };
         match subject {
             Subject::Deletions { .. } => self.recall_notice(&bucket, &row.key).await,
+            Subject::Trace if bucket.keeps_traces() => Ok(()),
+            Subject::Trace => self.delete_note(&row.key).await,
             Subject::Sighting { key, upload } => match self.find_multipart(&bucket.into(), &key, upload).await? {
                 Some(_) => Ok(()),
                 None => self.delete_note(&row.key).await,

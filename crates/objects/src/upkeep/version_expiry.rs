@@ -14,7 +14,8 @@ use cobble_model::{
 };
 
 use crate::{
-    Bucket, BucketSettings, Error, ListRequest, ListedVersion, Object, Objects, Result, Summary, Tag, VersionPage,
+    Bucket, BucketSettings, Error, ListRequest, ListedVersion, Object, Objects, Origin, Result, Summary, Tag,
+    VersionPage,
     entries::{
         change::Claims,
         pace::{Feed, size_of_entry},
@@ -161,7 +162,8 @@ impl Objects {
         };
         let ids: Vec<_> = old.iter().map(|(version, _)| version.summary.version).collect();
         let kept = bucket.settings.version_rules.iter().map(|it| it.keep_newest as usize).max().unwrap_or(0);
-        self.remove_versions(bucket, key, &ids, kept, is_still_due).await?;
+        let origins = Vec::from_iter(old.iter().map(|(version, _)| version.summary.origin));
+        self.tracing_expiry(bucket, key, &origins, self.remove_versions(bucket, key, &ids, kept, is_still_due)).await?;
         match current {
             Some((marker, true)) if marker.summary.is_marker => self.expire_lone_marker(bucket, key, marker, now).await,
             Some((version, _)) if !version.summary.is_marker => self.expire_current(bucket, key, version, now).await,
@@ -176,7 +178,13 @@ impl Objects {
             let is_alone = |_, object: &Object, history: &History, _: &[_]| {
                 object.summary == *summary && history.current == marker.number
             };
-            self.remove_versions(bucket, key, &[summary.version], 0, is_alone).await?;
+            self.tracing_expiry(
+                bucket,
+                key,
+                &[summary.origin],
+                self.remove_versions(bucket, key, &[summary.version], 0, is_alone),
+            )
+            .await?;
         }
         Ok(())
     }
@@ -191,7 +199,11 @@ impl Objects {
             let is_due = bucket.settings.has_expired(key, &summary, &attributes.tags, now);
             if is_due && summary == listed.summary { Ok(()) } else { Err(Error::NoSuchKey) }
         };
-        match self.add_version(bucket, key, (self.delete_marker(), Claims::None), is_still_due).await {
+        // An import may put the source's later versions on top of this marker, since no member has made it.
+        let mut marker = self.delete_marker();
+        marker.head.origin = listed.summary.origin.map(|_| Origin::EXPIRY).filter(|_| rule("import_passes_an_expiry"));
+        let add = self.add_version(bucket, key, (marker, Claims::None), is_still_due);
+        match self.tracing_expiry(bucket, key, &[listed.summary.origin], add).await {
             Ok(_) | Err(Error::NoSuchKey) => Ok(()),
             Err(error) => Err(error),
         }

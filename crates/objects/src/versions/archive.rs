@@ -77,7 +77,12 @@ impl Version {
         let (mut attributes, manifest, tail) = body::decode(&self.body)?;
         (attributes.tags, attributes.acl) = (tags.clone(), *acl);
         let body = body::encode_stably(&attributes, manifest, &tail);
-        Ok(Self { head: Head { metadata: encoded_len(&attributes), lock: *lock, ..self.head.clone() }, body, ..*self })
+        let origin = self.head.origin.map(|origin| origin.with(tags, *lock));
+        Ok(Self {
+            head: Head { metadata: encoded_len(&attributes), lock: *lock, origin, ..self.head.clone() },
+            body,
+            ..*self
+        })
     }
 }
 
@@ -113,6 +118,7 @@ impl Objects {
     }
 
     async fn find_version(&self, bucket: &Bucket, key: &str, id: VersionId) -> Result<Option<Object>> {
+        let id = self.own_ids(bucket, key, vec![id]).await?[0];
         let (place, entry) = self.read_entry(bucket, &bucket.object_key(key)).await?;
         let object = entry.clone().map(|entry| Object::decode(place.clone(), entry)).transpose()?.flatten();
         if object.as_ref().is_none_or(|object| object.summary.version == id || !object.is_versioned) {

@@ -22,7 +22,7 @@ use tokio::{
 };
 
 use crate::{
-    Attributes, Bucket, Error, Etag, Object, Objects, Result, Summary, VersionId, Versioning,
+    Attributes, Bucket, Error, Etag, Object, Objects, Origin, Result, SourceId, Summary, VersionId, Versioning,
     entries::change::{Change, Claims, New},
     schema::{body, object::Head, versioning::History},
     versions::archive::{Seen, Version},
@@ -170,11 +170,20 @@ impl Objects {
         // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
         let now =
             if rule("version_is_dated_by_the_later_time") { self.times().await?.of_new_objects() } else { self.now() };
-        let mut new = Version { head: Head { modified: Some(now), ..new.head.clone() }, ..new.clone() };
+        // An imported version keeps its date and its lock, and is the null version if it was.
+        let imported = new.head.origin.filter(Origin::is_a_copy);
+        let mut new = Version {
+            head: Head { modified: imported.and(new.head.modified).or(Some(now)), ..new.head.clone() },
+            ..new.clone()
+        };
         let settings = self.settings_to_add(seen, &new).await?;
         // If the fence is up, the attempt to enable versioning has not ended, or has failed.
         let is_plain = settings.versioning.is_none() && seen.history().is_none_or(|it| *it == History::unversioned());
-        let is_null = settings.versioning != Some(Versioning::Enabled);
+        let is_null = imported.map_or(settings.versioning != Some(Versioning::Enabled), |it| it.id == SourceId::Null);
+        let has_null = seen.history().is_some_and(|history| history.null.is_some());
+        if imported.is_some() && is_null && has_null && settings.lock.is_some() {
+            return Err(Error::WouldLoseVersion);
+        }
         if !is_plain && !self.update_archive(seen, seen.history().is_some_and(|it| it.keeps_current(is_null))).await? {
             return Ok(Attempt::Again);
         } else if let Some(upload) = Box::pin(self.gives_way(seen, awaited)).await? {
@@ -187,7 +196,7 @@ impl Objects {
         }
         let (token, random) = (self.token_after(seen), self.cluster.random());
         let locked_at = self.known_times().of_new_locks();
-        if let Some(lock) = settings.lock.filter(|_| !new.head.is_marker) {
+        if let Some(lock) = settings.lock.filter(|_| !new.head.is_marker && imported.is_none()) {
             new.head.lock = lock.for_new_version(new.head.lock, locked_at);
             // If it showed the start of its upload, a thief could slip a version into the past from which a member restores.
             new.head.began = None;
@@ -214,7 +223,7 @@ impl Objects {
             }
             self.bury_failed_writes(&seen, ()).await
         };
-        self.admit(Box::pin(self.change_versions(bucket, key, attempt))).await
+        self.admit(Box::pin(self.tracing(bucket, key, self.change_versions(bucket, key, attempt)))).await
     }
 
     /// For a request that finds nothing to change, and is acknowledged as a write all the same.

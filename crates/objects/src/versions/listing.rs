@@ -135,6 +135,7 @@ impl Objects {
         request: ListRequest,
         after_version: Option<VersionId>,
     ) -> Result<VersionPage> {
+        let after_version = self.own_id(bucket, &request.after, after_version).await?;
         self.page_of_versions(bucket, request, after_version, true).await
     }
 
@@ -197,6 +198,7 @@ impl Objects {
             let marker = after_version.filter(|_| key == request.after).and_then(|id| match id {
                 VersionId::Null => history.null,
                 VersionId::Numbered(number) => Some(number),
+                VersionId::Alias(_) => None,
             });
             if marker.is_none_or(|marker| history.current < marker) {
                 let (summary, number, promotions) = (head.summary(stamp), history.current, history.promotions);

@@ -12,9 +12,13 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
-    Attributes, Bucket, Error, Object, Objects, Result, Tag, Usage, VersionId,
+    Attributes, Bucket, Error, Object, Objects, Result, Summary, Tag, Usage, VersionId,
     entries::change::{Change, Claims, Committed, New},
-    schema::{body, object::Head, versioning::Amendment},
+    schema::{
+        body,
+        object::Head,
+        versioning::{Amendment, History},
+    },
     versions::{
         archive::{Seen, Version},
         changes::Attempt,
@@ -48,7 +52,8 @@ impl Objects {
             return Ok(false);
         }
         self.note_request(bucket);
-        match self.admit(in_time(self.swap_attributes(bucket, key, metadata, |it| it.tags = tags.to_vec()))).await {
+        let swap = self.swap_attributes(bucket, (key, &|_| true), metadata, |it| it.tags = tags.to_vec());
+        match self.admit(self.tracing(bucket, key, in_time(swap))).await {
             Err(Error::NoSuchKey | Error::BucketReplaced) => Ok(false),
             swapped => Ok(swapped?.is_break()),
         }
@@ -76,7 +81,8 @@ impl Objects {
     ) -> Result<VersionId> {
         if !object.is_versioned {
             let growth = self.changed(object, 0, &change).1;
-            if in_time(self.swap_attributes(bucket, key, growth, &change)).await?.is_break() {
+            let swap = self.swap_attributes(bucket, (key, &|_| true), growth, &change);
+            if self.tracing(bucket, key, in_time(swap)).await?.is_break() {
                 return Ok(VersionId::Null);
             }
         }
@@ -84,7 +90,7 @@ impl Objects {
             change(attributes);
             Ok(())
         };
-        Box::pin(self.amend_version(bucket, (key, id), |attributes, _| change(attributes))).await
+        Box::pin(self.amend_for_member(bucket, (key, id), |attributes, _| change(attributes))).await
     }
 
     /// The content of `object` after a change, and by how many bytes it has grown.
@@ -96,6 +102,7 @@ impl Objects {
             revision: vec![revision],
             modified: Some(summary.modified),
             began: summary.began,
+            origin: summary.origin.map(|origin| origin.with(&attributes.tags, attributes.lock)),
             ..Head::new(summary.size, summary.etag, &attributes)
         };
         (data.content(&head, &attributes), head.metadata.saturating_sub(had))
@@ -103,10 +110,11 @@ impl Objects {
 
     /// Changes whatever object the key holds when the swap has its turn, so that overwrites cannot starve it. It continues
     /// if the key turns out to have versions, before anything has changed. `covered` is the growth to reserve room for.
-    async fn swap_attributes(
+    /// An object that it is not `meant` for counts as none.
+    pub(crate) async fn swap_attributes(
         self: &Arc<Self>,
         bucket: &Bucket,
-        key: &str,
+        (key, meant): (&str, &(dyn Fn(&Summary) -> bool + Sync)),
         mut covered: u64,
         change: impl Fn(&mut Attributes) + Sync,
     ) -> Result<ControlFlow<()>> {
@@ -120,7 +128,8 @@ impl Objects {
                 current.is_some()
             };
             let changed = |entry: Entry| {
-                let object = Object::decode(entry_key.clone(), entry).and_then(|it| it.ok_or(Error::NoSuchKey));
+                let object = Object::decode(entry_key.clone(), entry)
+                    .and_then(|it| it.filter(|it| meant(&it.summary)).ok_or(Error::NoSuchKey));
                 let object = Some(object.map_err(Obstacle::Failure)?).filter(|it| !it.is_versioned);
                 let (content, growth) = self.changed(object.ok_or(Obstacle::Versions)?, revision, &change);
                 if growth > covered { Err(Obstacle::Quota(growth)) } else { Ok(content) }
@@ -140,12 +149,23 @@ impl Objects {
         }
     }
 
+    /// [`Self::amend_version`] by the id that a client has sent, which leaves a [trace](crate::entries::traces).
+    pub(super) async fn amend_for_member(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        (key, id): (&str, Option<VersionId>),
+        change: impl Fn(&mut Attributes, &Version) -> Result<()>,
+    ) -> Result<VersionId> {
+        let id = self.own_id(bucket, key, id).await?;
+        self.tracing(bucket, key, self.amend_version(bucket, (key, id), |it, version, _| change(it, version))).await
+    }
+
     /// Changes the tags, the ACL or the lock of the version with this id, or else of the current one, and returns its id.
-    pub(super) async fn amend_version<'k>(
+    pub(crate) async fn amend_version<'k>(
         self: &Arc<Self>,
         bucket: &Bucket,
         (key, id): (&'k str, Option<VersionId>),
-        change: impl Fn(&mut Attributes, &Version) -> Result<()>,
+        change: impl Fn(&mut Attributes, &Version, &History) -> Result<()>,
     ) -> Result<VersionId> {
         let change = &change;
         let attempt = |seen: Seen<'k>| async move {
@@ -157,7 +177,7 @@ impl Objects {
                 return self.unless_moved(&seen, None).await;
             };
             let mut attributes = Attributes { lock: version.head.lock, ..body::decode(&version.body)?.0 };
-            change(&mut attributes, &version)?;
+            change(&mut attributes, &version, history)?;
             let to = Amendment { tags: attributes.tags, acl: attributes.acl, lock: attributes.lock };
             let amended = version.amended(&to)?;
             let metadata = amended.head.metadata.saturating_sub(version.head.metadata);
@@ -172,7 +192,7 @@ impl Objects {
                 (&amended, history.settled(token))
             };
             let is_made = room.spend(self.step(&seen, Some(next), Claims::Amended)).await?;
-            Ok(Attempt::done_if(is_made, Some((VersionId::of(number, history), is_old))))
+            Ok(Attempt::done_if(is_made, Some((version.summary(number, history).id(), is_old))))
         };
         let absent = if id.is_some() { Error::NoSuchVersion } else { Error::NoSuchKey };
         let (id, is_old) = self.change_versions(bucket, key, attempt).await?.ok_or(absent)?;

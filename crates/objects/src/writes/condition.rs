@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_cluster::{LastLook, Start, Upload, requester};
-use cobble_model::{BlockRef, Content, Date, Key, Stamp};
+use cobble_model::{BlockRef, Content, Date, Key, Stamp, mutation::rule};
 use parking_lot::Mutex;
 
 use crate::{
@@ -36,6 +36,8 @@ pub struct Condition {
     pub keeps_old_versions: bool,
     /// It must still be this. Otherwise the request fails with [`Error::Conflict`].
     pub original: Option<Box<Original>>,
+    /// For an import: the fingerprint of the version's [origin](crate::Origin), or `None` if there must be no version.
+    pub origin: Option<Option<[u8; 8]>>,
     /// Only the completion of an upload has these.
     pub bounds: Option<Bounds>,
 }
@@ -76,6 +78,7 @@ impl Condition {
     /// The same where `current` may be a delete marker. To a write that is no object. A deletion fails, as in S3.
     fn check_version(&self, current: Option<Summary>, is_deletion: bool) -> Result<()> {
         match current {
+            _ if self.origin.is_some() => self.check(current.as_ref()),
             Some(Summary { is_marker: true, .. }) if is_deletion && !self.is_none() => Err(Error::PreconditionFailed),
             _ => self.check(current.filter(|current| !current.is_marker).as_ref()),
         }
@@ -91,6 +94,10 @@ impl Condition {
     }
 
     pub fn check(&self, current: Option<&Summary>) -> Result<()> {
+        let origin = current.map(|it| it.origin.map(|origin| origin.fingerprint));
+        if self.origin.is_some_and(|wanted| wanted.map(Some) != origin) && rule("import_replaces_only_what_it_saw") {
+            return Err(Error::PreconditionFailed);
+        }
         let Some(summary @ Summary { size, etag, .. }) = current else {
             return if self.matches.is_some() { Err(Error::NoSuchKey) } else { Ok(()) };
         };
@@ -138,9 +145,15 @@ impl Objects {
         condition: &Condition,
     ) -> Result<Option<Summary>> {
         self.note_request(bucket);
-        self.admit(self.replace(bucket, &bucket.object_key(key), Change::delete(), condition))
-            .await
-            .map(Replaced::version)
+        let place = bucket.object_key(key);
+        let delete = || self.replace(bucket, &place, Change::delete(), condition);
+        let deleted = if condition.is_none() {
+            self.leave_trace(bucket, key).await?;
+            self.admit(delete()).await
+        } else {
+            self.admit(self.tracing(bucket, key, delete())).await
+        };
+        deleted.map(Replaced::version)
     }
 
     /// Deletes versions of one key for good, each on its condition. The outcomes are in the same order.
@@ -162,6 +175,18 @@ impl Objects {
         versions: &[(VersionId, &Condition, Authority)],
     ) -> Result<Vec<Removal>> {
         self.note_request(bucket);
+        let ids = self.own_ids(bucket, key, versions.iter().map(|it| it.0).collect()).await?;
+        let versions = Vec::from_iter(ids.into_iter().zip(versions).map(|(id, it)| (id, it.1, it.2)));
+        self.tracing(bucket, key, Box::pin(self.remove_by_id(bucket, key, &versions))).await
+    }
+
+    /// `versions` have Cobble's own ids.
+    async fn remove_by_id(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        versions: &[(VersionId, &Condition, Authority)],
+    ) -> Result<Vec<Removal>> {
         // Without versioning, the null version is just the object.
         if let ([(VersionId::Null, condition, _)], None) = (versions, bucket.fence) {
             match self

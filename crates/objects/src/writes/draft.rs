@@ -9,7 +9,7 @@ use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site};
 use parking_lot::Mutex;
 
 use crate::{
-    Attributes, Bucket, Condition, Error, Etag, Objects, Result, Summary, Usage,
+    Attributes, Bucket, Condition, Error, Etag, MultipartId, Objects, Result, Segment, Summary, Usage,
     entries::change::Change,
     quota::Reservation,
     schema::{
@@ -47,6 +47,8 @@ pub struct Draft {
     pub(crate) room: Reservation,
     /// It is tested when the body is committed.
     pub condition: Condition,
+    /// Those of an imported object that was uploaded in parts.
+    pub(crate) parts: Vec<Segment>,
     /// The bytes since the last whole block.
     buffer: Vec<u8>,
     /// Begun as soon as the body fills a block.
@@ -100,6 +102,7 @@ impl Draft {
             size: 0,
             room,
             condition: Condition::default(),
+            parts: Vec::new(),
             buffer: Vec::new(),
             transfer: None,
         }
@@ -188,16 +191,20 @@ impl Draft {
     /// The same. After [`Error::PreconditionFailed`] the draft still has its body, and may try again. After anything else
     /// it must be dropped.
     pub async fn try_to_commit(&mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
-        assert!(self.transfer.is_some() || self.buffer.len() as u64 == self.size, "a draft has given up its body");
         let head = self.objects.new_head(self.size, etag, attributes).await?;
+        self.commit_head(head, attributes).await
+    }
+
+    pub(crate) async fn commit_head(&mut self, head: Head, attributes: &Attributes) -> Result<Summary> {
+        assert!(self.transfer.is_some() || self.buffer.len() as u64 == self.size, "a draft has given up its body");
         self.room.cover(Usage::of_entry(&self.key, head.size, head.metadata)).await?;
-        let replaced = if self.size <= INLINE_LIMIT as u64 {
+        let replaced = if self.size <= INLINE_LIMIT as u64 && self.parts.is_empty() {
             let bytes = Bytes::from(mem::take(&mut self.buffer));
             let kept = self.keep(&bytes);
             let content = Data::Inline(bytes).content(&head, attributes);
             let write = self.objects.replace(&self.bucket, &self.key, Change::put(content), &self.condition);
             self.objects.admit(self.room.spend(write)).await.inspect_err(|_| self.buffer = kept.into())?
-        } else if self.transfer.is_none() {
+        } else if self.transfer.is_none() && self.parts.is_empty() {
             Box::pin(self.commit_one_block(&head, attributes)).await?
         } else {
             Box::pin(self.commit_blocks(&head, attributes)).await?
@@ -229,8 +236,13 @@ impl Draft {
 
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {
         let (objects, bucket, condition) = &(self.objects.clone(), self.bucket.clone(), self.condition.clone());
+        let parts = &mem::take(&mut self.parts);
         let commit = |upload: Arc<Upload>, blocks| async move {
-            let data = Data::Blocks(Arc::new(Manifest { blocks, assembly: None }));
+            let assembly = match parts.is_empty() {
+                true => None,
+                false => Some((MultipartId(objects.random()), table::store(&upload, parts.clone()).await?)),
+            };
+            let data = Data::Blocks(Arc::new(Manifest { blocks, assembly }));
             let content = data.content(head, attributes);
             objects.replace(bucket, upload.key(), Change::put(content).naming(&upload), condition).await
         };

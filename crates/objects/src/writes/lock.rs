@@ -46,6 +46,6 @@ impl Objects {
         let change = |attributes: &mut Attributes, version: &Version| {
             change(attributes.lock, version.date()).map(|lock| attributes.lock = lock)
         };
-        self.admit(Box::pin(self.amend_version(bucket, version, change))).await
+        self.admit(Box::pin(self.amend_for_member(bucket, version, change))).await
     }
 }

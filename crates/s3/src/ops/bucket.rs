@@ -9,6 +9,7 @@ use crate::{
     admission::COST_OF_LOOKUP,
     call::{Call, cost_of_documents},
     dates::timestamp,
+    error::Result,
     versions::STATUSES,
     xml_text,
 };
@@ -20,10 +21,15 @@ const SHARDS_HEADER: &str = "x-cobble-shards";
 /// Has a new bucket keep versions from its first object on.
 const VERSIONING_HEADER: &str = "x-cobble-versioning";
 
+pub(crate) fn check_host_name(bucket: &str) -> Result<()> {
+    let is_host_name = !bucket.contains("-.") && !bucket.contains(".-");
+    require!(is_host_name, InvalidBucketName, "A bucket's name is a host name, so no hyphen stands beside a dot.");
+    Ok(())
+}
+
 pub(crate) async fn create_bucket(call: &Call<'_>, input: CreateBucketInput) -> Reply<CreateBucketOutput> {
     let owner = call.signer()?;
-    let is_host_name = !input.bucket.contains("-.") && !input.bucket.contains(".-");
-    require!(is_host_name, InvalidBucketName, "A bucket's name is a host name, so no hyphen stands beside a dot.");
+    check_host_name(&input.bucket)?;
 
     let wishes = input.create_bucket_configuration.unwrap_or_default();
     let tags = wishes.tags.filter(|tags| !tags.is_empty()).map(documents::tagging).transpose()?;

@@ -161,7 +161,7 @@ async fn copy_to(
         ..Default::default()
     };
     let copy_object_result = Some(with_checksum!(result, &checksum, summary.etag.parts));
-    let copy_source_version_id = versions::shown(&bucket, object.summary.version);
+    let copy_source_version_id = versions::shown(&bucket, object.summary.id());
     let output = CopyObjectOutput { copy_object_result, copy_source_version_id, ..Default::default() };
     Ok(S3Response::with_headers(output, destination.headers(&summary)?))
 }
@@ -190,7 +190,7 @@ pub(crate) async fn upload_part_copy(call: &Call<'_>, input: UploadPartCopyInput
     let result =
         CopyPartResult { e_tag: etag(part.etag), last_modified: Some(timestamp(part.modified)), ..Default::default() };
     let copy_part_result = Some(with_checksum!(result, &part.segment.checksum, 0));
-    let copy_source_version_id = versions::shown(&source.bucket, source.object.summary.version);
+    let copy_source_version_id = versions::shown(&source.bucket, source.object.summary.id());
     Ok(S3Response::with_headers(
         UploadPartCopyOutput { copy_part_result, copy_source_version_id, ..Default::default() },
         destination.headers()?,

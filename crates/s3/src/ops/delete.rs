@@ -132,6 +132,8 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
     let targets = objects.into_iter().map(target).collect::<Result<Vec<_>>>()?;
     let bucket = &bucket_of(call, &input.bucket, &targets).await?;
 
+    targets.iter().flat_map(|target| target.version).try_for_each(|id| bucket.alias_in(id).map(drop))?;
+
     // The versions of one key go together, since each would otherwise wait for the one before.
     let (mut results, mut groups) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
     let mut steps = 0;

@@ -78,7 +78,7 @@ async fn change(
     call.configure(&bucket, Action::administer(action), document == Document::Lifecycle, edit).await
 }
 
-fn check_size(text: &[u8]) -> Result<()> {
+pub(crate) fn check_size(text: &[u8]) -> Result<()> {
     require!(
         text.len() <= MAX_DOCUMENT,
         MaxMessageLengthExceeded,
@@ -199,7 +199,11 @@ pub(crate) async fn put_public_access_block(
     call: &Call<'_>,
     input: PutPublicAccessBlockInput,
 ) -> Reply<PutPublicAccessBlockOutput> {
-    let mut block = input.public_access_block_configuration;
+    let block = public_access_block(input.public_access_block_configuration)?;
+    set(call, &input.bucket, Document::PublicAccessBlock, Some(block)).await
+}
+
+pub(crate) fn public_access_block(mut block: PublicAccessBlockConfiguration) -> Result<Bytes> {
     for switch in [
         &mut block.block_public_acls,
         &mut block.block_public_policy,
@@ -208,7 +212,7 @@ pub(crate) async fn put_public_access_block(
     ] {
         switch.get_or_insert(false);
     }
-    set(call, &input.bucket, Document::PublicAccessBlock, Some(to_xml(&block)?)).await
+    to_xml(&block)
 }
 
 pub(crate) async fn delete_public_access_block(
@@ -228,7 +232,7 @@ pub(crate) async fn put_bucket_tagging(call: &Call<'_>, input: PutBucketTaggingI
 }
 
 /// The document that holds these tags of a bucket.
-pub(super) fn tagging(tag_set: Vec<Tag>) -> Result<Bytes> {
+pub(crate) fn tagging(tag_set: Vec<Tag>) -> Result<Bytes> {
     tags_from_xml(tag_set.clone(), MAX_BUCKET_TAGS)?;
     let text = to_xml(&Tagging { tag_set })?;
     check_size(&text).map(|()| text)

@@ -229,7 +229,7 @@ pub(crate) async fn list_object_versions(
     let mut writer = xml::Serializer::new(&mut items);
     for (key, ListedVersion { summary, is_current, .. }) in &page.items {
         let (key, owner, is_latest) = (listing.show(key), owner.clone(), Some(*is_current));
-        let (version_id, last_modified) = (Some(summary.version.to_string()), Some(timestamp(summary.last_modified())));
+        let (version_id, last_modified) = (Some(summary.id().to_string()), Some(timestamp(summary.last_modified())));
         let written = if summary.is_marker {
             writer.content("DeleteMarker", &DeleteMarkerEntry { key, owner, is_latest, version_id, last_modified })
         } else {

@@ -35,7 +35,7 @@ fn mode_to(mode: Mode) -> Option<ObjectLockRetentionMode> {
     Some(ObjectLockRetentionMode::from_static(mode_name(mode)))
 }
 
-fn default_from(rule: ObjectLockRule, is_rolling: bool) -> Result<lock::DefaultRetention> {
+pub(crate) fn default_from(rule: ObjectLockRule, is_rolling: bool) -> Result<lock::DefaultRetention> {
     let DefaultRetention { days, mode, years } = rule.default_retention.unwrap_or_default();
     let mode = mode_from(mode.as_ref())?;
     require!(days.is_some() != years.is_some(), MalformedXML, "A default retention has either Days or Years.");

@@ -173,7 +173,7 @@ pub(crate) async fn get_object_attributes(
     reply(GetObjectAttributesOutput {
         checksum,
         object_parts,
-        version_id: versions::shown(&bucket, object.summary.version),
+        version_id: versions::shown(&bucket, object.summary.id()),
         e_tag: etag(object.summary.etag).filter(|_| wants(ObjectAttributes::ETAG)),
         last_modified: Some(timestamp(object.summary.last_modified())),
         object_size: size(object.summary.size).filter(|_| wants(ObjectAttributes::OBJECT_SIZE)),

@@ -37,10 +37,7 @@ async fn replace(
 pub(crate) async fn get_object_tagging(call: &Call<'_>, input: GetObjectTaggingInput) -> Reply<GetObjectTaggingOutput> {
     let (bucket, object) = call.object(&input.bucket, Action::GET_TAGS, &input.key).await?;
     let tags = object.attributes.tags.into_iter().map(|tag| Tag { key: Some(tag.key), value: Some(tag.value) });
-    reply(GetObjectTaggingOutput {
-        tag_set: tags.collect(),
-        version_id: versions::shown(&bucket, object.summary.version),
-    })
+    reply(GetObjectTaggingOutput { tag_set: tags.collect(), version_id: versions::shown(&bucket, object.summary.id()) })
 }
 
 pub(crate) async fn put_object_tagging(call: &Call<'_>, input: PutObjectTaggingInput) -> Reply<PutObjectTaggingOutput> {

@@ -38,6 +38,8 @@ pub struct Mix {
     pub(super) has_versions: bool,
     /// Whether members also use buckets with object lock.
     pub(super) has_locks: bool,
+    /// Whether another store is imported again and again.
+    pub(super) has_imports: bool,
     /// Whether pages, batches and caps are so small that every run crosses them.
     pub(super) has_small_limits: bool,
     /// Whether a node dies before each bout of faults, which begins once others stand in for it.
@@ -70,6 +72,7 @@ impl Mix {
         has_interruptions: false,
         has_versions: false,
         has_locks: false,
+        has_imports: false,
         has_small_limits: false,
         has_deaths: false,
         has_absence: false,
@@ -106,6 +109,7 @@ impl Mix {
         moves_buckets: false,
         has_versions: false,
         has_locks: false,
+        has_imports: false,
         doomed_keys: 0,
         has_swaps: false,
         has_interruptions: false,
@@ -133,6 +137,11 @@ impl Mix {
     #[must_use]
     pub fn with_locks(&self) -> Self {
         Self { has_locks: true, clients: 1..=2, has_ambush: false, ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn with_imports(&self) -> Self {
+        Self { has_imports: true, clients: 1..=2, has_ambush: false, ..self.clone() }
     }
 
     #[must_use]

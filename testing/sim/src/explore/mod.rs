@@ -20,6 +20,7 @@ mod deaths;
 mod editors;
 mod expirers;
 mod faults;
+mod importers;
 mod invitations;
 mod known;
 mod load;
@@ -41,7 +42,7 @@ use tokio::time::sleep;
 
 use self::{
     absences::Absence, changes::Changes, completers::Completers, editors::Editors, expirers::Expirers, faults::Weather,
-    load::Load, lockers::Lockers, swappers::Swappers, versions::Versions,
+    importers::Importers, load::Load, lockers::Lockers, swappers::Swappers, versions::Versions,
 };
 pub use self::{known::KnownFailure, mix::Mix, verdict::demand_two_sites};
 use crate::{Setup, World, fake::Dice};
@@ -172,7 +173,9 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let versioning = OptionFuture::from(versions.as_ref().map(|versions| versions.run(world, &weather)));
     let lockers = OptionFuture::from(mix.has_locks.then(|| Lockers::new(world))).await;
     let locking = OptionFuture::from(lockers.as_ref().map(|lockers| lockers.run(world, &weather)));
-    let versioning = futures::future::join(versioning, locking);
+    let importers = OptionFuture::from(mix.has_imports.then(|| Importers::new(world))).await;
+    let importing = OptionFuture::from(importers.as_ref().map(|importers| importers.run(world, &weather)));
+    let versioning = futures::future::join3(versioning, locking, importing);
     let completers = OptionFuture::from(mix.has_interruptions.then(|| Completers::new(world))).await;
     let completing = OptionFuture::from(completers.as_ref().map(|completers| completers.run(&load, &weather)));
     let expirers = OptionFuture::from(mix.has_interruptions.then(|| Expirers::new(world))).await;
@@ -196,10 +199,11 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
         absences::takes_further_changes(world).await;
         world.recover_while(mix.moves_buckets).await;
     }
+    OptionFuture::from(importers.as_ref().map(|importers| importers.finish(world))).await;
     if mix.moves_buckets {
         world.moves_leave_nothing_behind().await;
     }
-    if mix.moves_buckets || mix.has_versions || mix.has_locks {
+    if mix.moves_buckets || mix.has_versions || mix.has_locks || mix.has_imports {
         // Whatever blocks have lost their references are gone after this.
         sleep(world.setup().tuning.collection_delay * 3).await;
     }
@@ -213,6 +217,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     }
     OptionFuture::from(versions.as_ref().map(|versions| versions.read_everything(world))).await;
     OptionFuture::from(lockers.as_ref().map(|lockers| lockers.read_everything(world))).await;
+    OptionFuture::from(importers.as_ref().map(|importers| importers.read_everything(world))).await;
     OptionFuture::from(completers.as_ref().map(|completers| completers.finish_everything(world))).await;
     OptionFuture::from(expirers.as_ref().map(|expirers| expirers.read_everything(world))).await;
     let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;

@@ -1,0 +1,113 @@
+//! Imports from another S3 store. A run lasts as long as its client reads the answer.
+
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    Json,
+    body::Body,
+    extract::State,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+};
+use cobble_host::runtime::expendable;
+use cobble_import::{Address, Event, Request};
+use cobble_objects::{AccountState, Format, ImportStage};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio::sync::{Semaphore, mpsc};
+use utoipa_axum::routes;
+
+use super::{Answer, Refusal, Routes};
+use crate::{
+    Admin,
+    api::{BucketImport, FinishedImports},
+};
+
+/// Each takes up to about 150 MB, and they would only share one line.
+static RUNS: Semaphore = Semaphore::const_new(4);
+const EVENTS_IN_QUEUE: usize = 256;
+const FINISHES_AT_ONCE: usize = 8;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(import_buckets)).routes(routes!(finish))
+}
+
+fn parse_part(text: &str) -> Result<(u32, u32), Refusal> {
+    let numbers = text.split_once('/').and_then(|(part, of)| part.parse::<u32>().ok().zip(of.parse().ok()));
+    let part = numbers.filter(|&(part, of)| (1..=of).contains(&part)).map(|(part, of)| (part - 1, of));
+    part.ok_or_else(|| Refusal::bad_request("give the part as in 2/5, for the second of five"))
+}
+
+/// Copies buckets from another S3 store, or what has changed in them
+///
+/// The answer has one event in JSON on each line, and `end` is the last. Closing the connection stops the run.
+#[utoipa::path(post, path = "/imports/buckets", request_body = BucketImport,
+    responses((status = OK, body = String, content_type = "application/x-ndjson")))]
+async fn import_buckets(State(admin): State<Arc<Admin>>, Json(asked): Json<BucketImport>) -> Result<Response, Refusal> {
+    let source = admin.machine.connect(Address {
+        url: asked.from,
+        region: asked.region.unwrap_or_else(|| "us-east-1".into()),
+        access_key_id: asked.access_key_id,
+        secret_access_key: asked.secret_access_key,
+        session_token: asked.session_token,
+        ca_bundle: asked.ca_bundle,
+    });
+    let source = source.map_err(Refusal::bad_request)?;
+    admin.objects.require_format(Format::RELEASE_0_6)?;
+    let owner = match &asked.owner {
+        Some(name) => Some(admin.objects.account_named(name).await?),
+        None => None,
+    };
+    if let Some(owner) = owner.as_ref().filter(|it| it.state != AccountState::Active) {
+        return Err(Refusal::bad_request(format!(
+            "{} is suspended or being deleted; see `cobble account show`",
+            owner.name
+        )));
+    }
+    let request = Request {
+        owner: owner.map(|account| account.id),
+        buckets: asked.buckets,
+        is_dry_run: asked.dry_run,
+        again: asked.again,
+        part: asked.part.as_deref().map(parse_part).transpose()?,
+        deletes_freely: asked.delete_freely,
+        agreed_deletions: asked.agreed_deletions,
+    };
+    let busy = |_| {
+        Refusal::new(StatusCode::CONFLICT, "this node runs enough imports already; let one end, or use another node")
+    };
+    let (turn, (events, told)) = (RUNS.try_acquire().map_err(busy)?, mpsc::channel(EVENTS_IN_QUEUE));
+    let objects = admin.objects.clone();
+    let run = async move {
+        let outcome = cobble_import::run(objects, source, request, events.clone()).await;
+        drop(turn);
+        let _ = events.send(Event::End { error: outcome.err().map(|error| error.to_string()) }).await;
+    };
+    let (run, stops_it) = expendable(run).remote_handle();
+    admin.cluster.spawn(run);
+    let lines = stream::unfold((told, stops_it), |(mut told, stops_it)| async move {
+        let line = serde_json::to_string(&told.recv().await?).ok()? + "\n";
+        Some((Ok::<_, Infallible>(line), (told, stops_it)))
+    });
+    Ok(([(header::CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(lines)).into_response())
+}
+
+/// Ends imports into buckets for good, which spares their members' deletions a trip
+#[utoipa::path(post, path = "/imports/finish", request_body = FinishedImports, responses((status = OK, body = FinishedImports)))]
+async fn finish(State(admin): State<Arc<Admin>>, Json(asked): Json<FinishedImports>) -> Answer<FinishedImports> {
+    let mut buckets = Vec::new();
+    for name in &asked.buckets {
+        let bucket = admin.objects.current_bucket(name).await?;
+        if bucket.import_stage() < Some(ImportStage::Open) {
+            return Err(Refusal::bad_request(format!("nothing has been imported into {name}; leave it out")));
+        }
+        buckets.push(bucket);
+    }
+    if asked.buckets.is_empty() {
+        buckets = admin.objects.buckets();
+        buckets.retain(|bucket| bucket.keeps_traces());
+    }
+    let (names, objects) = (buckets.iter().map(|bucket| bucket.name.clone()).collect(), &admin.objects);
+    let finish = |bucket: Arc<_>| async move { objects.finish_import(&bucket).await }.boxed();
+    stream::iter(buckets).map(Ok).try_for_each_concurrent(FINISHES_AT_ONCE, finish).boxed().await?;
+    Ok(Json(FinishedImports { buckets: names }))
+}

@@ -1,0 +1,44 @@
+//! Moving in from another store.
+
+mod buckets;
+mod profile;
+mod progress;
+
+use anyhow::Result;
+use cobble_admin::{Client, api::FinishedImports, words::counted};
+
+use super::{Consent, say};
+
+#[derive(clap::Args)]
+pub struct Import {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Copy buckets from an S3 store. Run it again to resume, or to bring what has changed
+    Buckets(Box<buckets::Buckets>),
+    /// End imports into buckets for good, once their members have switched over
+    Finish {
+        /// [default: all that have been imported]
+        buckets: Vec<String>,
+        #[command(flatten)]
+        consent: Consent,
+    },
+}
+
+impl Import {
+    pub fn run(self, client: &Client) -> Result<()> {
+        let client = &client.without_time_limit();
+        match self.action {
+            Action::Buckets(buckets) => buckets.run(client),
+            Action::Finish { buckets, consent } => {
+                let which = if buckets.is_empty() { "any bucket that has had one" } else { "them" };
+                consent.ask(&format!("No import can then bring more into {which}. Go ahead?"))?;
+                let finished: FinishedImports = client.post("imports/finish", &FinishedImports { buckets })?;
+                say(format!("Finished the import of {}.", counted(finished.buckets.len(), "bucket")))
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Copies buckets from another store, and on each later run what has changed there.
+//!
+//! | Module | Its part |
+//! |---|---|
+//! | `source` | what is asked of the other store |
+//! | `listing` | both stores' keys, side by side and in order |
+//! | `plan` | the steps that make one key as it is in the source. It is pure |
+//! | `review` | drops the steps that a trace or the source itself speaks against |
+//! | `sink` | takes the steps |
+//! | `bucket` | a **survey** of one bucket, which changes nothing, and then its copying |
+//!
+//! A run keeps no state of its own: each imported version's [origin](cobble_objects::Origin) says what has been done. So a run
+//! may be killed at any point, and several may work on one bucket. `docs/protocols/import.md` says why that is safe.
+//!
+//! This crate touches no socket and no clock but tokio's, so the simulator runs it.
+
+// The future of a batch holds that of every protocol below it.
+#![recursion_limit = "256"]
+
+mod bucket;
+mod listing;
+mod plan;
+mod report;
+mod review;
+mod sink;
+mod source;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
+};
+
+use cobble_model::{id::short_hash, mutation::Limit};
+use cobble_objects::{Format, Objects};
+use futures::{
+    StreamExt,
+    channel::mpsc::unbounded,
+    future::{BoxFuture, join},
+    stream,
+};
+use parking_lot::Mutex;
+pub use report::{Counts, Event, Progress, Subject, Summary};
+pub use source::{Address, Body, Cursor, Fault, Page, Settings, Source, Version};
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::{Instant, sleep},
+};
+
+use crate::bucket::Survey;
+
+/// A small bucket's time goes on a dozen trips, one after another.
+const BUCKETS_AT_ONCE: usize = 8;
+/// The versions that surveys keep for the copying, which spares it a second listing. They take about 20 MB.
+const REMEMBERED: Limit = Limit::new(50_000, 4);
+/// In KiB: what bodies may take that have left the source and are not yet blocks.
+const BODY_MEMORY: usize = 64 << 10;
+/// A small object takes four trips, so at 120 ms these make 2,000 a second. Each takes about 60 kB meanwhile.
+const KEYS_AT_ONCE: usize = 1024;
+const PROGRESS_EVERY: Duration = Duration::from_millis(500);
+/// How long one step waits for a cluster that has no quorum.
+const PATIENCE: Duration = Duration::from_secs(15 * 60);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+
+#[derive(Clone, Debug, Default)]
+pub struct Request {
+    /// The id of the account that is to own the buckets. Without one, they must exist.
+    pub owner: Option<String>,
+    /// None means all.
+    pub buckets: Vec<String>,
+    pub is_dry_run: bool,
+    /// Also fill a bucket whose name an imported and since deleted one had.
+    pub again: bool,
+    /// Take only the keys of this part, counted from 0, of so many.
+    pub part: Option<(u32, u32)>,
+    pub deletes_freely: bool,
+    /// The deletions that an operator has agreed to, by bucket.
+    pub agreed_deletions: BTreeMap<String, u64>,
+}
+
+/// What ends the work on a bucket, or a whole run.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Source(#[from] Fault),
+    #[error(transparent)]
+    Cluster(#[from] cobble_objects::Error),
+    #[error("{0}")]
+    Refused(String),
+}
+
+type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// What all the buckets of one run share.
+struct Run {
+    objects: Arc<Objects>,
+    source: Arc<dyn Source>,
+    request: Request,
+    events: mpsc::Sender<Event>,
+    progress: Mutex<Progress>,
+    remembered: AtomicUsize,
+    body_memory: Semaphore,
+    keys: Semaphore,
+}
+
+/// Tells `events` what it does, and waits for whoever reads them. It may be dropped at any point.
+pub fn run(
+    objects: Arc<Objects>,
+    source: Arc<dyn Source>,
+    request: Request,
+    events: mpsc::Sender<Event>,
+) -> BoxFuture<'static, Result<()>> {
+    // So callers' crates do not compile it again.
+    Box::pin(import(objects, source, request, events))
+}
+
+async fn import(
+    objects: Arc<Objects>,
+    source: Arc<dyn Source>,
+    request: Request,
+    events: mpsc::Sender<Event>,
+) -> Result<()> {
+    objects.require_format(Format::RELEASE_0_6)?;
+    let mut names = if request.buckets.is_empty() { source.buckets().await? } else { request.buckets.clone() };
+    names.sort();
+    names.dedup();
+    let (progress, remembered) = Default::default();
+    let [body_memory, keys] = [BODY_MEMORY, KEYS_AT_ONCE].map(Semaphore::new);
+    let run = &Arc::new(Run { objects, source, request, events, progress, remembered, body_memory, keys });
+    // Surveys go ahead, so that the whole of the work is known early.
+    let (surveyed, surveys) = unbounded();
+    let survey_all = async move {
+        let surveys = stream::iter(names).map(|name| Survey::take(run.clone(), name)).buffer_unordered(BUCKETS_AT_ONCE);
+        let _ = surveys.filter_map(async |survey| survey.map(Ok)).forward(surveyed).await;
+        run.progress.lock().is_surveyed = true;
+    };
+    let copy_all = surveys.for_each_concurrent(BUCKETS_AT_ONCE, Survey::carry_out);
+    tokio::select! {
+        biased;
+        _ = join(survey_all, copy_all) => Ok(()),
+        never = run.keep_telling_progress() => match never {},
+    }
+}
+
+impl Run {
+    async fn tell(&self, event: Event) {
+        let _ = self.events.send(event).await;
+    }
+
+    async fn keep_telling_progress(&self) -> std::convert::Infallible {
+        loop {
+            sleep(PROGRESS_EVERY).await;
+            let progress = self.progress.lock().clone();
+            self.tell(Event::Progress(progress)).await;
+        }
+    }
+
+    fn is_in_part(&self, key: &str) -> bool {
+        self.request.part.is_none_or(|(part, of)| short_hash(&[key.as_bytes()]) % u64::from(of) == u64::from(part))
+    }
+
+    /// Repeats `step` while the cluster is short of sites, busy or in its way.
+    async fn patiently<T, F: Future<Output = Result<T>>>(&self, step: impl Fn() -> F) -> Result<T> {
+        let (began, mut pause) = (Instant::now(), LONGEST_PAUSE / 64);
+        loop {
+            match step().await {
+                Err(Error::Cluster(error)) if may_pass(&error) && began.elapsed() < PATIENCE => {
+                    self.progress.lock().waits_for = Some(error.to_string());
+                    sleep(pause).await;
+                    self.progress.lock().waits_for = None;
+                    pause = LONGEST_PAUSE.min(pause * 2);
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+}
+
+fn may_pass(error: &cobble_objects::Error) -> bool {
+    use cobble_cluster::Error::{DiskFull, MissingBlock, NoLayout};
+    use cobble_objects::Error::*;
+    match error {
+        Cluster(error) => !matches!(error, DiskFull | MissingBlock | NoLayout),
+        _ => matches!(error, Contended | Conflict | ChangedTooOften | StillMoving | VersioningNeedsAllReplicas),
+    }
+}

@@ -1,0 +1,97 @@
+//! Walks over the keys of a bucket in both stores at once. It holds a page of each, and the versions of one key.
+//!
+//! A listing only suggests. It may be stale, or out of order: a key is then taken for absent on one side, and the
+//! [review](crate::review) or the swap itself finds that out.
+
+use std::{pin::Pin, sync::Arc};
+
+use cobble_cluster::bulk::in_bulk;
+use cobble_model::mutation::Limit;
+use cobble_objects::{Bucket, ListRequest, Summary};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::join,
+    stream::{self, BoxStream, Peekable},
+};
+
+use crate::{Cursor, Fault, Result, Run, Version};
+
+/// Of one key. They are copied oldest first and listed newest first, so all must fit in memory.
+pub(crate) const MAX_VERSIONS: usize = 100_000;
+const PAGE: Limit = Limit::new(4000, 3);
+
+type Rows<T> = Peekable<BoxStream<'static, Result<(String, T)>>>;
+
+/// One key. Both lists are newest first, and are cut off just beyond [`MAX_VERSIONS`].
+pub(crate) struct Pair {
+    pub key: String,
+    pub offered: Vec<Version>,
+    /// `None` if the source has listed the key out of order.
+    pub held: Option<Vec<Summary>>,
+}
+
+fn rows<T: Send + 'static>(pages: impl futures::Stream<Item = Result<Vec<(String, T)>>> + Send + 'static) -> Rows<T> {
+    pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed().peekable()
+}
+
+fn offered(run: Arc<Run>, bucket: String, has_versions: bool) -> Rows<Version> {
+    rows(stream::try_unfold(Some(Cursor::new()), move |cursor| {
+        let (run, bucket) = (run.clone(), bucket.clone());
+        async move {
+            let Some(cursor) = cursor else { return Ok(None) };
+            let page = run.source.list(&bucket, has_versions, cursor.clone()).await?;
+            if page.next == Some(cursor) {
+                return Err(Fault::Refused("the source's listing does not get past one page".into()).into());
+            }
+            Ok(Some((page.versions, page.next)))
+        }
+    }))
+}
+
+fn held(run: Arc<Run>, bucket: Option<Arc<Bucket>>) -> Rows<Summary> {
+    rows(stream::try_unfold(bucket.map(|bucket| (bucket, String::new(), None)), move |place| {
+        let run = run.clone();
+        async move {
+            let Some((bucket, after, version)) = place else { return Ok(None) };
+            let request = ListRequest { after, limit: PAGE.get(), ..ListRequest::default() };
+            let list = || async { Ok(run.objects.list_versions(&bucket, request.clone(), version).await?) };
+            let listed = in_bulk(Box::pin(run.patiently(list))).await?;
+            let versions = listed.page.items.into_iter().map(|(key, version)| (key, version.summary)).collect();
+            Ok(Some((versions, listed.page.next.map(|after| (bucket, after, listed.next_version)))))
+        }
+    }))
+}
+
+async fn next_key<T>(rows: &mut Rows<T>) -> Result<Option<String>> {
+    if let Some(Ok((key, _))) = Pin::new(&mut *rows).peek().await {
+        return Ok(Some(key.clone()));
+    }
+    rows.try_next().await.map(|_| None)
+}
+
+/// Fails if the listing does before it has got past the key.
+async fn versions_of<T>(rows: &mut Rows<T>, key: &str) -> Result<Vec<T>> {
+    let mut versions = Vec::new();
+    while let Some(row) = Pin::new(&mut *rows).next_if(|row| !row.as_ref().is_ok_and(|(of, _)| of != key)).await {
+        versions.push(row?.1);
+        versions.truncate(MAX_VERSIONS + 1);
+    }
+    Ok(versions)
+}
+
+pub(crate) fn pairs(
+    run: &Arc<Run>,
+    (name, has_versions): (&str, bool),
+    bucket: Option<Arc<Bucket>>,
+) -> BoxStream<'static, Result<Pair>> {
+    let sides = (offered(run.clone(), name.into(), has_versions), held(run.clone(), bucket), None);
+    let next = |(mut there, mut here, last): (Rows<Version>, Rows<Summary>, Option<String>)| async move {
+        let (of_source, of_ours) = join(next_key(&mut there), next_key(&mut here)).await;
+        let Some(key) = of_source?.into_iter().chain(of_ours?).min() else { return Ok(None) };
+        let (offered, held) = join(versions_of(&mut there, &key), versions_of(&mut here, &key)).await;
+        let held = Some(held?).filter(|_| last.as_ref() < Some(&key));
+        let last = last.max(Some(key.clone()));
+        Ok(Some((Pair { key, offered: offered?, held }, (there, here, last))))
+    };
+    stream::try_unfold(sides, next).boxed()
+}

@@ -1,0 +1,166 @@
+//! The steps that make one key as it is in the source, from what the two stores have listed.
+//!
+//! Invariant: a key that has a member's version gets no step. New versions come before removals, so a key that has an object
+//! in the source is never without one here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cobble_objects::{Origin, SourceId, Summary};
+
+use crate::{Counts, Version};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Step {
+    /// On top of the key's others. A null version takes the place of the last, and if it is a delete marker that `deletes` it.
+    Add {
+        version: Version,
+        deletes: bool,
+    },
+    /// Its tags or its lock may have changed.
+    Amend(Version, Box<Summary>),
+    Remove(Box<Summary>),
+}
+
+impl Step {
+    pub(crate) fn counts(&self) -> Counts {
+        match self {
+            Self::Add { version, deletes } => {
+                Counts { copied: 1, bytes: version.size, deleted: (*deletes).into(), ..Counts::default() }
+            }
+            Self::Amend(..) => Counts { updated: 1, ..Counts::default() },
+            Self::Remove(_) => Counts { deleted: 1, ..Counts::default() },
+        }
+    }
+}
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub(crate) struct Plan {
+    pub steps: Vec<Step>,
+    /// Those that a version here would have to follow, though it is newer.
+    pub too_late: Vec<Version>,
+    /// Whether the source has versions that stay out because a member has written the key.
+    pub is_members: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Terms {
+    /// No listing shows a lock.
+    pub has_locks: bool,
+    /// It may be an old copy of the store, such as a disk that was carried here.
+    pub has_other_source: bool,
+}
+
+/// Both lists are newest first.
+pub(crate) fn plan(offered: &[Version], held: &[Summary], terms: Terms) -> Plan {
+    let origins: Vec<Origin> = offered.iter().map(Version::origin).collect();
+    let copies = || held.iter().filter_map(|it| Some((it.origin.filter(Origin::is_a_copy)?, it)));
+    let by_fingerprint: BTreeMap<_, _> = copies().map(|(origin, it)| (origin.fingerprint, (origin, it))).collect();
+    let copy_of = |origin: &Origin| by_fingerprint.get(&origin.fingerprint);
+    if held.iter().any(|it| it.origin.is_none()) {
+        return Plan { is_members: origins.iter().any(|it| copy_of(it).is_none()), ..Plan::default() };
+    }
+    let new = origins.iter().take_while(|it| copy_of(it).is_none()).count();
+    let null = copies().find(|(origin, _)| origin.id == SourceId::Null).map(|(_, it)| it);
+    let mut plan = Plan::default();
+    for (index, (version, origin)) in offered.iter().zip(&origins).enumerate().rev() {
+        let replaced = null.filter(|_| origin.id == SourceId::Null);
+        let is_older = terms.has_other_source && replaced.is_some_and(|it| it.modified > version.modified);
+        match copy_of(origin) {
+            Some(&(ours, &copy)) => {
+                let is_same = |tags: &Vec<_>| !terms.has_locks && ours.is_of(tags, Default::default());
+                if !version.is_marker && !version.tags.as_ref().is_some_and(is_same) {
+                    plan.steps.push(Step::Amend(version.clone(), copy.into()));
+                }
+            }
+            None if index >= new || is_older => plan.too_late.push(version.clone()),
+            None => {
+                let deletes = version.is_marker && replaced.is_some_and(|it| !it.is_marker);
+                plan.steps.push(Step::Add { version: version.clone(), deletes });
+            }
+        }
+    }
+    let (listed, has_null) = (
+        BTreeSet::from_iter(origins.iter().map(|it| it.fingerprint)),
+        origins.iter().any(|it| it.id == SourceId::Null),
+    );
+    let is_gone = |it: &Origin| if it.id == SourceId::Null { !has_null } else { !listed.contains(&it.fingerprint) };
+    plan.steps.extend(copies().rev().filter(|(origin, _)| is_gone(origin)).map(|(_, &it)| Step::Remove(it.into())));
+    plan
+}
+
+#[cfg(test)]
+mod tests {
+    use cobble_objects::{Date, VersionId};
+
+    use super::*;
+
+    /// A letter is a version with that id, and a digit a null version of that date.
+    fn version(name: char) -> Version {
+        let id = Some(if name.is_ascii_digit() { "null".into() } else { name.into() });
+        let modified = Date::from_seconds(name.into());
+        Version { id, modified, size: 0, etag: String::new(), is_marker: false, tags: Some(Vec::new()) }
+    }
+
+    /// `M` is a member's.
+    fn held(name: char) -> Summary {
+        Summary {
+            size: 0,
+            etag: Default::default(),
+            modified: version(name).modified,
+            began: None,
+            version: VersionId::Null,
+            is_marker: false,
+            class: Default::default(),
+            origin: (name != 'M').then(|| version(name).origin()),
+        }
+    }
+
+    /// Both are oldest first.
+    fn planned(offered: &str, here: &str, terms: Terms) -> String {
+        let offered = Vec::from_iter(offered.chars().rev().map(version));
+        let plan = plan(&offered, &Vec::from_iter(here.chars().rev().map(held)), terms);
+        let name = |date: Date| char::from(date.seconds() as u8);
+        let steps = plan.steps.iter().map(|step| match step {
+            Step::Add { version, .. } => format!("+{}", name(version.modified)),
+            Step::Amend(version, _) => format!("~{}", name(version.modified)),
+            Step::Remove(it) => format!("-{}", name(it.modified)),
+        });
+        let late = plan.too_late.iter().map(|it| format!("!{}", name(it.modified)));
+        steps.chain(late).chain(plan.is_members.then(|| "kept".into())).collect()
+    }
+
+    #[test]
+    fn a_key_gets_what_is_new_in_order_and_then_loses_what_is_gone() {
+        for (offered, here, steps) in [
+            ("abc", "", "+a+b+c"),
+            ("abc", "abc", ""),
+            ("bde", "abc", "+d+e-a-c"),
+            ("", "1a", "-1-a"),
+            ("2", "1", "+2"),
+            ("1", "2", "+1"),
+            ("a2", "1a", "+2"),
+            ("abc", "b", "+c!a"),
+            ("1b", "2b", "!1"),
+        ] {
+            assert_eq!(planned(offered, here, Terms::default()), steps, "{offered} onto {here}");
+        }
+    }
+
+    #[test]
+    fn a_key_that_a_member_has_written_gets_no_step() {
+        for (offered, here, steps) in [("1", "M", "kept"), ("bc", "abM", "kept"), ("b", "abM", ""), ("", "M", "")] {
+            assert_eq!(planned(offered, here, Terms::default()), steps, "{offered} onto {here}");
+        }
+    }
+
+    #[test]
+    fn an_old_copy_of_the_source_takes_no_object_back() {
+        let terms = Terms { has_other_source: true, ..Terms::default() };
+        assert_eq!([planned("1", "2", terms), planned("3", "2", terms)], ["!1", "+3"]);
+    }
+
+    #[test]
+    fn every_version_is_looked_at_where_locks_may_have_changed() {
+        assert_eq!(planned("ab", "a", Terms { has_locks: true, ..Terms::default() }), "~a+b");
+    }
+}

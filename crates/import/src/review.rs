@@ -1,0 +1,114 @@
+//! Turns a key's plan into a task, by asking what no listing shows: traces here, and the source about each version that seems
+//! to be gone or changed. It changes nothing, so a dry run shows just what a run would do.
+//!
+//! Invariant: the source is asked after the key was read here, and a step then replaces only what was read. So a stale
+//! listing, or a stalled importer, never undoes what another run has brought.
+
+use cobble_model::mutation::rule;
+use cobble_objects::{Bucket, Origin, SourceId, Summary, is_fit_key};
+
+use crate::{
+    Counts, Error, Event, Fault, Result, Version,
+    bucket::Job,
+    listing::MAX_VERSIONS,
+    plan::{Step, plan},
+};
+
+const UNFIT_KEY: &str =
+    "Cobble takes no key that has a control character, or over 1,024 bytes; rename it in the source";
+const TOO_LATE: &str = "a newer version has been imported already, and none can be put beneath it";
+const NO_ID: &str = "the source no longer lists it, but cannot be asked for it without its old id; delete it by hand";
+const MEMBERS: &str = "a member has written, changed or deleted it here";
+
+/// What there is to do for one key.
+#[derive(Clone, Default)]
+pub(crate) struct Task {
+    pub key: String,
+    pub offered: Vec<Version>,
+    /// That of the key's current version.
+    pub top: Option<Origin>,
+    pub steps: Vec<Step>,
+    /// About what gets no step.
+    pub events: Vec<Event>,
+    /// Whether the source lacks something newer that is here, as an old copy of it would.
+    pub is_behind: bool,
+}
+
+impl Task {
+    pub(crate) fn counts(&self) -> Counts {
+        let mut counts = Counts::default();
+        self.steps.iter().for_each(|step| counts += step.counts());
+        counts
+    }
+}
+
+impl Job {
+    /// The versions of a key as they are now, or as many as make it too long.
+    pub(crate) async fn held(&self, bucket: Option<&Bucket>, key: &str) -> Result<Vec<Summary>> {
+        let Some(bucket) = bucket.filter(|_| is_fit_key(key)) else { return Ok(Vec::new()) };
+        Ok(self.run.objects.versions_of(bucket, key, MAX_VERSIONS + 1, |_| true).await?)
+    }
+
+    pub(crate) async fn review(
+        &self,
+        bucket: Option<&Bucket>,
+        key: &str,
+        (offered, held): (&[Version], &[Summary]),
+    ) -> Result<Task> {
+        let mut task = Task { key: key.into(), top: held.first().and_then(|it| it.origin), ..Task::default() };
+        let about =
+            |version: Option<&Version>, cause: &str| self.subject(key, version.and_then(|it| it.id.clone()), cause);
+        let is_traced = async |version| match bucket {
+            Some(bucket) => self.run.objects.is_traced(bucket, key, version).await,
+            None => Ok(false),
+        };
+        let plan = plan(offered, held, self.terms);
+        if !is_fit_key(key) {
+            task.events.push(Event::Skipped(about(None, UNFIT_KEY)));
+        } else if plan.is_members {
+            task.events.push(Event::Kept(about(None, MEMBERS)));
+        } else if offered.len().max(held.len()) > MAX_VERSIONS {
+            let cause = format!("it has over {MAX_VERSIONS} versions; delete some old ones in the source");
+            task.events.push(Event::Skipped(about(None, &cause)));
+        } else {
+            for step in plan.steps {
+                let is_due = match &step {
+                    Step::Add { version, .. } => Ok(!is_traced(Some(version.origin())).await?),
+                    Step::Amend(version, copy) => self.has_changed(key, version, copy).await,
+                    Step::Remove(copy) => self.is_gone(key, copy).await,
+                };
+                match is_due {
+                    Ok(is_due) => task.steps.extend(is_due.then_some(step)),
+                    Err(fault @ Fault::Unreachable(_)) => return Err(Error::Source(fault)),
+                    Err(Fault::Gone) => {}
+                    Err(fault) => task.events.push(Event::Skipped(self.subject_of(key, &step, &fault.to_string()))),
+                }
+            }
+            for version in &plan.too_late {
+                if !is_traced(Some(version.origin())).await? {
+                    task.events.push(Event::Skipped(about(Some(version), TOO_LATE)));
+                    task.is_behind |= version.origin().id == SourceId::Null;
+                }
+            }
+            if task.steps.len() + task.events.len() > 0 && is_traced(None).await? {
+                task = Task { events: vec![Event::Kept(about(None, MEMBERS))], key: task.key, ..Task::default() };
+            }
+        }
+        task.offered = if task.steps.is_empty() { Vec::new() } else { offered.into() };
+        Ok(task)
+    }
+
+    async fn has_changed(&self, key: &str, version: &Version, copy: &Summary) -> Result<bool, Fault> {
+        let now = self.run.source.attributes(&self.name, key, version).await?;
+        Ok(copy.origin.is_some_and(|origin| !origin.is_of(&now.tags, now.lock)))
+    }
+
+    async fn is_gone(&self, key: &str, copy: &Summary) -> Result<bool, Fault> {
+        let id = match copy.origin.as_ref().map(|origin| &origin.id) {
+            Some(SourceId::Kept(alias)) => Some(alias.as_str()),
+            Some(SourceId::Null) => self.has_versions().then_some("null"),
+            _ => return Err(Fault::Refused(NO_ID.into())),
+        };
+        Ok(!rule("import_asks_before_it_deletes") || !self.run.source.has(&self.name, key, id).await?)
+    }
+}

@@ -1,0 +1,141 @@
+//! Takes the steps of one key. After any step that has met a rival, or may not have ended, it reads the key and plans again.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering::Relaxed},
+};
+
+use cobble_model::mutation::reached;
+use cobble_objects::{Arrival, Bucket, Error as Refusal, Etag, Origin, SourceId};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+
+use crate::{Counts, Error, Event, Fault, Result, Version, bucket::Job, plan::Step, review::Task};
+
+/// The most that one body takes of the run's memory for them, in KiB. Two pieces from the source fit in it.
+const LARGEST_SHARE: u64 = 8 << 10;
+const DROPPED_ID: &str =
+    "it was copied, but under a new id, since Cobble keeps ids of up to 39 letters, digits and -._+/=";
+
+/// The work on one key, across its attempts.
+struct Work<'a> {
+    job: &'a Job,
+    bucket: &'a Arc<Bucket>,
+    key: &'a str,
+    /// What the run's progress has yet to count of it.
+    uncounted: Mutex<Counts>,
+    /// The versions that have been told of as unfit.
+    unfit: Mutex<Vec<Origin>>,
+}
+
+impl Job {
+    /// It takes little memory until its turn has come.
+    pub(crate) async fn settle(&self, bucket: &Arc<Bucket>, task: &Task) -> Result<()> {
+        let _turn = self.run.keys.acquire().await;
+        Box::pin(self.settle_now(bucket, task)).await
+    }
+
+    async fn settle_now(&self, bucket: &Arc<Bucket>, task: &Task) -> Result<()> {
+        let (key, is_stale) = (&task.key, AtomicBool::new(false));
+        let work = Work { job: self, bucket, key, uncounted: task.counts().into(), unfit: Mutex::default() };
+        let attempt = || async {
+            if !is_stale.swap(true, Relaxed) {
+                return work.take_steps(task).await;
+            }
+            reached("import_planned_again");
+            let held = self.held(Some(bucket), key).await?;
+            let again = self.review(Some(bucket), key, (&task.offered, &held)).await?;
+            work.take_steps(&again).await?;
+            self.tell_all(
+                again.events.into_iter().filter(|it| !task.events.contains(it) && matches!(it, Event::Kept(_))),
+            )
+            .await;
+            Ok(())
+        };
+        self.run.patiently(attempt).await?;
+        self.run.progress.lock().done += *work.uncounted.lock();
+        Ok(())
+    }
+}
+
+impl Work<'_> {
+    async fn take_steps(&self, task: &Task) -> Result<()> {
+        let (job, mut top) = (self.job, task.top);
+        for step in &task.steps {
+            let origin = if let Step::Add { version, .. } = step { Some(version.origin()) } else { None };
+            if origin.is_some_and(|it| self.unfit.lock().contains(&it)) {
+                continue;
+            } else if step.counts().deleted > 0 && !job.may_delete() {
+                job.withhold(self.key, step).await;
+                // What follows a delete marker must not come before it.
+                if origin.is_some() { break } else { continue }
+            }
+            let skip =
+                |error: Error| job.tell_all([Event::Skipped(job.subject_of(self.key, step, &error.to_string()))]);
+            match self.take(step, top).await.inspect_err(|_| job.take_back(step)) {
+                Ok(()) => {
+                    top = origin.or(top);
+                    job.summary.lock().counts += step.counts();
+                    if origin.is_some_and(|it| it.id == SourceId::Dropped) {
+                        skip(Error::Refused(DROPPED_ID.into())).await;
+                    }
+                }
+                Err(Error::Source(Fault::Gone)) => {}
+                Err(Error::Cluster(Refusal::PreconditionFailed)) => return Err(Refusal::Contended.into()),
+                Err(error @ (Error::Source(Fault::Unfit(_)) | Error::Cluster(Refusal::Locked(_)))) => {
+                    self.unfit.lock().extend(origin);
+                    skip(error).await;
+                }
+                // A later run could not put this version beneath those that follow it.
+                Err(
+                    error @ (Error::Source(Fault::Refused(_) | Fault::Changed)
+                    | Error::Cluster(Refusal::WouldLoseVersion)),
+                ) => {
+                    job.is_incomplete.store(true, Relaxed);
+                    skip(error).await;
+                    break;
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    async fn take(&self, step: &Step, follows: Option<Origin>) -> Result<()> {
+        let (Self { job, bucket, key, .. }, run) = (self, &self.job.run);
+        match step {
+            Step::Add { version, .. } => {
+                let Version { modified, is_marker, .. } = *version;
+                let arrival = Arrival { origin: version.origin(), modified, etag: Etag::default(), follows };
+                if !is_marker {
+                    return self.copy(version, arrival).await;
+                } else if !run.source.has(&job.name, key, version.id.as_deref()).await? {
+                    return Err(Fault::Gone.into());
+                }
+                run.objects.import_marker(bucket, key, arrival).await?;
+            }
+            Step::Amend(version, copy) => {
+                let wanted = run.source.attributes(&job.name, key, version).await?;
+                run.objects.amend_imported(bucket, key, **copy, &wanted).await?;
+            }
+            Step::Remove(copy) => run.objects.remove_imported(bucket, key, **copy).await?,
+        }
+        Ok(())
+    }
+
+    async fn copy(&self, version: &Version, arrival: Arrival) -> Result<()> {
+        let run = &self.job.run;
+        let _memory = run.body_memory.acquire_many(version.size.div_ceil(1024).min(LARGEST_SHARE) as u32).await;
+        let mut draft = run.objects.draft(self.bucket, self.key);
+        draft.reserve(version.size).await?;
+        let mut body = run.source.read(&self.job.name, self.key, version).await?;
+        while let Some(piece) = body.pieces.try_next().await? {
+            draft.write(&piece).await?;
+            let mut uncounted = self.uncounted.lock();
+            let bytes = uncounted.bytes.min(piece.len() as u64);
+            uncounted.bytes -= bytes;
+            run.progress.lock().done.bytes += bytes;
+        }
+        Ok(draft.commit_import(self.key, Arrival { etag: body.etag, ..arrival }, &body.attributes, &body.parts).await?)
+    }
+}

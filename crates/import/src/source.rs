@@ -1,0 +1,126 @@
+//! What an import asks of the other store, in Cobble's terms. It only ever reads.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cobble_model::id::short_hash;
+use cobble_objects::{Alias, Attributes, BucketSettings, Date, Etag, Origin, Setting, SourceId, Tag};
+use futures::stream::BoxStream;
+
+/// Where an S3 store is, and its key. It has no `Debug`, so that no log can show the secret.
+pub struct Address {
+    pub url: String,
+    pub region: String,
+    pub access_key_id: String,
+    pub secret_access_key: String,
+    pub session_token: Option<String>,
+    /// The only certificates to trust, in PEM.
+    pub ca_bundle: Option<String>,
+}
+
+/// A source repeats a request that may succeed later, before it returns a [`Fault`].
+#[async_trait]
+pub trait Source: Send + Sync {
+    /// A digest of its address.
+    fn identity(&self) -> u64;
+
+    async fn buckets(&self) -> Result<Vec<String>, Fault>;
+
+    /// Fails unless it can tell whether the bucket has versioning and object lock.
+    async fn settings(&self, bucket: &str) -> Result<Settings, Fault>;
+
+    /// The page at `cursor`, which is empty at the start.
+    async fn list(&self, bucket: &str, has_versions: bool, cursor: Cursor) -> Result<Page, Fault>;
+
+    /// Whether it still has the version with this id. Without an id, whether it has the object.
+    async fn has(&self, bucket: &str, key: &str, id: Option<&str>) -> Result<bool, Fault>;
+
+    async fn attributes(&self, bucket: &str, key: &str, version: &Version) -> Result<Attributes, Fault>;
+
+    async fn read(&self, bucket: &str, key: &str, version: &Version) -> Result<Body, Fault>;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Fault {
+    /// Nothing more can be had from it.
+    #[error("{0}")]
+    Unreachable(String),
+    /// This request has failed, and might succeed in a later run.
+    #[error("{0}")]
+    Refused(String),
+    /// Cobble can never take this version.
+    #[error("{0}")]
+    Unfit(String),
+    #[error("it changed in the source while it was being copied; run the import again")]
+    Changed,
+    #[error("it has been deleted in the source")]
+    Gone,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    pub wanted: BucketSettings,
+    /// Those that `wanted` speaks for. One that Cobble refuses is among them, as not set.
+    pub known: Vec<Setting>,
+    /// Each that could not be read or is refused, with the cause.
+    pub skipped: Vec<(Setting, String)>,
+}
+
+/// Where a listing goes on. Only the source understands it.
+pub type Cursor = Vec<(&'static str, String)>;
+
+pub struct Page {
+    /// By key, and then newest first.
+    pub versions: Vec<(String, Version)>,
+    pub next: Option<Cursor>,
+}
+
+/// What a listing shows of a version or a delete marker.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Version {
+    /// `None` in a bucket without versioning.
+    pub id: Option<String>,
+    pub modified: Date,
+    pub size: u64,
+    /// As the source spells it, without quotes.
+    pub etag: String,
+    pub is_marker: bool,
+    /// Sorted, if the listing shows them.
+    pub tags: Option<Vec<Tag>>,
+}
+
+pub struct Body {
+    pub attributes: Attributes,
+    pub etag: Etag,
+    /// The sizes of the parts that it was uploaded in, if they are known.
+    pub parts: Vec<u64>,
+    /// It ends with an error unless it has verified every byte.
+    pub pieces: BoxStream<'static, Result<Bytes, Fault>>,
+}
+
+impl Version {
+    /// An id names one version for good, except `null`.
+    pub(crate) fn origin(&self) -> Origin {
+        let (fingerprint, id) = match self.id.as_deref().filter(|&id| id != "null") {
+            Some(id) => (short_hash(&[id.as_bytes()]), Alias::new(id).map_or(SourceId::Dropped, SourceId::Kept)),
+            None => {
+                let [modified, size] = [self.modified.micros(), self.size].map(u64::to_be_bytes);
+                (short_hash(&[&[self.is_marker.into()], &modified, &size, self.etag.as_bytes()]), SourceId::Null)
+            }
+        };
+        Origin::new(fingerprint.to_be_bytes(), id)
+    }
+}
+
+#[test]
+fn fingerprints_never_change_since_they_are_stored() {
+    let version = |id: Option<&str>| Version {
+        id: id.map(Into::into),
+        modified: Date::from_seconds(1_700_000_000),
+        size: 2,
+        etag: "49f68a5c8493ec2c0bf489821c21fc3b".into(),
+        is_marker: false,
+        tags: None,
+    };
+    let fingerprints = [None, Some("null"), Some("v1")].map(|id| u64::from_be_bytes(version(id).origin().fingerprint));
+    assert_eq!(fingerprints, [3135876872735785881, 3135876872735785881, 15289343643061093418]);
+}

@@ -1,0 +1,57 @@
+//! Another S3 store, as the [source](cobble_import::Source) of an import. It is only ever sent GETs and HEADs.
+//!
+//! `client` signs and repeats requests. `listing`, `settings` and `objects` read the answers, and `verify` checks bodies.
+
+mod client;
+mod listing;
+mod objects;
+mod settings;
+mod verify;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use cobble_import::{Address, Body, Cursor, Fault, Page, Settings, Source, Version};
+use cobble_objects::Attributes;
+
+use crate::{client::Client, objects::Object};
+
+type Result<T, E = Fault> = std::result::Result<T, E>;
+
+struct Remote(Arc<Client>);
+
+/// It sends nothing yet. The error says what is wrong with the address.
+pub fn connect(address: Address) -> Result<Arc<dyn Source>, String> {
+    Ok(Arc::new(Remote(Arc::new(Client::new(address)?))))
+}
+
+#[async_trait]
+impl Source for Remote {
+    fn identity(&self) -> u64 {
+        self.0.identity()
+    }
+
+    async fn buckets(&self) -> Result<Vec<String>> {
+        listing::buckets(&self.0).await
+    }
+
+    async fn settings(&self, bucket: &str) -> Result<Settings> {
+        settings::read(&self.0, bucket).await
+    }
+
+    async fn list(&self, bucket: &str, has_versions: bool, cursor: Cursor) -> Result<Page> {
+        listing::page(&self.0, bucket, has_versions, cursor).await
+    }
+
+    async fn has(&self, bucket: &str, key: &str, id: Option<&str>) -> Result<bool> {
+        objects::exists(&self.0, bucket, key, id).await
+    }
+
+    async fn attributes(&self, bucket: &str, key: &str, version: &Version) -> Result<Attributes> {
+        Object::new(&self.0, bucket, key, version).attributes().await
+    }
+
+    async fn read(&self, bucket: &str, key: &str, version: &Version) -> Result<Body> {
+        Object::new(&self.0, bucket, key, version).read().await
+    }
+}
