@@ -289,7 +289,7 @@ fn nor_does_it_revive_an_old_key_that_got_its_end_meanwhile() {
     needs_rule("end_notes_when_it_was_set", || ending_a_key_under_wrong_clocks(false));
 }
 
-/// The changelog of 0.6 tells of it: no record says when that end was set.
+/// Known issue 858.
 #[test]
 fn nor_one_that_got_it_from_release_0_3() {
     known_issue(Shows::Always, "the key works again", || ending_a_key_under_wrong_clocks(true));

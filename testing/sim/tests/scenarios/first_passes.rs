@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cobble_model::NodeId;
 use cobble_objects::{Bucket, Date, Expiry, Rule};
-use cobble_sim::{Setup, World, needs_rule};
+use cobble_sim::{Setup, Shows, World, known_issue, needs_rule};
 
 use crate::quotas::{put, usage};
 
@@ -19,7 +19,7 @@ async fn expire_all(w: &World, node: NodeId, bucket: &Arc<Bucket>) -> bool {
 }
 
 /// The rules of 24 buckets are put while two of five sites are away. Some passes then lack a quorum, and some registers.
-fn outage() {
+fn outage(node_restarts: bool) {
     Setup { sites: 5, partitions: 16, ..Setup::default() }.run(async |w| {
         let ([node, away @ ..], mut buckets) = (w.replicas(""), Vec::new());
         for number in 0..24 {
@@ -36,11 +36,15 @@ fn outage() {
             ruled.extend(expire_all(w, node, bucket).await.then_some(bucket));
         }
         assert!(!ruled.is_empty());
+        if node_restarts {
+            w.crash(node);
+            w.restart(node).await;
+        }
         w.wait(200).await;
         w.heal().await;
         w.wait(120).await;
         for bucket in ruled {
-            assert_eq!(usage(w, node, bucket).await.objects, 0);
+            assert_eq!(usage(w, node, bucket).await.objects, 0, "the objects have not expired");
             put(w, node, bucket, 0, 10).await.unwrap();
             w.wait(15).await;
             assert_eq!(usage(w, node, bucket).await.objects, 1, "the pass is made again and again");
@@ -50,10 +54,16 @@ fn outage() {
 
 #[test]
 fn a_first_pass_outlasts_an_outage() {
-    needs_rule("outage_costs_no_pass", outage);
+    needs_rule("outage_costs_no_pass", || outage(false));
 }
 
 #[test]
 fn so_does_one_whose_register_has_no_quorum() {
-    needs_rule("unregistered_pass_is_owed", outage);
+    needs_rule("unregistered_pass_is_owed", || outage(false));
+}
+
+/// Known issue 843.
+#[test]
+fn also_if_its_node_restarts_meanwhile() {
+    known_issue(Shows::Always, "have not expired", || outage(true));
 }

@@ -7,7 +7,7 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use cobble_cluster::Tuning;
 use cobble_model::{Format, Kind, NodeId, PartitionId};
-use cobble_objects::{Attributes, Bucket, Field};
+use cobble_objects::{Attributes, Bucket, Field, Manager, NewKey};
 use cobble_sim::{Calls, Failure, Setup, Started, World, needs_rule};
 use futures::{
     FutureExt,
@@ -57,13 +57,31 @@ fn put_photo(w: &World, node: NodeId, bucket: &Arc<Bucket>, key: &str) -> impl S
     w.put_object_with(node, bucket, key, photo(if is_newer { "image/heic" } else { "image/jpeg" }))
 }
 
-/// The objects on this node whose bodies name that media type.
+/// Has a new member share the bucket from a sign-in, which only the newer format notes.
+async fn share(w: &World, node: NodeId, bucket: &Arc<Bucket>, member: &'static str) {
+    let (bucket, hour) = (bucket.clone(), Duration::from_secs(3600));
+    let shared = w.as_member(node, move |objects| async move {
+        let typed = objects.create_account(member).await?.id.clone();
+        let new = NewKey { expires: Some(objects.now() + hour), ..NewKey::named("members-page") };
+        let sign_in = objects.add_key(&typed, Manager::Member(&typed), new).await?;
+        objects.share(&sign_in.id, &bucket, "", hour).await
+    });
+    shared.await.unwrap();
+}
+
+/// The objects on this node whose bodies name that media type, and the accounts and buckets whose records only the newer
+/// format has.
 async fn newer_records(w: &World, node: NodeId) -> usize {
     let mut count = 0;
     for partition in (0..w.setup().partitions).map(PartitionId) {
         for (key, entry) in w.entries(node, partition).await {
-            let is_newer = entry.content.is_some_and(|content| matches!(content.body[..], [1, 16..=255, ..]));
-            count += usize::from(key.kind() == Kind::OBJECT && is_newer);
+            let is = |prefix: &[u8]| key.name[1..].starts_with(prefix);
+            count += usize::from(entry.content.is_some_and(|content| match key.kind() {
+                Kind::OBJECT => matches!(content.body[..], [1, 16..=255, ..]),
+                Kind::REGISTER if is(b"key/") => matches!(content.head[..], [5..=254, ..]),
+                Kind::REGISTER if is(b"bucket/") => matches!(content.head[..], [4..=254, ..]),
+                _ => false,
+            }));
         }
     }
     count
@@ -106,6 +124,7 @@ fn upgrade_node_by_node() {
         let scenario = async || {
             install(w, &nodes, NEW).await;
             w.create_bucket(nodes[1], "during-the-trial").await.unwrap();
+            share(w, nodes[1], &bucket, "ada").await;
             w.wait(TRIAL * 3 / 4).await;
             install(w, &nodes[3..4], OLD).await;
             w.wait(TRIAL).await;
@@ -121,10 +140,10 @@ fn upgrade_node_by_node() {
         };
         assert!(under_load(w, &bucket, scenario).await > 500);
 
-        // From now on an object does get the newer record.
+        // From now on an account does get the newer record.
         w.converge().await;
         let before = count().await;
-        put_photo(w, nodes[1], &bucket, "after the switch").await.unwrap();
+        share(w, nodes[1], &bucket, "bob").await;
         w.converge().await;
         assert_eq!(count().await, before + 3);
 

@@ -111,7 +111,7 @@ fn an_upload_of_which_nothing_tells_is_not_made_again_and_can_be_ended() {
     });
 }
 
-/// The changelog of 0.6 tells of it: no record says whether it was made.
+/// Known issue 740.
 #[test]
 fn such_an_upload_gets_its_answer() {
     known_issue(Shows::Always, "UploadInDoubt", || {
