@@ -335,7 +335,9 @@ def test_what_is_skipped_is_listed_with_its_cause_and_the_rest_arrives(move):
 def test_a_finished_or_deleted_bucket_takes_no_import(move):
     move.make("a")
     move.run()
+    assert "open to imports" in move.node.cli("bucket", "show", move.name).stdout
     move.node.cli("import", "finish", move.name, "--yes")
+    assert not move.node.json("bucket", "show", move.name)["open_to_imports"]
     move.new.delete_object(**move.it, Key="a")
     assert "has been finished" in move.run(check=False).stdout
     move.new.delete_bucket(**move.it)

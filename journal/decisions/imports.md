@@ -46,7 +46,7 @@ So a rule leaves a trace of one version, and its delete marker gets an origin of
 **The model has no versions, and the random runs found what it could not.** A member's new version leaves no trace, and a removal or a change of tags tested only its own version. So in 8 of the first 600 runs
 an import retagged or removed an old version beneath one that a member had just written. Both now require that the current version is still an imported one.
 
-**What is open.** Traces count toward no quota, so a member who deletes made-up keys can add rows until the import is finished, and nothing reminds an operator to finish.
+**What is open.** Traces count toward no quota, so a member who deletes made-up keys can add rows until the import is finished, and only `bucket show` reminds an operator to finish.
 
 ## Deleting
 

@@ -24,6 +24,9 @@ pub struct Bucket {
     /// If so, deleting it takes `even_if_locked`.
     #[serde(default)]
     pub object_lock: bool,
+    /// Whether it has been imported, and `cobble import finish` has yet to end that.
+    #[serde(default)]
+    pub open_to_imports: bool,
 }
 
 /// Some of the buckets, in order of name.

@@ -207,5 +207,6 @@ fn describe(admin: &Admin, bucket: &cobble_objects::Bucket) -> Bucket {
         home,
         state: state.into(),
         object_lock: bucket.settings.lock.is_some(),
+        open_to_imports: bucket.keeps_traces(),
     }
 }

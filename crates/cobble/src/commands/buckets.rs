@@ -160,6 +160,9 @@ fn describe(details: &BucketDetails) -> String {
         describe_requests(requests),
         describe_usage(*usage, details.doubt, *overhead, *quota),
     ];
+    if bucket.open_to_imports {
+        lines.push("It is open to imports, which slows its deletions until `cobble import finish`.".into());
+    }
     if bucket.state != "active" {
         let state = if bucket.state == "deleting" { "being deleted" } else { &bucket.state };
         lines.insert(1, format!("It is {state}, and every request for it gets 403. `cobble audit` says why."));
