@@ -73,7 +73,7 @@ def ceph(shell: Shell) -> None:
 
 def dist(shell: Shell) -> None:
     """Builds the artefacts of a release, and runs a cluster from each."""
-    runners = ("aardvark-dns", "crun", "iptables", "netavark", "podman", "qemu-user")
+    runners = ("aardvark-dns", "cpio", "crun", "iptables", "netavark", "podman", "qemu-system-arm", "qemu-system-x86")
     if shell.run("./run", "dist") and shell.run("./run", "install", *runners):
         shell.run("tests/release/run")
 

@@ -7,12 +7,11 @@ import random
 import subprocess
 
 import pytest
-from harness import TARGET, Cluster, conda_program, http, run, s3_client, wait_for
+from guests import MACHINES, booted
+from harness import TARGET, ZONES, Cluster, conda_program, http, run, s3_client, wait_for
 
 DIST = TARGET / "dist"
 NATIVE = {"x86_64": "amd64", "aarch64": "arm64"}[platform.machine()]
-# A Core 2 has no SSE4.2, AES or AVX. A Raspberry Pi 4's cores have no AES either, which QEMU cannot leave out.
-EMULATORS = {"amd64": "qemu-x86_64 -cpu core2duo", "arm64": "qemu-aarch64 -cpu cortex-a53"}
 
 
 def only(pattern):
@@ -53,6 +52,12 @@ def main_job(clients, take_the_last_site_away):
     return stored
 
 
+def serving(ports):
+    urls = [f"http://127.0.0.1:{port}" for port in ports]
+    wait_for("every site to serve", lambda: all(http(f"{url}/_cobble/health")[0] == 200 for url in urls), 300)
+    return urls
+
+
 def check(s3, stored):
     assert [it["Key"] for it in s3.list_objects_v2(Bucket="photos")["Contents"]] == sorted(stored)
     assert all(s3.get_object(Bucket="photos", Key=key)["Body"].read() == body for key, body in stored.items())
@@ -63,7 +68,7 @@ def test_the_checksums_cover_every_artefact():
     assert all(f"{path.name}: OK" in checked for path in DIST.glob("c*"))
 
 
-@pytest.mark.parametrize("architecture", EMULATORS)
+@pytest.mark.parametrize("architecture", MACHINES)
 def test_every_artefact_holds_one_small_program_that_needs_no_library(architecture, tmp_path):
     programs = [unpacked(kind, architecture, tmp_path / kind) for kind in ("linux", "deb", "image")]
     assert len({program.read_bytes() for program in programs}) == 1
@@ -72,14 +77,9 @@ def test_every_artefact_holds_one_small_program_that_needs_no_library(architectu
     assert not [word for word in ("NEEDED", "INTERP", ".symtab") if word in described]
 
 
-@pytest.mark.parametrize("architecture, emulator", [(NATIVE, ""), *EMULATORS.items()])
-def test_the_program_does_the_main_job(architecture, emulator, tmp_path):
-    program = unpacked("linux", architecture, tmp_path / "program")
-    # Without this setting the node starts itself again, outside the emulator.
-    (wrapper := tmp_path / "cobble").write_text(f'#!/bin/sh\nMALLOC_ARENA_MAX=1 exec {emulator} {program} "$@"\n')
-    wrapper.chmod(0o755)
+def test_the_program_does_the_main_job(tmp_path):
     (folder := tmp_path / "nodes").mkdir()
-    cluster = Cluster(folder, partitions=64, binary=wrapper)
+    cluster = Cluster(folder, binary=unpacked("linux", NATIVE, tmp_path / "program"))
     try:
         porto = cluster.form().nodes[-1]
         stored = main_job([cluster.s3(node) for node in cluster.nodes], porto.kill)
@@ -88,6 +88,23 @@ def test_the_program_does_the_main_job(architecture, emulator, tmp_path):
         check(cluster.s3(porto), stored)
     finally:
         cluster.close()
+
+
+@pytest.mark.parametrize("architecture", MACHINES)
+def test_it_does_so_on_an_old_processor_with_no_library_at_all(architecture, tmp_path):
+    ports = [8000, 8010, 8020]
+    with booted(architecture, unpacked("linux", architecture, tmp_path / "program"), ports, tmp_path) as guest:
+        guest.run("export COBBLE_CAPACITY=500MB COBBLE_JOIN_FILE=/data/token XDG_CACHE_HOME=/data/cache")
+        for zone, port in zip(ZONES, ports):
+            addresses = f"--s3 0.0.0.0:{port} --admin 127.0.0.1:{port + 1} --listen 127.0.0.1:{port + 2}"
+            founding = "--first-nodes 3 --partitions 64" if zone == "lyon" else ""
+            guest.run(
+                f"cobble run --dir /data/{zone} --zone {zone} {addresses} {founding} 2>/data/{zone}.log & last=$!"
+            )
+        urls = serving(ports)
+        guest.run("cobble wait --dir /data/lyon")
+        key = json.loads(guest.run("cobble key create me --json --dir /data/lyon 2>/dev/null"))
+        main_job([s3_client(url, key) for url in urls], lambda: guest.run("kill -9 $last"))
 
 
 @pytest.fixture
@@ -114,14 +131,13 @@ def compose(tmp_path):
 
 
 def test_the_compose_file_starts_three_sites_that_outlive_their_containers(compose):
-    urls = [f"http://127.0.0.1:{port}" for port in (9000, 9010, 9020)]
-
     def start():
         compose("up", "--detach")
-        wait_for("every site to serve", lambda: all(http(f"{url}/_cobble/health")[0] == 200 for url in urls))
+        urls = serving([9000, 9010, 9020])
         compose("exec", "lyon", "cobble", "wait")
+        return urls
 
-    start()
+    urls = start()
     key = json.loads(compose("exec", "lyon", "cobble", "key", "create", "me", "--json"))
     stored = main_job([s3_client(url, key) for url in urls], lambda: compose("kill", "porto"))
     compose("down")
