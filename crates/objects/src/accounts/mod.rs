@@ -192,7 +192,7 @@ impl Objects {
             let mut account = before.clone();
             edit(&mut account)?;
             account.note_ends(&before, self.known_times().earlier());
-            account.prune_origins();
+            account.prune_origins(&before);
             Ok::<_, Error>(StoredAccount::from(account))
         };
         let refusal = parking_lot::Mutex::new(None);

@@ -124,8 +124,14 @@ impl Account {
         self.web.links = links;
     }
 
-    /// Forgets the origins of the sign-ins and links that are gone.
-    pub(super) fn prune_origins(&mut self) {
+    /// Forgets the origins of the sign-ins and links that are gone. A sign-in that was switched off `before` it went takes
+    /// its links along, since nothing else would keep them off.
+    pub(super) fn prune_origins(&mut self, before: &Self) {
+        for off in before.keys.iter().filter(|key| key.state != KeyState::Active) {
+            if !self.keys.iter().any(|key| key.id == off.id) {
+                self.end_links_of(&off.id);
+            }
+        }
         let Origins { sign_ins, links, link_sign_ins } = &mut self.web.origins;
         let is_there = |sign_in: &str| self.keys.iter().any(|key| suffix_of(&key.id) == sign_in);
         sign_ins.retain(|sign_in, _| is_there(sign_in));
