@@ -112,6 +112,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [overload.md](decisions/overload.md): why an overloaded cluster collapsed, and a soak on one core failed, and what cured them
 - [stored-data.md](decisions/stored-data.md): two shapes of format 7, and archives of what old programs really wrote
 - [upgrades.md](decisions/upgrades.md): one format in force, which spreads on every call, and fixtures that pin its bytes
+- [artefacts.md](decisions/artefacts.md): one static program in every package, and `cobble run` for containers
 
 ## How we know
 

@@ -1,0 +1,54 @@
+# The artefacts of a release
+
+Release 0.5 had one Debian package, for x86-64, with a program of 113 MB. There was no image, nothing for ARM, and no repository for apt.
+
+## Which C library
+
+| Option | Why not, or why |
+|---|---|
+| Shared glibc, built against an old one | Not on Alpine or NixOS, and the image needs a base |
+| musl | Debian has no Rust library or C++ compiler for it |
+| **Static glibc** | Chosen. One program serves the archive, the package and an image `FROM scratch` |
+
+It has two prices. A fix in glibc needs a new release. And `nsswitch.conf` can name shared libraries, which would bring a second libc into the process, so
+`name_service.rs` keeps lookups to files and DNS. `./run deb` still links against the system's libraries.
+
+RocksDB's build script asks for the shared `libstdc++`. A folder that holds only the archive, searched first, settles that without building RocksDB again.
+
+## Size
+
+The bar is 50 MB. `nm` showed that generics were the bulk: of 86 MB of code, RocksDB has 6. `QuorumRound::plan` had 420 copies, `is_quorum` 1,793 and the register's ballot 124.
+An `async fn` is compiled again in each crate and each unit of code generation that polls it.
+
+| Change | Effect |
+|---|---|
+| The round and the register take `dyn` closures | 86 to 70 MB of code, untuned. The second build was incremental, which makes more copies, so the gain is at least that |
+| That, static linking, and counts that are not `--sparse`, so that code which never ran is compiled for size | 113.2 to 85.8 MB, tuned and stripped |
+
+3408e68f's `./run build` against that, alternately on 32 idle cores, in µs of CPU for a request. No run failed its gates.
+
+| | 0.5.0 | Static |
+|---|---|---|
+| `run homes --nodes 24 --scale 0.1 --seconds 10 --until cut --load-only`, healthy | 817, 854, 823 | 799, 852, 754 |
+| The same, cut | 728, 787, 775 | 735, 763, 701 |
+| `run photos --nodes 12 --seconds 8 --until healthy --load-only` | 4,725, 4,140, 3,937 | 4,101, 4,194, 3,513 |
+
+So it costs nothing that these loads show. What the training never sends, such as SHA-1 checksums and customers' keys, was not timed again. [cpu.md](cpu.md) had chosen `--sparse` for their sake.
+
+## arm64
+
+Counts from x86-64 do not fit, since a function's mangled name depends on the target. We tried to train the arm64 program under `qemu-aarch64`
+(the commit "Tune the program for arm64 too"), and every client's connection was reset. QEMU's emulation of a single program answers `TCP_INFO` with 4 bytes, at which `nix` panics.
+A wrong guess: that turning the panic into an error would do. A node that cannot tell whether its client is still there refuses the write, as it should.
+
+So that program is untuned, and the tests boot a whole emulated machine. Building on an arm64 machine tunes that program and not the other.
+
+## Containers
+
+| Option | Why not, or why |
+|---|---|
+| An entry script, with a shell in the image | A second program to ship, and logic outside the tests' reach |
+| One-shot services in the Compose file for `invite` and `layout apply` | `invite` prints its token, and nothing in the image can redirect it. Nor can Compose wait until the nodes have joined |
+| **`cobble run`** | Chosen. It is `init` and `serve`, and with `--first-nodes` a client of its own node. It adds no call and no record |
+
+The environment wins at every start, since an operator who changes a container's variable expects an effect.
