@@ -287,7 +287,10 @@ impl Blocks {
                     if txn.state().whole_partition_epoch(key.partition).is_some() {
                         let watermarks = txn.state().partition(key.partition).watermarks;
                         let above = held.stamp.max(watermarks.announced.max(watermarks.closed).last_stamp());
-                        txn.merge(key, &Entry { stamp: Stamp::after(above, now, writer ^ offset), content: None });
+                        txn.merge(
+                            key,
+                            &Entry { stamp: Stamp::after(above, now, Stamp::writer(writer ^ offset)), content: None },
+                        );
                     }
                 }
             }

@@ -10,6 +10,7 @@ use cobble_host::{DiskError, Rows};
 use cobble_model::{
     Key, NodeId, Watermark, mutation,
     reference::{Claim, Reference},
+    versions::names_of_versions,
 };
 use cobble_peers::rpc::{Refusal, Router};
 use cobble_table::replica::{
@@ -225,8 +226,19 @@ async fn ruled_out(
 async fn screen(blocks: Arc<Blocks>, _: NodeId, ScreenClaims(claims): ScreenClaims) -> Result<Vec<bool>, Refusal> {
     require(claims.len() <= MAX_BATCH.get())?;
     let state = blocks.table.replica.state();
-    let is_known =
-        |claim: &Claim| !state.hides(&claim.object) && !claim.object.swap_promise().is_some_and(|it| state.hides(&it));
+    // An accepted loss may have put the version back in another entry, whose claims its review has yet to make.
+    let is_unreviewed = |key: &Key| {
+        state
+            .acceptance(key.partition)
+            .is_some_and(|it| !it.unreviewed.intersection(&names_of_versions(key)).is_empty())
+            && mutation::rule("revived_version_is_claimed")
+            && mutation::rule("claims_outlast_the_review_of_a_loss")
+    };
+    let is_known = |claim: &Claim| {
+        !is_unreviewed(&claim.object)
+            && !state.hides(&claim.object)
+            && !claim.object.swap_promise().is_some_and(|it| state.hides(&it))
+    };
     let known: Vec<Claim> = claims.iter().filter(|claim| is_known(claim)).cloned().collect();
     // A full replica's resolved watermarks stand still. But it pulls no version of a key that it lacks, so what it has
     // closed to gateways will not come. The proof is then the other two replicas'.

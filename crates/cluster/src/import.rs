@@ -27,7 +27,7 @@ pub async fn entries<I: Iterator<Item = (Key, Entry)>>(
         store,
         (id, cobble_model::Site("".into())),
         false,
-        (blocks, |_, _| None),
+        (blocks, crate::Schema::OPAQUE),
         formats,
         Arc::default(),
     )

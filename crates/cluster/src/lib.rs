@@ -59,6 +59,7 @@ pub use self::{
     settings::{Origin, Settings, Tuning},
     survey::{Depth, Survey, WeakPaths},
 };
+pub use cobble_table::replica::Schema;
 
 pub struct Cluster {
     peers: Arc<Peers>,
@@ -86,11 +87,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Loads this node's state and starts serving. Joining and catching up go on in the background.
-    pub async fn start(
-        mut host: Host,
-        settings: Settings,
-        split_head: replica::SplitHead,
-    ) -> Result<Arc<Self>, DiskError> {
+    pub async fn start(mut host: Host, settings: Settings, schema: Schema) -> Result<Arc<Self>, DiskError> {
         replica::take_in_losses(&*host.store, settings.origin.partitions).await?;
         let generation =
             membership::enter_generation(&*host.store, settings.generation(), settings.trust_list.as_ref()).await?;
@@ -104,8 +101,7 @@ impl Cluster {
         let (disks, capacity) = (host.clone(), ceiling.clone());
         let room = move || disks.room(capacity.load(Relaxed));
         let table =
-            Table::open(peers.clone(), host.store.clone(), settings.of_table(), room, backlog.clone(), split_head)
-                .await?;
+            Table::open(peers.clone(), host.store.clone(), settings.of_table(), room, backlog.clone(), schema).await?;
         let blocks = Blocks::new(table.clone(), host.blocks.clone(), backlog, settings.of_blocks());
         host.store = table.replica.store.clone();
         let cluster = Arc::new(Self {

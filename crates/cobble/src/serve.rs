@@ -135,7 +135,7 @@ impl Serve {
         };
         let mut host = machine.host();
         host.net = generation.guard(host.net);
-        let cluster = Cluster::start(host, identity, cobble_objects::split_head)
+        let cluster = Cluster::start(host, identity, cobble_objects::SCHEMA)
             .await
             .map_err(|error| rot::diagnose(error, machine.rows().has_asked_for_salvage()))
             .with_context(|| format!("cannot start from {}", meta.display()))?;

@@ -17,6 +17,7 @@ pub mod open_ballots;
 pub mod position;
 pub mod quorum;
 pub mod ranges;
+pub mod reconciliation;
 pub mod reference;
 pub mod register;
 pub mod safety;

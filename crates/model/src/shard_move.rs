@@ -145,6 +145,11 @@ pub fn copy_stamp(base: u64, key: &Key) -> Stamp {
     Stamp { time: base.saturating_add(((hash >> 40) % COPIES_SPAN) & !1), writer: Stamp::writer(hash | 1) }
 }
 
+/// Whether this is the [`copy_stamp`] of some move.
+pub fn is_copy(key: &Key, stamp: Stamp) -> bool {
+    stamp.writer == copy_stamp(0, key).writer
+}
+
 /// The stamp that members' writes to the new set must pass.
 pub fn above_copies(base: u64) -> Watermark {
     if rule("writes_stay_above_the_copies") {

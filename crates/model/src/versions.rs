@@ -6,9 +6,19 @@
 //! Invariant: the head dictates every write to the archive, and its stamp. So anybody may make such a write, any number
 //! of times and however late: it loses to those of every later step.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Key, Kind, Stamp, Watermark, id::short_hash, mutation::rule, shard_move, verdict::Version};
+use crate::{
+    BucketId, Key, Kind, Stamp, Watermark,
+    id::short_hash,
+    mutation::rule,
+    ranges::{Ranges, only},
+    shard_move,
+    verdict::Version,
+};
 
 /// The first byte of a delete marker's head.
 pub const MARKER_TAG: u8 = 2;
@@ -50,6 +60,19 @@ const ZERO_DIGIT: u8 = 0x10;
 pub fn archived_key(head: &Key, number: Number) -> Key {
     let digits = <[u8; 16]>::from(number).map(|byte| [ZERO_DIGIT + (byte >> 4), ZERO_DIGIT + (byte & 15)]);
     Key::new(head.partition, Kind::ARCHIVED, &[head.rest(), &[0], digits.as_flattened()])
+}
+
+/// All the names in the archive of the key with this head.
+pub fn names_in_archive(head: &Key) -> Range<Bytes> {
+    let ending_with = |byte| Key::new(head.partition, Kind::ARCHIVED, &[head.rest(), &[byte]]).name;
+    ending_with(0)..ending_with(1)
+}
+
+/// All the names under which the version in this head, or in this entry of an archive, may lie.
+pub fn names_of_versions(key: &Key) -> Ranges {
+    let archived = Some(key).filter(|key| key.kind() == Kind::ARCHIVED);
+    let head = archived.and_then(head_and_number).map_or_else(|| key.clone(), |(head, _)| head);
+    Ranges::from_iter([only(&head.name), names_in_archive(&head)])
 }
 
 /// Splits the name of an old version into what follows the kind in the name of its head, and its number.
@@ -104,10 +127,12 @@ impl Token {
         if rule("removed_copy_is_no_deletion") { Stamp { time: self.time, writer: 0 } } else { self.stamp(key) }
     }
 
-    /// The stamp under which an accepted loss puts a version back. It passes the removed copy that is `held`, and every
+    /// The stamp under which an accepted loss puts a version back, or deletes one. It passes what is `held`, and every
     /// replica's resolved watermark. It loses to whatever a head can still dictate.
-    pub fn stamp_to_put_back(key: &Key, held: Option<Stamp>, closed: Watermark) -> Stamp {
-        let time = Stamp::after(Stamp { time: closed.time, writer: 0 }, held.map_or(0, |held| held.time), 0).time;
+    pub fn stamp_to_put_back(key: &Key, held: Option<Version>, closed: Watermark) -> Stamp {
+        // Only a removed copy loses to every other stamp of its time.
+        let passed = held.map_or(0, |held| held.stamp.time.saturating_add(u64::from(held.live)));
+        let time = Stamp::after(Stamp { time: closed.time, writer: 0 }, passed, 0).time;
         Stamp { time, writer: Stamp::writer(origin(key, time) & !1) }
     }
 }
@@ -161,16 +186,9 @@ impl<A: Clone> History<A> {
         self.shows(earlier.current) && (earlier.null != Some(earlier.current) || self.null == earlier.null)
     }
 
-    /// Whether a replica that holds this head, and `archived` under `number`, has yet to get the write that brings that
-    /// version. If so, it has got that write, or none will come, once it has resolved the result.
-    pub fn awaits(&self, number: Number, archived: Option<Version>) -> Option<Watermark> {
-        let time = self.token.time.max(archived.map_or(0, |it| it.stamp.time));
-        (self.shows(number) && archived.is_none_or(is_removed_copy)).then_some(Watermark::at(time))
-    }
-
-    pub fn without_amendment(self) -> History<()> {
+    pub fn with_amendment<B>(self, amended: Option<(Number, B)>) -> History<B> {
         let Self { current, null, token, promotions, removed, .. } = self;
-        History { current, null, token, promotions, removed, amended: None }
+        History { current, null, token, promotions, removed, amended }
     }
 
     /// What has changed in this old version, if the archive may not show it yet.

@@ -57,7 +57,7 @@ pub use schema::{
     import::{Import, ImportStage, Setting},
     lifecycle::{DAY, Expiry, Rule, VersionRule},
     names::is_fit as is_fit_key,
-    object::{Began, INLINE_LIMIT, Object, Segment, Summary, split_head},
+    object::{Began, INLINE_LIMIT, Object, Segment, Summary},
     origin::{Alias, Origin, SourceId},
     part::{MultipartId, Part},
     receipt::Receipt,
@@ -77,6 +77,13 @@ pub use writes::{
     copy::Original,
     draft::Draft,
     outflow::Outflow,
+};
+
+/// A node [starts](Cluster::start) with it.
+pub const SCHEMA: cobble_cluster::Schema = cobble_cluster::Schema {
+    split_head: schema::object::split_head,
+    join_head: schema::object::join_head,
+    moving_sets: upkeep::moving::sets_in_a_move,
 };
 
 /// One node's view of everything that members store.

@@ -1,7 +1,8 @@
 //! A replicated table: linearizable keys, each on the three replicas that the layout gives its partition.
 //!
 //! It offers [`read`](Table::read), [`write`](Table::write), [`swap`](Table::swap), [`list`](Table::list) and
-//! [registers](Table::agree_on). Values are bytes to it, and it never decides a layout. Each folder uses only those
+//! [registers](Table::agree_on). Values are bytes to it, but for what a [`Schema`](replica::Schema) tells
+//! of versions. It never decides a layout. Each folder uses only those
 //! before it:
 //!
 //! 1. [`replica`] stores this node's partitions, and votes on them.
@@ -38,7 +39,7 @@ use self::{
     },
 };
 pub use self::{
-    recovery::{Layouts, gathering::Gather},
+    recovery::{Layouts, gathering::Gather, reconciling::Reconcile},
     repair::EntryBacklog,
 };
 
@@ -93,14 +94,14 @@ impl Table {
         settings: Settings,
         room: impl Fn() -> Room + Send + Sync + 'static,
         observer: Arc<dyn Observer>,
-        split_head: replica::SplitHead,
+        schema: replica::Schema,
     ) -> Result<Arc<Self>, DiskError> {
         let replica = Replica::open(
             &peers.runtime,
             store,
             (peers.id(), peers.site().clone()),
             settings.has_served,
-            (observer.clone(), split_head),
+            (observer.clone(), schema),
             peers.formats.clone(),
             peers.clock.calendar().clone(),
         )

@@ -4,6 +4,7 @@
 
 use cobble_model::{
     BucketId, Key, Kind, PartitionId, Watermark,
+    reconciliation::HeldHead,
     verdict::Version,
     versions::{self, Number, Token, is_removed_copy},
     watermarks::takes_pulled,
@@ -11,6 +12,7 @@ use cobble_model::{
 use stateright::{Checker, Model, Property};
 
 mod joining;
+mod reconciling;
 
 type History = versions::History<()>;
 
@@ -66,11 +68,11 @@ impl State {
     }
 
     fn still_lacks(&self) -> bool {
-        self.head.awaits(OLD, self.entry).is_some_and(|awaited| awaited > self.resolved)
+        HeldHead::Live(self.head.clone()).awaits(OLD, self.entry) > Some(self.resolved)
     }
 
     fn outlasts_a_loss(&self) -> bool {
-        let stamp = Token::stamp_to_put_back(&key(), self.entry.map(|it| it.stamp), self.resolved);
+        let stamp = Token::stamp_to_put_back(&key(), self.entry, self.resolved);
         let put_back = (self.is_displaced && self.still_lacks()).then_some(Version { stamp, live: true });
         self.head.current == OLD || (self.head.shows(OLD) && self.entry.max(put_back).is_some_and(|it| it.live))
     }

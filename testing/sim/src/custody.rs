@@ -4,7 +4,7 @@
 //! No node may then drop its copy if that leaves a quorum without one, nor free the last copy of a block that it refers to.
 //!
 //! Left out: whatever was saved before a scenario last changed a disk behind its node's back, and the entries that such
-//! a node drops, since it may be joining and not vote.
+//! a node holds or drops while it does not count in their partition, or is damaged there.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use cobble_cluster::Cluster;
 use cobble_model::{BlockHash, BlockRef, Key, Kind, Layout, NodeId, PartitionId, quorum::is_quorum, verdict::Version};
 use cobble_table::replica::rows::{CONTENT, HEAD, LAYOUT, LAYOUT_ROW, head_key, key_of_head, version_key};
 use parking_lot::Mutex;
@@ -27,6 +28,8 @@ struct Newest {
 #[derive(Default)]
 pub(crate) struct Custody {
     disks: BTreeMap<NodeId, Weak<Disk>>,
+    /// The nodes that are running.
+    pub running: BTreeMap<NodeId, Weak<Cluster>>,
     /// The newest that any disk has held.
     layout: Arc<Layout>,
     newest: BTreeMap<Key, Newest>,
@@ -67,13 +70,18 @@ impl Custody {
             DiskEvent::Row { key, before, after } => {
                 let (key, [before, after]) = (key_of_head(&key)?, [before, after].map(|row| version_in(&row?)));
                 match before.filter(|before| after.is_none_or(|after| after.stamp < before.stamp)) {
-                    Some(_) if self.tamperings.contains(&node) => {}
+                    Some(_) if self.is_excused(node, key.partition) => {}
                     Some(dropped) => return self.judge_dropping(&key, dropped),
                     None => self.note_stored(node, key, after?),
                 }
             }
         }
         None
+    }
+
+    fn is_excused(&self, node: NodeId, partition: PartitionId) -> bool {
+        let is_sound = |it: Arc<Cluster>| ![it.not_counting(), it.damaged_partitions()].concat().contains(&partition);
+        self.tamperings.contains(&node) && !self.running.get(&node).and_then(Weak::upgrade).is_some_and(is_sound)
     }
 
     fn held(&self, node: NodeId, key: &Key) -> Option<Version> {
@@ -110,7 +118,7 @@ impl Custody {
         let placement = self.layout.placement(key.partition)?;
         // A tombstone is needed for as long as an owner holds what it deletes.
         let lasts = |version| !key.kind().is_mortal(version);
-        let revives = |node| self.held(node, key).is_some_and(lasts) && !self.tamperings.contains(&node);
+        let revives = |node| self.held(node, key).is_some_and(lasts) && !self.is_excused(node, key.partition);
         let is_needed = lasts(dropped) || placement.owners().into_iter().any(revives);
         (is_needed && is_quorum(placement, |node| self.held(node, key) != Some(dropped)))
             .then(|| format!("has dropped a saved write, which a quorum now lacks: {key:?} at {}", dropped.stamp))

@@ -27,7 +27,7 @@ fn tags_of(key: &str, id: VersionId) -> String {
 }
 
 /// Also returns the keys at which a page ended, and another followed.
-async fn list_all(
+pub(crate) async fn list_all(
     objects: &Objects,
     bucket: &Bucket,
     limit: usize,

@@ -307,6 +307,7 @@ impl World {
         let Some(process) = process else { return };
         info!("{node:?} loses power");
         process.kill();
+        self.custody.lock().running.remove(&node);
         self.machine(node, |machine| machine.objects = None);
         self.net.detach(node);
         self.disk(node).lose_power();
@@ -345,12 +346,13 @@ impl World {
             };
             (process, host, settings)
         });
-        match process.run(Cluster::start(host, settings, cobble_objects::split_head)).await {
+        match process.run(Cluster::start(host, settings, cobble_objects::SCHEMA)).await {
             _ if process.is_dead() => {}
-            Some(Ok(cluster)) => self.machine(node, |machine| {
-                machine.objects = Some(Objects::new(cluster.clone()));
-                machine.cluster = Some(cluster);
-            }),
+            Some(Ok(cluster)) => {
+                self.custody.lock().running.insert(node, Arc::downgrade(&cluster));
+                let objects = Objects::new(cluster.clone());
+                self.machine(node, |machine| (machine.objects, machine.cluster) = (Some(objects), Some(cluster)));
+            }
             Some(Err(_)) | None => self.crash(node),
         }
     }

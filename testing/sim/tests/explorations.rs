@@ -61,6 +61,13 @@ fn the_first_seeds_with_versions_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_that_end_in_a_loss_keep_every_version_that_the_survivor_held() {
+    let mix = explore::Mix::VERSIONS.with_a_loss().with_small_limits();
+    let report = sum_of((0..16).into_par_iter().map(|seed| explore::run_in(&mix, seed)));
+    assert!(report.branches.contains_key("version_displaced"), "{report}");
+}
+
+#[test]
 fn the_first_seeds_with_object_lock_keep_every_promise() {
     let mixes = [explore::Mix::BROAD.with_locks(), explore::Mix::SHARDS.with_locks()];
     (0..12).into_par_iter().for_each(|seed| _ = explore::run_in(&mixes[usize::from(seed >= 8)], seed));

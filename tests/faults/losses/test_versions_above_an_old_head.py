@@ -1,16 +1,17 @@
-"""A loss is accepted while the survivor joins, and has archived versions that are newer than their heads."""
+"""A loss is accepted while the survivor catches up, and has archived versions that are newer than their heads."""
 
-import shutil
 import time
 
-from support.harness import each, eventually, known_issue, need, slow, with_control
+import pytest
+from support.harness import each, eventually, need, slow
 from support.injector import hold_the_same
-from support.losses import accept_loss
-from support.steps import add_setting, answered, done, enable_versioning, kill, run, versions
+from support.losses import accept_loss, move_folder
+from support.steps import add_setting, answered, done, enable_versioning, kill, versions
 
 
-def lose_two_amid_a_join(new_cluster, control, change):
-    """Porto's folder has each note's first version. In the control its join ends before the loss."""
+def lose_two_while_porto_catches_up(new_cluster, is_moved, seconds):
+    """Porto has each note's first version. While it is off, notes are written twice more, and news twice.
+    Returns a gateway, and all versions by key."""
     cluster = new_cluster()
     lyon, gent, porto = cluster.nodes
     enable_versioning(lyon)
@@ -18,39 +19,41 @@ def lose_two_amid_a_join(new_cluster, control, change):
     need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
     add_setting(porto, "site_receive_mbit = 1")
     porto.stop()
-    run("cp", "-a", porto.dir, copy := cluster.root / "backup")
-    shutil.rmtree(porto.dir)
-    copy.rename(porto.dir)
-    changed = change(lyon)
+    if is_moved:
+        move_folder(porto)
+    for name in ("note", "news", "note", "news"):
+        lyon.store(name, 150, 6000)
+    made = versions(lyon)
     porto.start()
-    time.sleep(12)
-    need(not control or eventually(cluster.is_whole, 120), "the join to end")
+    time.sleep(seconds)
     kill(lyon, gent)
     for node in (lyon, gent):
         node.wipe("meta", "blocks")
         node.start()
     time.sleep(8)
     accept_loss(porto)
-    need(eventually(cluster.is_whole, 90), "a whole cluster")
-    return lyon, changed
+    need(eventually(cluster.is_whole, 120), "a whole cluster")
+    return lyon, made
+
+
+def all_of(by_key):
+    return {version for ids in by_key.values() for version in ids}
 
 
 @slow
-@known_issue(961, "are back", by_chance=True)
-@with_control
-def test_a_version_that_is_deleted_after_an_accepted_loss_stays_deleted(new_cluster, control):
-    def replace_twice(node):
-        node.store("note", 150, 6000)
-        node.store("note", 150, 6000)
-        return {key: ids[1] for key, ids in versions(node).items()}
-
-    lyon, second = lose_two_amid_a_join(new_cluster, control, replace_twice)
-    among = lambda found: sum(version in found.get(key, []) for key, version in second.items())
-    listed = among(versions(lyon))
-    each(lambda key: done(answered(lambda: lyon.s3("DELETE", f"/photos/{key}?versionId={second[key]}"))), second)
-    need(not among(versions(lyon)), "them to be gone at first")
-    lyon.store("note", 150, 10)
-    back = among(versions(lyon))
-    assert not back, (
-        f"of 150 second versions, {listed} were listed after the loss. All were deleted, and {back} are back"
+@pytest.mark.parametrize("seconds", [6, 12, 24])
+@pytest.mark.parametrize("is_moved", [False, True], ids=["repair", "join"])
+def test_an_accepted_loss_takes_no_old_version_and_hides_none(new_cluster, is_moved, seconds):
+    """The next write of a key would uncover a hidden version, although it has been deleted."""
+    lyon, made = lose_two_while_porto_catches_up(new_cluster, is_moved, seconds)
+    listed = all_of(versions(lyon))
+    lost = {ids[-1] for key, ids in made.items() if key.startswith("note")} - listed
+    doomed = {key: ids[1] for key, ids in list(made.items())[::2]}
+    each(lambda key: done(answered(lambda: lyon.s3("DELETE", f"/photos/{key}?versionId={doomed[key]}"))), doomed)
+    for name in ("note", "news"):
+        lyon.store(name, 150, 10)
+    later, expected = all_of(versions(lyon)) & all_of(made), listed - set(doomed.values())
+    assert not lost and later == expected, (
+        f"{len(lost)} first versions are lost. After the next write {len(later - expected)} versions have appeared, "
+        f"of which {len(later & set(doomed.values()))} were deleted, and {len(expected - later)} have vanished"
     )

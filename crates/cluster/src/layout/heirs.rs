@@ -1,7 +1,7 @@
 //! Choosing the **heir** of each partition that has lost two replicas: the one from which the others will join.
 //!
-//! Invariant: no replica of such a partition counts before the heir has gathered all that any holder has left, and none but
-//! the heir counts without a source. So every quorum has everything from its first answer on, and so has every learner.
+//! Invariant: no replica of such a partition counts before the heir has gathered and reconciled all that any holder has left,
+//! and none but the heir counts without a source. So every quorum has everything from its first answer on, and so has every learner.
 //!
 //! The heir is an owner that still counts, and otherwise the one with the highest resolved watermark. Either has passed
 //! every tombstone that any of them has purged, so it takes nothing back that is known to be deleted.
@@ -13,9 +13,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{Epoch, Layout, NodeId, PartitionId, Placement, Watermark, mutation::rule};
-use cobble_peers::rpc::{Call, Refusal, Router};
-use cobble_table::Gather;
+use cobble_model::{Epoch, Layout, NodeId, PartitionId, Placement, Watermark, mutation::rule, ranges::Ranges};
+use cobble_peers::rpc::{Call, Failure, Refusal, Router};
+use cobble_table::{Gather, Reconcile};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -69,35 +69,35 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 /// How one partition goes on.
 pub(super) struct Succession {
     /// The owners that still count.
-    counting: usize,
+    counting: Vec<NodeId>,
     /// None if two owners count, since those have everything. If every owner is gone, all the learners.
     heirs: Vec<NodeId>,
-    /// The owners that count, and are damaged.
-    damaged: Vec<NodeId>,
-    /// The nodes that hold any of its entries, but for the owners that count.
+    /// The nodes that hold any of its entries.
     sources: Vec<NodeId>,
 }
 
 impl Succession {
     fn new(placement: &Placement, remains: impl Fn(NodeId) -> Option<Remains>) -> Self {
         let owners = || placement.owners().into_iter().filter_map(|node| Some((remains(node)?, node)));
-        let counting = owners().filter(|(remains, _)| remains.has_joined).count();
+        let counting = Vec::from_iter(owners().filter(|(remains, _)| remains.has_joined).map(|(_, node)| node));
         let heirs = match owners().max() {
-            _ if counting >= 2 => Vec::new(),
+            _ if counting.len() >= 2 => Vec::new(),
             Some((_, best)) => vec![best],
             None => placement.learners().filter(|&node| remains(node).is_some()).collect(),
         };
-        let damaged = owners().filter(|(it, _)| it.has_joined && !it.is_undamaged).map(|(_, node)| node).collect();
-        let is_source = |node: &NodeId| {
-            remains(*node).is_some_and(|it| it.holds_any && !(it.has_joined && placement.owners().contains(node)))
-        };
-        Self { counting, heirs, damaged, sources: placement.holders().filter(is_source).collect() }
+        let sources = placement.holders().filter(|&node| remains(node).is_some_and(|it| it.holds_any)).collect();
+        Self { counting, heirs, sources }
+    }
+
+    /// The replicas that go on with what they hold.
+    fn takers(&self) -> &[NodeId] {
+        if self.heirs.is_empty() { &self.counting } else { &self.heirs }
     }
 
     /// The number of sources from which this node has to join.
     pub(super) fn sources_for(&self, node: NodeId) -> usize {
         let awaits_heir = !self.heirs.contains(&node) && rule("only_the_heir_joins_from_nobody");
-        self.counting.max(awaits_heir.into())
+        self.counting.len().max(awaits_heir.into())
     }
 }
 
@@ -124,8 +124,7 @@ impl Cluster {
         let (mut successions, mut pairs) = (BTreeMap::new(), Vec::new());
         for (partition, placement) in layout.partitions().filter(|(it, _)| ask.partitions.contains(it)) {
             let succession = Succession::new(placement, |node| answers.get(&node)?.get(&partition).copied());
-            let takers = BTreeSet::from_iter(succession.heirs.iter().chain(&succession.damaged).copied());
-            pairs.extend(takers.into_iter().map(|taker| (partition, taker)).filter(|_| rule("heir_gathers")));
+            pairs.extend(succession.takers().iter().map(|&taker| (partition, taker)).filter(|_| rule("heir_gathers")));
             successions.insert(partition, succession);
         }
         let gathering = stream::iter(pairs).map(|(it, taker)| self.gather(it, taker, &successions[&it]));
@@ -145,11 +144,41 @@ impl Cluster {
         Ok(())
     }
 
+    /// Has the replicas that go on [reconcile](Reconcile) their keys, given the names that are lost, and those that are unsound.
+    pub(super) async fn reconcile(
+        self: &Arc<Self>,
+        successions: &BTreeMap<PartitionId, Succession>,
+        names: impl Fn(PartitionId) -> (Ranges, Ranges),
+    ) -> Result<()> {
+        let records = self.gossip().watched(b"");
+        let moving: BTreeSet<_> = records.iter().flat_map(self.table.replica.schema.moving_sets).collect();
+        let mut jobs = Vec::new();
+        for (&partition, succession) in successions.iter().filter(|_| rule("loss_reconciles_heads")) {
+            let (lost, unsound) = names(partition);
+            let call = Reconcile { partition, from: Bytes::new(), lost, unsound, moving: moving.clone() };
+            jobs.extend(succession.takers().iter().map(|&node| (node, call.clone())));
+        }
+        let reconcile = |(node, mut call): (NodeId, Reconcile)| async move {
+            while let Some(next) = self.call_if_known(node, &call).await?.flatten() {
+                call.from = next;
+            }
+            Ok(())
+        };
+        stream::iter(jobs).map(reconcile).buffer_unordered(AT_ONCE).try_collect().await
+    }
+
     pub(super) async fn call_patiently<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<C::Reply> {
+        let is_too_old = || Error::Refused(format!("node {node} runs a release that cannot do its part"));
+        self.call_if_known(node, call).await?.ok_or_else(is_too_old)
+    }
+
+    /// `None` if the node's release does not have the call.
+    async fn call_if_known<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<Option<C::Reply>> {
         let mut first_failure = None;
         loop {
             match self.peers.call(node, call).await {
-                Ok(reply) => return Ok(reply),
+                Ok(reply) => return Ok(Some(reply)),
+                Err(Failure::Refused(Refusal::UnknownCall(_))) => return Ok(None),
                 Err(why) if first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE => {
                     return Err(Error::Refused(format!("node {node} could not do its part ({why}); run this again")));
                 }

@@ -104,7 +104,8 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
         for (&partition, Lost { left, names }) in lost.iter().filter(|(it, _)| own.contains(it)) {
             // Any other may lack a deletion that the heir has gathered.
             if *left == 0 || cluster.table.replica.state().has_joined(partition) {
-                cluster.table.put_back_displaced(partition, names.clone(), *left == 1).await?;
+                let unsound = if *left <= 1 { ALL_NAMES.into() } else { Ranges::default() };
+                cluster.table.put_back_displaced(partition, names.clone(), unsound).await?;
             }
         }
         let note = move |txn: &mut Txn| {
@@ -172,6 +173,13 @@ impl LossSurvey {
             (partition, in_two(placement.owners().map(damaged)))
         };
         self.layout.partitions().map(lost).filter(|(_, names)| !names.is_empty()).collect()
+    }
+
+    /// The names of a partition that no owner knows about any more.
+    fn unsound(&self, partition: PartitionId) -> Ranges {
+        let owners = self.layout.placement(partition).into_iter().flat_map(Placement::owners);
+        let damaged = owners.filter_map(|node| self.damaged_names(node, partition));
+        damaged.fold(ALL_NAMES.into(), |all: Ranges, damaged| all.intersection(&damaged))
     }
 
     /// The nodes that have to take part: the holders of the lost partitions under this layout that are not gone.
@@ -261,6 +269,7 @@ impl Cluster {
         try_join_all(holders.iter().map(|&node| tell(node, false))).await?;
         self.restore_registers(lost.keys().copied().collect(), holders, &survey.answers.keys().copied().collect())
             .await?;
+        self.reconcile(successions, |it| (lost[&it].clone(), survey.unsound(it))).await?;
         try_join_all(holders.iter().map(|&node| tell(node, true))).await.map(drop)
     }
 

@@ -4,7 +4,9 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cobble_model::{BlockRef, Content, Date, Entry, Key, Kind, Stamp, UploadId, format::encoded_len, lock::Lock};
+use cobble_model::{
+    BlockRef, Content, Date, Entry, Key, Kind, Stamp, UploadId, format::encoded_len, lock::Lock, versions,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -108,10 +110,19 @@ pub(crate) fn dated_head(head: &[u8], stamp: Stamp) -> Result<Bytes> {
     Ok(Head::decode(head)?.dated(stamp).encode())
 }
 
-/// What replicas need to know of an object's head. A node [starts](cobble_cluster::Cluster::start) with it.
-pub fn split_head(head: &[u8], stamp: Stamp) -> Option<(cobble_model::versions::History<()>, Bytes)> {
+pub(crate) fn split_head(head: &[u8], stamp: Stamp) -> Option<(versions::History<()>, Bytes)> {
     let (head, history) = Head::decode(head).ok()?.split(stamp);
-    Some((history.map_or_else(History::unversioned, |history| *history).without_amendment(), head.encode()))
+    Some((history.map_or_else(History::unversioned, |history| *history).with_amendment(None), head.encode()))
+}
+
+pub(crate) fn join_head(
+    version: (&[u8], Stamp),
+    history: versions::History<()>,
+    former: Option<&[u8]>,
+) -> Option<Bytes> {
+    let amended = former.and_then(|former| Head::decode(former).ok()?.history?.amended);
+    let history = history.clone().with_amendment(amended.filter(|(number, _)| *number < history.current));
+    Some(Head { history: Some(history.into()), ..Head::decode(version.0).ok()?.split(version.1).0 }.encode())
 }
 
 cobble_model::record!(const HEAD: enum StoredHead = "head of an object");

@@ -58,6 +58,12 @@ pub(crate) fn is_moving(name: &[u8], value: &bytes::Bytes) -> bool {
         && Bucket::from_value(value).is_ok_and(|it| it.exists() && it.moving.is_some())
 }
 
+/// The prefixes of both sets of shards, if this is the record of a bucket on the move.
+pub(crate) fn sets_in_a_move(record: &bytes::Bytes) -> Vec<BucketId> {
+    let bucket = Bucket::from_value(record).ok().filter(|it| it.moving.is_some());
+    bucket.iter().flat_map(Bucket::sets).map(|set| set.prefix).collect()
+}
+
 impl Objects {
     /// Begins to move a bucket, which goes on in the background.
     pub async fn move_bucket(self: &Arc<Self>, bucket: &Bucket, to: Destination) -> Result<Arc<Bucket>> {

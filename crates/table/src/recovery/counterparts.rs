@@ -1,6 +1,7 @@
 //! What a [resync](super::resync) takes out of turn: the entry to which a version has moved, before the one that it has left.
 //!
-//! The peers may be lost at any moment, and no [displaced](crate::replica::displaced) version is kept aside from a damaged range.
+//! The peers may be lost at any moment, and a resync keeps no [displaced](crate::replica::displaced) version aside. Unlike a join,
+//! it does not go through both entries of every key, so it could never tell whether that version was deleted and purged.
 //!
 //! Invariant: it takes only what a sound peer holds now, as a pull would. In a damaged range that stays untrusted.
 
@@ -69,7 +70,7 @@ fn take(table: &Table, txn: &mut Txn, key: &Key, entry: &Entry, bodiless: Option
     }
     reached("counterpart_is_taken");
     if txn.state().hides(key) {
-        txn.replace_held(key, Some(entry), held != bodiless);
+        txn.restore(key, Some(entry), held != bodiless);
     } else if takes_pulled(txn.state().partition(key.partition).resolved_watermark_for(key), held, entry.stamp) {
         table.expect_copy(txn, key, entry.stamp);
         txn.replace(key, Some(entry));

@@ -6,9 +6,10 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use cobble_host::Class;
+use cobble_host::{Class, DiskError, Rows};
 use cobble_model::{
     Entry, Key, NodeId, PartitionId, Stamp, Watermark,
+    damage::ALL_NAMES,
     mutation::{Limit, rule},
     tree::ItemId,
     watermarks::absence_kills,
@@ -16,10 +17,13 @@ use cobble_model::{
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use serde::{Deserialize, Serialize};
 
-use super::excerpt::{MAX_ITEMS, ReadItems};
+use super::{
+    excerpt::{MAX_ITEMS, ReadItems},
+    resync::stamp_if_bodiless,
+};
 use crate::{
     Table,
-    replica::{SyncPriority, Txn, index, rows},
+    replica::{SyncPriority, Txn, displaced::Displaced, index, rows},
 };
 
 /// The versions that one step takes at most: 4 MB, if all have their bytes inline.
@@ -63,16 +67,42 @@ impl Call for ListUnresolved {
     type Reply = Unresolved;
 }
 
+/// Reads some of the source's [displaced](crate::replica::displaced) versions.
+#[derive(Serialize, Deserialize)]
+struct ReadDisplaced {
+    partition: PartitionId,
+    from: Bytes,
+}
+
+impl Call for ReadDisplaced {
+    const ID: u8 = 198;
+    const CLASS: Class = Class::Repair;
+    type Reply = Vec<(Bytes, Option<Displaced>)>;
+}
+
 pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(|table, _, ReadDisplaced { partition, from }| async move {
+        Ok(table.page_of_displaced(partition, from).await?)
+    });
     router.on(gather);
     router.on(list);
 }
 
 impl Table {
     /// Until a damaged partition is rebuilt, its heads may not name all that it can read.
-    fn require_rebuilt(&self, partition: PartitionId) -> Result<(), Refusal> {
+    pub(super) fn require_rebuilt(&self, partition: PartitionId) -> Result<(), Refusal> {
         let is_rebuilt = self.replica.has_trees() && !self.resyncing.will_rebuild(partition);
         if is_rebuilt { Ok(()) } else { Err(Refusal::Damaged) }
+    }
+
+    /// The versions under these keys of which only the head can be read.
+    pub(super) async fn bodiless(&self, own: &dyn Rows, keys: &[Key]) -> Result<BTreeSet<(Key, Stamp)>, DiskError> {
+        let mut bodiless = BTreeSet::new();
+        for key in keys.iter().filter(|key| self.has_lost_body(key)) {
+            let held = rows::heads(own, [key]).await?.pop().flatten();
+            bodiless.extend(stamp_if_bodiless(own, key, held.as_ref()).await?.map(|stamp| (key.clone(), stamp)));
+        }
+        Ok(bodiless)
     }
 }
 
@@ -100,6 +130,20 @@ async fn gather(table: Arc<Table>, _: NodeId, call: Gather) -> Result<Option<Byt
     let Gather { partition, source, from, is_heir } = call;
     table.require_rebuilt(partition)?;
     let of_source = |failure: Failure| Refusal::Denied(format!("it needs node {source} ({failure})"));
+    // Its displaced versions come last, behind the end of all names.
+    if let Some(name) = from.strip_prefix(&ALL_NAMES.end[..]) {
+        let page = match table.peers.call(source, &ReadDisplaced { partition, from: from.slice_ref(name) }).await {
+            Err(Failure::Refused(Refusal::UnknownCall(_))) => Vec::new(),
+            page => page.map_err(of_source)?,
+        };
+        let next = page.last().map(|(last, _)| [ALL_NAMES.end, rows::successor(last)].concat().into());
+        let adopt_all = move |txn: &mut Txn| {
+            for (name, displaced) in page {
+                displaced.inspect(|it| txn.adopt_displaced(&Key { partition, name }, it));
+            }
+        };
+        return table.replica.update(Vec::new(), adopt_all).await.map(|()| next);
+    }
     let resolved = table.replica.state().partition(partition).watermarks.resolved;
     let resolved = if rule("heir_takes_nothing_dead") { resolved } else { Watermark::default() };
     // In a damaged range, holding nothing proves nothing.
@@ -109,14 +153,10 @@ async fn gather(table: Arc<Table>, _: NodeId, call: Gather) -> Result<Option<Byt
 
     let (state, own) = table.replica.unguarded_snapshot().await;
     let keys: Vec<Key> = versions.iter().map(|(name, ..)| Key { partition, name: name.clone() }).collect();
-    let (mut wanted, mut bodiless) = (Vec::new(), BTreeSet::new());
+    let (mut wanted, bodiless) = (Vec::new(), table.bodiless(&*own, &keys).await?);
     for ((key, head), (_, stamp, item)) in keys.iter().zip(rows::heads(&*own, &keys).await?).zip(versions) {
         let held = head.as_ref().map(|head| head.stamp);
-        let lacks_body = match head.filter(|_| table.has_lost_body(key)) {
-            Some(head) => !index::has_item(&*own, key, &head).await?,
-            None => false,
-        };
-        bodiless.extend(held.filter(|_| lacks_body).map(|held| (key.clone(), held)));
+        let lacks_body = held.is_some_and(|held| bodiless.contains(&(key.clone(), held)));
         let is_dead = key.kind().is_collected()
             && absence_kills(resolved, stamp)
             && held.map(Stamp::unedited) != Some(stamp.unedited());
@@ -132,11 +172,11 @@ async fn gather(table: Arc<Table>, _: NodeId, call: Gather) -> Result<Option<Byt
         let take_all = move |txn: &mut Txn| found.iter().for_each(|(key, entry)| take(txn, key, entry, &bodiless));
         table.replica.update_unguarded(SyncPriority::Now, keys, take_all).await?;
     }
-    Ok(next)
+    Ok(next.or((is_heir && rule("heir_gathers_displaced_versions")).then_some(ALL_NAMES.end)))
 }
 
 /// In a damaged range the entry stays untrusted, and resync chooses. The `bodiless` versions are not in the Merkle tree.
-fn take(txn: &mut Txn, key: &Key, entry: &Entry, bodiless: &BTreeSet<(Key, Stamp)>) {
+pub(super) fn take(txn: &mut Txn, key: &Key, entry: &Entry, bodiless: &BTreeSet<(Key, Stamp)>) {
     match txn.held(key).map(|held| held.stamp).filter(|&held| bodiless.contains(&(key.clone(), held))) {
         Some(held) if txn.state().hides(key) && entry.stamp >= held => txn.replace_held(key, Some(entry), false),
         _ => txn.merge(key, entry),

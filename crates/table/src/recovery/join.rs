@@ -375,6 +375,9 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
         if join.forgot && !is_forced && rule("join_keeps_no_strays") {
             join.hide_strays(table).await?;
         }
+        if join.forgot {
+            table.drop_displaced(join.partition_epoch.partition, join.damaged_ranges.clone()).await?;
+        }
     }
 
     table

@@ -5,13 +5,15 @@
 //!   keeps most of what it had.
 //! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers'
 //!   [`excerpt`]s.
-//! - Where two replicas have lost something and an operator accepts that, it begins with [`gathering`] what is left.
+//! - Where two replicas have lost something and an operator accepts that, it begins with [`gathering`] what is left,
+//!   and [`reconciling`] the versions of each key.
 
 mod copied;
 pub(crate) mod counterparts;
 mod excerpt;
 pub(crate) mod gathering;
 pub(crate) mod join;
+pub(crate) mod reconciling;
 pub(crate) mod resync;
 mod returning;
 pub(crate) mod scrub;
@@ -38,6 +40,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     copied::routes(router);
     excerpt::routes(router);
     gathering::routes(router);
+    reconciling::routes(router);
     scrub::routes(router);
     witness::routes(router);
 }

@@ -336,7 +336,7 @@ impl<'a> Resync<'a> {
             let restore = move |txn: &mut Txn| {
                 for (key, entry, bodiless) in some {
                     if txn.state().partition(partition).damage.hides(&key.name) {
-                        txn.replace_held(&key, entry.as_ref(), txn.held(&key).map(|held| held.stamp) != bodiless);
+                        txn.restore(&key, entry.as_ref(), txn.held(&key).map(|held| held.stamp) != bodiless);
                     }
                 }
             };

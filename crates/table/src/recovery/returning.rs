@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{NodeId, PartitionId, Placement, Stamp, Watermarks, mutation::rule};
+use cobble_model::{NodeId, PartitionId, Placement, Stamp, Watermarks, mutation::rule, ranges::Ranges};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
@@ -203,6 +203,9 @@ impl Table {
         };
         for pull in &pulls {
             self.drop_uncompared(pull).await.ok()?;
+            if matches!(mode, Mode::Prune) {
+                self.drop_displaced(pull.terms.partition_epoch.partition, Ranges::default()).await.ok()?;
+            }
         }
         Some(pulls.iter().map(|pull| pull.terms.partition_epoch.partition).collect())
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use cobble_host::DiskError;
 use cobble_model::{
-    Entry, Key, Stamp,
+    Entry, Key, Stamp, Watermark,
     damage::ALL_NAMES,
     mutation::{reached, rule},
     watermarks::takes_pulled,
@@ -28,8 +28,6 @@ pub(super) struct Untaken {
     /// In a join, the versions that were [outranked](super::pull::Surplus::outranked). In a repair, the live versions that this
     /// replica's own resolved watermark calls dead.
     refused: Vec<(Key, Stamp)>,
-    /// Whether an entry was [held back](super::leftovers).
-    pub has_held_back: bool,
     /// Whether an entry was left out for lack of room.
     lacks_room: bool,
 }
@@ -42,12 +40,10 @@ impl Untaken {
 }
 
 impl Table {
-    /// If it `holds_back`, it takes no entry that would displace a version.
     pub(super) async fn take_pulled(
         self: &Arc<Self>,
         terms: Terms,
         mode: Mode,
-        holds_back: bool,
         mut entries: Vec<(Key, Entry)>,
     ) -> Result<Untaken, PullError> {
         let state = self.replica.state();
@@ -66,10 +62,9 @@ impl Table {
                 // Here, since the change is made even if the pull is dropped meanwhile.
                 table.repair.backlog.pulled(terms.partition_epoch.partition, count);
                 table.repair.late.pulled(terms.partition_epoch.partition, count);
-                Ok::<_, PullError>(take(&table, txn, mode, holds_back, some))
+                Ok::<_, PullError>(take(&table, txn, mode, some))
             };
-            let Untaken { mut refused, has_held_back, .. } = self.update_in_background(keys, change).await??;
-            untaken.has_held_back |= has_held_back;
+            let mut refused = self.update_in_background(keys, change).await??;
             if matches!(mode, Mode::Join { .. }) {
                 untaken.refused.append(&mut refused);
             } else if let Some((key, stamp)) = refused.pop() {
@@ -94,9 +89,10 @@ impl Table {
     }
 
     /// Removes those of `entries` that are `doomed` and not replaced meanwhile, as long as `allowed`. Returns how many.
+    /// `resolved` is that of the source which lacks them.
     pub(super) async fn remove_entries(
         &self,
-        mut entries: Entries,
+        (mut entries, resolved): (Entries, Watermark),
         doomed: impl Fn(&Key, &Entry) -> bool,
         allowed: impl Fn(&State) -> Result<(), PullError> + Copy + Send + 'static,
     ) -> Result<u64, PullError> {
@@ -117,7 +113,7 @@ impl Table {
                 allowed(txn.state())?;
                 for (key, stamp) in found {
                     if txn.held(&key).is_some_and(|held| held.stamp == stamp) {
-                        txn.replace(&key, None);
+                        txn.drop_entry(&key, resolved);
                     }
                 }
                 Ok::<_, PullError>(())
@@ -128,8 +124,9 @@ impl Table {
     }
 }
 
-fn take(table: &Table, txn: &mut Txn, mode: Mode, holds_back: bool, entries: Vec<(Key, Entry)>) -> Untaken {
-    let (mut refused, mut has_held_back) = (Vec::new(), false);
+/// Returns what it has [refused](Untaken::refused).
+fn take(table: &Table, txn: &mut Txn, mode: Mode, entries: Vec<(Key, Entry)>) -> Vec<(Key, Stamp)> {
+    let mut refused = Vec::new();
     for (key, entry) in entries {
         if !rule("pull_everything") && entry.stamp > txn.state().partition(key.partition).watermarks.closed {
             continue;
@@ -142,9 +139,6 @@ fn take(table: &Table, txn: &mut Txn, mode: Mode, holds_back: bool, entries: Vec
         if matches!(mode, Mode::Mirror) && held > Some(entry.stamp) {
             txn.replace(&key, None);
             txn.replace(&key, Some(&entry));
-        } else if holds_back && takes_pulled(resolved, held, entry.stamp) && txn.is_displacing(&key, &entry) {
-            reached("pulled_entry_is_held_back");
-            has_held_back = true;
         } else if takes_pulled(resolved, held, entry.stamp) || txn.is_restored_by(&key, &entry) {
             table.expect_copy(txn, &key, entry.stamp);
             txn.replace(&key, Some(&entry));
@@ -155,5 +149,5 @@ fn take(table: &Table, txn: &mut Txn, mode: Mode, holds_back: bool, entries: Vec
             refused.push((key, entry.stamp));
         }
     }
-    Untaken { refused, has_held_back, lacks_room: false }
+    refused
 }

@@ -140,7 +140,7 @@ async fn fetch_page(
     let pages = pages.filter(|pages| (1..=bundle.len()).contains(&pages.len())).ok_or(PullError::Inconsistent)?;
     let take = |(&terms, page): (&Terms, EntryPage)| {
         let entries = page.into_iter().map(|(name, entry)| (terms.partition_epoch.key(name), entry));
-        let taken = table.take_pulled(terms, Mode::Merge, false, entries.collect());
+        let taken = table.take_pulled(terms, Mode::Merge, entries.collect());
         taken.and_then(|taken| std::future::ready(taken.unless_full()))
     };
     Ok(try_join_all(bundle.iter().zip(pages).map(take)).await?.len())

@@ -1,17 +1,13 @@
-//! What a replica that does not count leaves for the end of a [pull](super::pull): all that takes something away from it.
+//! Dropping what the source of a [pull](super::pull) lacks. A replica that does not count leaves that for the pull's end.
 //!
-//! Its sources may be lost at any moment, and it keeps no [displaced](crate::replica::displaced) version aside. So it first takes
-//! the entries that displace none. Then it fetches the others again, from the same snapshot. Last, it drops what the source lacks.
-//!
-//! Invariant: until it has the snapshot's entry to which a version has moved, it holds that version where it was. The pull that
-//! follows one which broke off gives that up, and takes the entries as they come.
+//! Invariant: it holds an entry until it has the snapshot's successor of that entry, since its sources may be lost at any moment.
 
 use std::collections::BTreeSet;
 
 use cobble_model::{
     Entry, Key, Stamp,
     mutation::rule,
-    tree::{Fingerprint, Item, Span},
+    tree::{Item, Span},
     watermarks::join_drops,
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,13 +21,6 @@ use crate::replica::{
     index::{self, Entries},
 };
 
-#[derive(Default)]
-pub(super) struct Leftovers {
-    /// The spans in which an entry was **held back**, with the source's fingerprints.
-    pub held_back: Vec<(Span, Fingerprint)>,
-    extras: Vec<Extras>,
-}
-
 /// What the source lacks of a span.
 pub(super) struct Extras {
     pub span: Span,
@@ -39,25 +28,18 @@ pub(super) struct Extras {
     pub items: Option<BTreeSet<Item>>,
 }
 
-impl Mode {
-    /// A replica that repairs itself keeps versions aside, and one that prunes fetches nothing.
-    pub(super) fn has_leftovers(self) -> bool {
-        matches!(self, Self::Join { .. } | Self::Mirror)
-    }
-}
-
 impl Pull {
     /// A head that the source lacks may only have a successor that is yet to come, and no version is found without one.
     pub(super) async fn drop_extras(&self, extras: Extras) -> Result<(), PullError> {
-        if self.mode.has_leftovers() && rule("joiner_drops_last") {
-            self.leftovers.lock().extras.push(extras);
+        if matches!(self.mode, Mode::Join { .. } | Mode::Mirror) && rule("joiner_drops_last") {
+            self.leftovers.lock().push(extras);
             return Ok(());
         }
         self.drop_now(extras).await
     }
 
     pub(super) async fn drop_leftovers(&self) -> Result<(), PullError> {
-        let extras = std::mem::take(&mut self.leftovers.lock().extras);
+        let extras = std::mem::take(&mut *self.leftovers.lock());
         stream::iter(extras).map(|it| self.drop_now(it)).buffer_unordered(MAX_STEPS.get()).try_collect().await
     }
 
@@ -73,7 +55,7 @@ impl Pull {
         }
         if self.mode.is_undoing() {
             let entries = Entries::new(terms.partition_epoch.partition, span);
-            return self.table.remove_entries(entries, is_extra, allowed).await.map(drop);
+            return self.table.remove_entries((entries, resolved), is_extra, allowed).await.map(drop);
         }
         let may_be_lost = |key: &Key| self.damage.names.contains(&key.name) && rule("lost_is_not_purged");
         // Resolved watermarks know only of writes, so a source that holds the write says nothing against its edit.
@@ -91,6 +73,6 @@ impl Pull {
         };
         let entries =
             Entries::new(terms.partition_epoch.partition, Span { last: span.last.min(resolved.time), ..span });
-        self.table.remove_entries(entries, doomed, allowed).await.map(drop)
+        self.table.remove_entries((entries, resolved), doomed, allowed).await.map(drop)
     }
 }

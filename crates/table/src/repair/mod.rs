@@ -26,10 +26,7 @@ mod span_queue;
 mod uncompared;
 mod watermarks;
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use cobble_model::{
     Epoch, Key, NodeId, PartitionId,
@@ -84,8 +81,6 @@ pub(crate) struct Repair {
     late: late::LateEntries,
     /// The latest placement with a stand-in under which each partition has caught up.
     beside_stand_ins: Mutex<BTreeMap<PartitionId, Epoch>>,
-    /// The partitions in which a pull has held entries back, and none has ended since.
-    unfinished: Mutex<BTreeSet<PartitionId>>,
     writer_turns: Semaphore,
     unpacked_bytes: Semaphore,
     page_turns: Semaphore,
@@ -105,7 +100,6 @@ impl Repair {
             backlog: Default::default(),
             late: Default::default(),
             beside_stand_ins: Default::default(),
-            unfinished: Mutex::default(),
             writer_turns: Semaphore::new(WAITING_ENTRIES),
             unpacked_bytes: Semaphore::new(UNPACKED_BYTES),
             page_turns: Semaphore::new(PAGES_AT_WORK),

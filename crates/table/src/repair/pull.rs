@@ -29,7 +29,7 @@ use super::{
         SourceView,
     },
     claims::Claim,
-    leftovers::{Extras, Leftovers},
+    leftovers::Extras,
     span_queue::{ComparedSpan, SpanQueue},
 };
 use crate::{
@@ -126,7 +126,7 @@ pub(crate) struct Pull {
     pub surplus: Mutex<Surplus>,
     /// Whether an entry was left out for lack of room. The pull then goes on, and fails at its end.
     is_incomplete: AtomicBool,
-    pub(super) leftovers: Mutex<Leftovers>,
+    pub(super) leftovers: Mutex<Vec<Extras>>,
     pub(super) mode: Mode,
     snapshot: u64,
     cleared: u64,
@@ -241,17 +241,7 @@ impl Pull {
         if self.mode.is_undoing() && !self.damage.names.is_empty() {
             return Err(PullError::Overtaken);
         }
-        // What is held back is fetched anew by each pull, so on a line that keeps breaking none would ever end.
-        let (unfinished, partition) = (&self.table.repair.unfinished, self.terms.partition_epoch.partition);
-        let has_broken_off = unfinished.lock().contains(&partition);
-        self.walk(&self.outline, claim, self.mode.has_leftovers() && !has_broken_off && rule("joiner_displaces_last"))
-            .await?;
-        let mut held_back = std::mem::take(&mut self.leftovers.lock().held_back);
-        if !held_back.is_empty() {
-            held_back.sort_unstable_by_key(|&(span, _)| span);
-            self.walk(&held_back, claim, false).await?;
-        }
-        unfinished.lock().remove(&partition);
+        self.walk(claim).await?;
         self.drop_leftovers().await?;
         if self.is_incomplete.load(Relaxed) {
             return Err(Refusal::DiskFull.into());
@@ -259,20 +249,15 @@ impl Pull {
         self.terms.check_for(self.mode, &self.table.replica.state())
     }
 
-    async fn walk(
-        &self,
-        parts: &[(Span, Fingerprint)],
-        claim: Option<&Claim>,
-        holds_back: bool,
-    ) -> Result<(), PullError> {
+    async fn walk(&self, claim: Option<&Claim>) -> Result<(), PullError> {
         let (mut span_queue, mut steps) = (SpanQueue::default(), FuturesUnordered::new());
-        let mut found = self.compare(parts).await?;
+        let mut found = self.compare(&self.outline).await?;
         loop {
             found.retain(|part| part.mine.count > 0 || !matches!(self.mode, Mode::Prune));
             found.into_iter().for_each(|part| span_queue.add(part));
             self.table.repair.backlog.lacks(self.terms.partition_epoch.partition, span_queue.missing);
             while let Some(part) = span_queue.begin_next() {
-                steps.push(async move { (part, self.step(part.span, part.theirs, claim, holds_back).await) });
+                steps.push(async move { (part, self.step(part.span, part.theirs, claim).await) });
             }
             let Some((part, outcome)) = steps.next().await else { return Ok(()) };
             span_queue.end(part);
@@ -286,7 +271,6 @@ impl Pull {
         span: Span,
         theirs: Fingerprint,
         claim: Option<&Claim>,
-        holds_back: bool,
     ) -> Result<Vec<ComparedSpan>, PullError> {
         let Some(ComparedSpan { mine, .. }) = self.compare(&[(span, theirs)]).await?.pop() else {
             return Ok(Vec::new());
@@ -315,7 +299,7 @@ impl Pull {
                 }
             }
         }
-        self.fetch(span, theirs, claim, holds_back).await?;
+        self.fetch(span, theirs, claim).await?;
         Ok(Vec::new())
     }
 
@@ -324,17 +308,11 @@ impl Pull {
         parts.within(span).ok_or(PullError::Inconsistent)
     }
 
-    async fn fetch(
-        &self,
-        span: Span,
-        theirs: Fingerprint,
-        claim: Option<&Claim>,
-        holds_back: bool,
-    ) -> Result<(), PullError> {
+    async fn fetch(&self, span: Span, theirs: Fingerprint, claim: Option<&Claim>) -> Result<(), PullError> {
         let (table, Terms { source, partition_epoch, .. }) = (&self.table, self.terms);
         let mut unmatched: Vec<Item> = Vec::new();
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
-        let (mut seen, mut bookmark, mut has_dropped, mut has_held_back) = (Fingerprint::default(), None, false, false);
+        let (mut seen, mut bookmark, mut has_dropped) = (Fingerprint::default(), None, false);
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
         let since = table.repair.late.since(partition_epoch.partition, table.age_of_time(span.first));
         loop {
@@ -362,12 +340,7 @@ impl Pull {
             entries.retain(|(key, _)| {
                 !self.damage.damaged_ranges.contains(&key.name) || !rule("untrusted_entries_are_not_pulled")
             });
-            let taken = table.take_pulled(self.terms, self.mode, holds_back, entries).await;
-            if taken.as_ref().is_ok_and(|it| it.has_held_back) {
-                has_held_back = true;
-                table.repair.unfinished.lock().insert(partition_epoch.partition);
-            }
-            match taken.and_then(Untaken::unless_full) {
+            match table.take_pulled(self.terms, self.mode, entries).await.and_then(Untaken::unless_full) {
                 // Other pages may have tombstones, which make room.
                 Err(PullError::Local(Refusal::DiskFull)) if rule("pull_goes_on_without_room") => {
                     self.is_incomplete.store(true, Relaxed);
@@ -386,7 +359,6 @@ impl Pull {
             let _ = table.peers.call(source, &ReportBadTree(partition_epoch.partition)).await;
             return Err(PullError::Inconsistent);
         }
-        self.leftovers.lock().held_back.extend(has_held_back.then_some((span, theirs)));
         // What seems to be purged at the source may only have a successor that did not fit.
         if has_dropped && !self.mode.is_undoing() {
             return Ok(());

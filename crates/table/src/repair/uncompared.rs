@@ -35,8 +35,10 @@ impl Table {
         view.visit(old[0], 0, widen).await?;
         let Some(span) = found.filter(|_| rule("returning_node_drops_its_old_tombstones")) else { return Ok(()) };
         let is_doomed = |key: &Key, entry: &Entry| !index::item(key, entry.stamp, entry.head()).is_compared(cleared);
-        self.remove_entries(Entries::new(partition, span), is_doomed, move |state| terms.check_for(Mode::Prune, state))
-            .await
-            .map(drop)
+        self.remove_entries((Entries::new(partition, span), pull.status.watermarks.resolved), is_doomed, move |state| {
+            terms.check_for(Mode::Prune, state)
+        })
+        .await
+        .map(drop)
     }
 }

@@ -25,6 +25,7 @@ mod relay;
 pub(crate) mod rivals;
 pub(crate) mod room;
 pub mod rows;
+mod schema;
 pub(crate) mod serve;
 mod shard_move;
 pub(crate) mod stamp_clock;
@@ -53,10 +54,10 @@ use crate::Table;
 pub(crate) use self::merkle::View;
 pub use self::{
     accepted::Acceptance,
-    displaced::SplitHead,
     layout::FetchLayout,
     losses::{add_copies, take_in_losses},
     room::{AskIfFull, Rank, reclaim_while_full},
+    schema::Schema,
     state::{PartitionState, State},
     tallies::Tally,
     writer::{Observer, SyncPriority, Txn},
@@ -70,7 +71,7 @@ pub struct Replica {
     unguarded: Arc<dyn Store>,
     merkle_trees: Arc<MerkleTrees>,
     tallies: Arc<Tallies>,
-    split_head: SplitHead,
+    pub schema: Schema,
     position: Arc<Mutex<LogPosition>>,
     state: watch::Receiver<Arc<State>>,
     jobs: jobs::Sender<writer::Job>,
@@ -89,7 +90,7 @@ impl Replica {
         store: Arc<dyn Store>,
         node: (NodeId, Site),
         has_served: bool,
-        (observer, split_head): (Arc<dyn Observer>, SplitHead),
+        (observer, schema): (Arc<dyn Observer>, Schema),
         formats: Arc<Formats>,
         calendar: Arc<Calendar>,
     ) -> Result<Self, DiskError> {
@@ -110,7 +111,7 @@ impl Replica {
             position: position.clone(),
             start,
             observer,
-            split_head,
+            schema,
             formats,
             calendar,
             runtime: runtime.clone(),
@@ -122,7 +123,7 @@ impl Replica {
             unguarded,
             merkle_trees,
             tallies,
-            split_head,
+            schema,
             position,
             state,
             jobs,

@@ -24,8 +24,8 @@ use tokio::{
 };
 
 use super::{
-    Acceptance, Replica, calendar,
-    displaced::{Leaving, SplitHead},
+    Acceptance, Replica, Schema, calendar,
+    displaced::Leaving,
     index, invariants,
     jobs::Receiver,
     losses,
@@ -85,7 +85,7 @@ pub struct Txn {
     state: Arc<State>,
     heads: BTreeMap<Key, Option<Head>>,
     pub(super) batch: Batch,
-    pub(super) split_head: SplitHead,
+    pub(super) schema: Schema,
     pub(super) leaving: Vec<Leaving>,
     /// For [`PartitionState::past_unknown`], which is saved once for the whole batch.
     newest_while_joining: BTreeMap<PartitionId, Stamp>,
@@ -169,7 +169,7 @@ impl Txn {
                 _ => ReplacedStamps::default(),
             },
         });
-        entry.into_iter().for_each(|entry| self.note_what_leaves(key, entry, has_joined));
+        entry.into_iter().for_each(|entry| self.note_what_leaves(key, entry));
         self.set_head(key, head, has_joined);
         match self.observer.watches(key) {
             true if rule("observer_hears_after_the_sync") => self.watched_changes.push((key.clone(), entry.cloned())),
@@ -354,7 +354,7 @@ pub(super) struct Writer {
     /// The id of this start, until a batch has recorded it.
     pub start: Option<u32>,
     pub observer: Arc<dyn Observer>,
-    pub split_head: SplitHead,
+    pub schema: Schema,
     pub formats: Arc<Formats>,
     pub calendar: Arc<Calendar>,
     pub runtime: Arc<dyn Runtime>,
@@ -370,7 +370,7 @@ impl Writer {
                 state,
                 heads: BTreeMap::new(),
                 batch: Batch::default(),
-                split_head: self.split_head,
+                schema: self.schema,
                 leaving: Vec::new(),
                 tree_changes: Vec::new(),
                 tally_changes: tallies::Changes::default(),
@@ -416,7 +416,7 @@ impl Writer {
         invariants::check_state(&self.state.borrow(), &txn.state);
         losses::add_copies(&mut txn.batch);
         let _gate = self.merkle_trees.gate.lock().await;
-        if !txn.batch.rows.is_empty() {
+        if !(txn.batch.rows.is_empty() && txn.batch.erase.is_empty()) {
             self.store.commit(txn.batch).await?;
         }
         *self.formats.saved.lock() = if is_noted { Some(note) } else { saved };

@@ -42,9 +42,16 @@ pub async fn open_table(rig: &Rig, id: NodeId, observer: Arc<dyn Observer>) -> (
         gateway_cache: 32 << 20,
     };
     let disks = host.clone();
-    let table = Table::open(peers, host.store.clone(), settings, move || disks.room(1 << 40), observer, |_, _| None)
-        .await
-        .unwrap();
+    let table = Table::open(
+        peers,
+        host.store.clone(),
+        settings,
+        move || disks.room(1 << 40),
+        observer,
+        cobble_table::replica::Schema::OPAQUE,
+    )
+    .await
+    .unwrap();
     let nodes = NODES.map(|node| LayoutNode::from(&peers::record(node)));
     table.adopt_layout(Arc::new(layout::plan(None, &nodes, PARTITIONS, 0).unwrap().layout)).await.unwrap();
     // In place of heartbeats. The node becomes a witness of the stamp clock, and with no lease asks the replicas.

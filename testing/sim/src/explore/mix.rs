@@ -46,6 +46,8 @@ pub struct Mix {
     pub(super) has_deaths: bool,
     /// Whether a node is dead, with stand-ins, during all faults.
     pub(super) has_absence: bool,
+    /// Whether two replicas of a versioned bucket are lost at the end.
+    pub(super) ends_in_a_loss: bool,
 }
 
 impl Mix {
@@ -76,6 +78,7 @@ impl Mix {
         has_small_limits: false,
         has_deaths: false,
         has_absence: false,
+        ends_in_a_loss: false,
     };
 
     pub const DAMAGE: Self = Self { damages_rows: true, ..Self::BROAD };
@@ -116,6 +119,7 @@ impl Mix {
         has_small_limits: false,
         has_deaths: false,
         has_absence: false,
+        ends_in_a_loss: false,
     };
 
     #[must_use]
@@ -126,6 +130,11 @@ impl Mix {
     #[must_use]
     pub fn with_an_absence(&self) -> Self {
         Self { has_absence: true, has_ambush: false, ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn with_a_loss(&self) -> Self {
+        Self { ends_in_a_loss: true, ..self.clone() }
     }
 
     /// The same, with conditional writes beside it.

@@ -6,7 +6,7 @@
 //! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
 //! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries, damage or buckets that
-//! change their shards. Any of them can have conditional writes, interrupted work, [`deaths`] or [`absences`] added, and its limits made small.
+//! change their shards. Any of them can have conditional writes, interrupted work, [`deaths`], [`absences`] or [`losses`] added, and its limits made small.
 //!
 //! A request that misses what it was owed fails the run only at its end, so that it hides no worse failure. A few
 //! [`KnownFailure`]s are only reported.
@@ -25,6 +25,7 @@ mod invitations;
 mod known;
 mod load;
 mod lockers;
+mod losses;
 mod members;
 mod mix;
 mod register;
@@ -151,6 +152,11 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
     }
     // Operators may take away the sites that stand in, after which no request is owed anything.
     let spares = if mix.has_absence && !is_storm { 0 } else { spares };
+    // The survivor of a loss must keep its places while it is off.
+    if mix.ends_in_a_loss {
+        let Tuning { replace_node_after, replace_site_after, .. } = Tuning::default();
+        (setup.tuning.replace_node_after, setup.tuning.replace_site_after) = (replace_node_after, replace_site_after);
+    }
     // As if gossip never told a writer of a move.
     let _unaware = (mix.moves_buckets && is_storm).then(|| mutation::without("write_takes_the_latest_record"));
     mutation::take_counts();
@@ -221,7 +227,8 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     OptionFuture::from(completers.as_ref().map(|completers| completers.finish_everything(world))).await;
     OptionFuture::from(expirers.as_ref().map(|expirers| expirers.read_everything(world))).await;
     let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;
-    let others = ambush.map(|name| (name, 1)).into_iter().chain([("LayoutChange".into(), changes.made())]);
+    let loss = OptionFuture::from(mix.ends_in_a_loss.then(|| losses::suffer(world))).await;
+    let others = ambush.into_iter().chain(loss).map(|name| (name, 1)).chain([("LayoutChange".into(), changes.made())]);
     let report = load.report();
     Report {
         runs: 1,

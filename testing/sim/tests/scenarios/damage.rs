@@ -404,7 +404,7 @@ fn only_unproven_keys_fail_and_accepting_their_loss_keeps_what_is_readable() {
 
 #[test]
 fn an_accepted_loss_waits_for_a_replica_that_is_only_away() {
-    needs_rule("forced_resyncing_hears_everybody", || {
+    crate::staging::needs_rule_without("damaged_range_is_gathered", "forced_resyncing_hears_everybody", || {
         collecting().run(async |w| {
             let [a, b, c] = w.replicas("k");
             let value = w.put(a, "k").await.unwrap();

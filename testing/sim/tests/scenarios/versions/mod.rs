@@ -12,6 +12,7 @@ mod lifecycle;
 mod locks;
 mod lost_blocks;
 mod races;
+mod reconciling;
 mod recovering_survivors;
 
 use std::{sync::Arc, time::Duration};

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::ranges::only;
-use cobble_sim::{Calls, Shows, known_issue};
+use cobble_sim::Calls;
 use cobble_table::replica::rows::Keyspace;
 
 use super::*;
@@ -80,7 +80,7 @@ impl Scene<'_> {
 /// The survivor's folder has been moved, and it crashes once it has pulled the new head.
 #[test]
 fn an_old_version_outlasts_a_loss_although_the_survivor_was_joining_when_its_head_was_replaced() {
-    needs_rule("joiner_displaces_last", || {
+    needs_rule("displaced_version_is_kept", || {
         for between in [300, 900, 2500] {
             scene_in(calm(), async |s| {
                 let (old, _) = s.old_version(false).await;
@@ -99,7 +99,7 @@ fn an_old_version_outlasts_a_loss_although_the_survivor_was_joining_when_its_hea
 fn a_backup_that_joins_drops_no_entry_before_it_has_the_one_to_which_its_version_has_moved() {
     needs_rule("joiner_drops_last", || {
         for is_archived in [false, true] {
-            scene(async |s| {
+            scene_in(Setup { small_limits: true, ..collecting() }, async |s| {
                 let (old, marker) = s.old_version(is_archived).await;
                 let backup = s.w.disk(s.survivor()).image();
                 write_in_bulk(s.w, s.near, 0..300, true).await;
@@ -120,23 +120,26 @@ fn nor_does_a_node_that_catches_up_beside_its_stand_in_when_all_three_others_are
     for is_archived in [false, true] {
         let mut setup = if is_archived { collecting() } else { calm() };
         (setup.sites, setup.tuning.stand_in_after) = (5, Duration::from_secs(60));
-        scene_in(setup, async |s| {
-            let (absent, (old, marker)) = (s.survivor(), s.old_version(is_archived).await);
-            s.w.crash(absent);
-            write_in_bulk(s.w, s.near, 0..900, true).await;
-            let left = s.move_it(marker).await;
-            s.w.wait(180).await;
-            let (others, before) = (s.w.replicas(""), s.rows_of(absent, left));
-            assert!(!others.contains(&absent));
-            s.w.restart(absent).await;
-            s.crash_once_changed(absent, left, before).await;
-            others.into_iter().for_each(|node| s.w.wipe(node));
-            s.w.heal().await;
-            s.w.wait(30).await;
-            accept_loss(s.w, absent, true).await.unwrap();
-            s.w.wait(300).await;
-            s.assert_whole(old).await;
-        })
+        let scenario = || {
+            scene_in(setup.clone(), async |s| {
+                let (absent, (old, marker)) = (s.survivor(), s.old_version(is_archived).await);
+                s.w.crash(absent);
+                write_in_bulk(s.w, s.near, 0..900, true).await;
+                let left = s.move_it(marker).await;
+                s.w.wait(180).await;
+                let (others, before) = (s.w.replicas(""), s.rows_of(absent, left));
+                assert!(!others.contains(&absent));
+                s.w.restart(absent).await;
+                s.crash_once_changed(absent, left, before).await;
+                others.into_iter().for_each(|node| s.w.wipe(node));
+                s.w.heal().await;
+                s.w.wait(30).await;
+                accept_loss(s.w, absent, true).await.unwrap();
+                s.w.wait(300).await;
+                s.assert_whole(old).await;
+            })
+        };
+        if is_archived { scenario() } else { needs_rule("heir_gathers_displaced_versions", scenario) }
     }
 }
 
@@ -179,29 +182,36 @@ fn a_survivor_whose_archive_is_damaged_puts_back_the_version_that_it_has_kept_as
 
 #[test]
 fn a_backup_that_has_joined_or_resynced_brings_back_no_version_that_was_purged_meanwhile() {
-    for is_damaged in [false, true] {
-        scene(async |s| {
-            let (old, _) = s.old_version(false).await;
-            let backup = s.w.disk(s.survivor()).image();
-            let first = s.put().await;
-            s.delete(&[old]).await;
-            s.w.wait(2 * SEVERAL_COLLECTIONS).await;
-            assert_eq!(s.rows_of(s.near, Kind::ARCHIVED), [] as [Bytes; 0]);
-            let second = s.put().await;
-            s.w.converge().await;
-            if is_damaged {
-                let tables = [Keyspace::Heads as u8, Keyspace::Versions as u8, b'x'];
-                let whole = tables.map(|table| Bytes::from(vec![table])..vec![table + 1].into());
-                s.w.disk(s.survivor()).tamper(|image| image.damage.unreadable.extend(whole));
-                s.w.salvage(s.survivor(), &backup).await;
-                s.w.wait(10).await;
-            } else {
-                s.w.restore_files(s.survivor(), backup);
-                crate::staging::recover(s.w, s.survivor()).await;
-            }
-            s.lose_two(()).await;
-            assert!(!s.finds(old).await && s.finds(first).await && s.finds(second).await);
-        })
+    for (is_damaged, rule) in [(false, "joiner_drops_what_it_kept_aside"), (true, "resync_keeps_nothing_aside")] {
+        needs_rule(rule, || {
+            scene(async |s| {
+                // The review of a loss would delete a version whose blocks were freed.
+                let old = s.mark("k").await;
+                s.w.converge().await;
+                let backup = s.w.disk(s.survivor()).image();
+                let first = s.put().await;
+                s.delete(&[old]).await;
+                // Otherwise the last step would write that tombstone again.
+                s.delete(&[s.mark("k").await]).await;
+                s.w.wait(2 * SEVERAL_COLLECTIONS).await;
+                assert_eq!(s.rows_of(s.near, Kind::ARCHIVED), [] as [Bytes; 0]);
+                let second = s.put().await;
+                s.w.converge().await;
+                let unresolved = stop_anti_entropy(s.w);
+                if is_damaged {
+                    let tables = [Keyspace::Heads as u8, Keyspace::Versions as u8, b'x'];
+                    let whole = tables.map(|table| Bytes::from(vec![table])..vec![table + 1].into());
+                    s.w.disk(s.survivor()).tamper(|image| image.damage.unreadable.extend(whole));
+                    s.w.salvage(s.survivor(), &backup).await;
+                    s.w.wait(10).await;
+                } else {
+                    s.w.restore_files(s.survivor(), backup);
+                    crate::staging::recover(s.w, s.survivor()).await;
+                }
+                s.lose_two(unresolved).await;
+                assert!(!s.finds(old).await && s.finds(first).await && s.finds(second).await);
+            })
+        });
     }
 }
 
@@ -213,7 +223,7 @@ fn a_join_ends_while_versions_keep_moving_and_another_site_is_away() {
         s.w.crash(s.far);
         s.w.move_folder(s.survivor());
         s.put().await;
-        let (held_back, has_joined) = (mutation::times("pulled_entry_is_held_back"), std::cell::Cell::new(false));
+        let has_joined = std::cell::Cell::new(false);
         let writing = async {
             while !has_joined.get() {
                 s.put().await;
@@ -225,7 +235,6 @@ fn a_join_ends_while_versions_keep_moving_and_another_site_is_away() {
             has_joined.set(true);
         };
         futures::join!(writing, joining);
-        assert!(mutation::times("pulled_entry_is_held_back") > held_back);
     })
 }
 
@@ -249,10 +258,10 @@ fn a_joiner_with_room_for_the_archives_copy_keeps_the_old_version() {
     join_with_little_room(false);
 }
 
-/// Known issue 851. A full disk refuses the copy, which is a new entry, and takes the head, which replaces one.
+/// A full disk refuses the copy, which is a new entry, and takes the head, which replaces one.
 #[test]
 fn so_does_a_joiner_with_a_full_disk() {
-    known_issue(Shows::Always, "the old version is gone", || join_with_little_room(true));
+    join_with_little_room(true);
 }
 
 /// A backup joins, first from the nearer source. If that `is_behind`, it has only the write that takes the version away.
@@ -286,10 +295,10 @@ fn a_joiner_whose_source_has_both_writes_keeps_the_old_version() {
     }
 }
 
-/// Known issue 851. The source has kept the version aside, where no pull looks.
+/// The source has kept the version aside, where no pull looks.
 #[test]
 fn so_does_a_joiner_whose_source_is_behind() {
     for is_archived in [false, true] {
-        known_issue(Shows::Always, "the old version is gone", || join_from_the_nearer_source(is_archived, true));
+        join_from_the_nearer_source(is_archived, true);
     }
 }

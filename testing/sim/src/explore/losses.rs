@@ -1,0 +1,253 @@
+//! The end of a run in which two replicas of a versioned bucket are lost, while the third is amid catching up.
+//!
+//! The judge of histories is not told of these requests, since the loss may take any that only those two had. What is demanded
+//! instead is what the survivor's disk shows to be possible. It has dice of its own, so it changes nothing in the run before it.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use cobble_model::{Kind, NodeId, versions::head_and_number};
+use cobble_objects::{Attributes, Bucket, Error, SCHEMA, VersionId, Versioning};
+use cobble_table::replica::rows::{HEAD, Keyspace, key_of_head};
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use super::faults::GRACE_SECONDS;
+use crate::{
+    Calls, World,
+    fake::{Dice, Image},
+    member::upload,
+    versions::list_all,
+};
+
+const KEYS: usize = 6;
+
+/// Why the survivor has to catch up.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Survivor {
+    WasOff,
+    MissedSomeWrites,
+    WasMoved,
+    WasMovedToAFullDisk,
+    IsABackup,
+    IsEmpty,
+}
+
+type Ids = BTreeSet<VersionId>;
+
+struct Loss<'a> {
+    world: &'a World,
+    dice: Dice,
+    bucket: Arc<Bucket>,
+    gateway: NodeId,
+    survivor: NodeId,
+    /// Each key's versions, and whether each has been deleted.
+    made: [RefCell<BTreeMap<VersionId, bool>>; KEYS],
+}
+
+/// Returns the name of the survivor that was drawn, once the loss is accepted and everything has been checked.
+pub async fn suffer(world: &World) -> String {
+    let dice = Dice::new(world.setup().seed.rotate_left(32) ^ u64::from_be_bytes(*b"the loss"));
+    let node = dice.pick(&world.nodes());
+    let bucket = world.create_bucket(node, "inherited").await.expect("a bucket after healing");
+    let bucket = world.set_versioning(node, &bucket, Versioning::Enabled).await.expect("versioning after healing");
+    let mut loss = Loss { world, dice, bucket, gateway: node, survivor: node, made: Default::default() };
+    loss.change_versions().await;
+    if loss.bucket.shards().len() > 1 || loss.dice.chance(0.2) {
+        world.move_bucket(node, &loss.bucket, 1).await.expect("a move after healing");
+        world.buckets_have_moved().await;
+        loss.bucket = world.known_record(node, &loss.bucket);
+    }
+    world.wait(GRACE_SECONDS).await;
+    world.converge().await;
+    world.recover().await;
+
+    let mut replicas = world.layout().placements[usize::from(loss.bucket.shards()[0].0)].replicas;
+    replicas.rotate_left(loss.dice.within(0..=2));
+    (loss.survivor, loss.gateway) = (replicas[0], replicas[1]);
+    let mut long_deleted = loss.ids(true);
+    let (kind, held) = loss.fall_behind_and_catch_up_in_part().await;
+    // A backup that counts again has pulled from both others.
+    if kind == Survivor::IsABackup
+        && world.is_ready(loss.survivor)
+        && world.cluster(loss.survivor).not_counting().is_empty()
+    {
+        long_deleted = loss.ids(true);
+    }
+    world.crash(loss.survivor);
+    replicas[1..].iter().for_each(|&node| world.wipe(node));
+    world.heal().await;
+    world.wait(30).await;
+    let accept =
+        world.on(loss.survivor, |cluster| async move { cluster.accept_loss(&cluster.survey_loss().await?).await });
+    accept.await.expect("an accepted loss");
+    loss.check(&(&held - &loss.ids(true)), &long_deleted).await;
+    format!("LossBesideSurvivorThat{kind:?}")
+}
+
+fn name_of(key: usize) -> String {
+    format!("key{key}")
+}
+
+impl Loss<'_> {
+    fn ids(&self, are_deleted: bool) -> Ids {
+        let all = self.made.iter().flat_map(|made| made.borrow().clone());
+        all.filter(|&(_, is_deleted)| is_deleted == are_deleted).map(|(id, _)| id).collect()
+    }
+
+    /// Repeats a request that may be made twice, until it succeeds.
+    async fn ask<T: Send + 'static, F: Future<Output = Result<T, Error>> + Send + 'static>(
+        &self,
+        request: impl Fn(Arc<cobble_objects::Objects>, Arc<Bucket>) -> F,
+    ) -> T {
+        let once = || self.world.as_member(self.gateway, |objects| request(objects, self.bucket.clone()));
+        self.world.until_ok(async || once().await.map_err(|failure| format!("a request fails: {failure}"))).await
+    }
+
+    async fn put(&self, key: usize) -> VersionId {
+        let value = self.world.record.lock().new_value();
+        let put = |objects, bucket| async move {
+            upload(&objects, &bucket, &name_of(key), value, &Attributes::default()).await
+        };
+        self.ask(put).await.version
+    }
+
+    async fn delete(&self, key: usize, id: VersionId) {
+        self.ask(
+            |it, bucket| async move { it.delete_versions(&bucket, &name_of(key), &[(id, &Default::default())]).await },
+        )
+        .await;
+    }
+
+    async fn listed(&self) -> Ids {
+        let (all, _) = self.ask(|objects, bucket| async move { list_all(&objects, &bucket, 1000).await }).await;
+        all.into_iter().map(|(_, summary)| summary.version).collect()
+    }
+
+    async fn change_versions(&self) {
+        let change = async |key: usize| {
+            for _ in 0..self.dice.within(0..=6) {
+                sleep(self.dice.millis(0..=self.dice.pick(&[50, 5_000]))).await;
+                let live = Vec::from_iter(self.made[key].borrow().iter().filter(|it| !it.1).map(|it| *it.0));
+                let (id, is_deleted) = match live.last().filter(|_| self.dice.chance(0.4)) {
+                    Some(&current) => {
+                        let id = if self.dice.chance(0.6) { current } else { self.dice.pick(&live) };
+                        (self.delete(key, id).await, (id, true)).1
+                    }
+                    None => (self.put(key).await, false),
+                };
+                self.made[key].borrow_mut().insert(id, is_deleted);
+            }
+        };
+        join_all((0..KEYS).map(change)).await;
+        // A PUT that was repeated may have made two versions.
+        let (listed, _) = self.ask(|objects, bucket| async move { list_all(&objects, &bucket, 1000).await }).await;
+        for (key, made) in self.made.iter().enumerate() {
+            made.borrow_mut().extend(listed.iter().filter(|it| it.0 == name_of(key)).map(|it| (it.1.version, false)));
+        }
+    }
+
+    /// The rows of the bucket's heads and archives.
+    fn rows_in(&self, image: &Image) -> Vec<(Bytes, Bytes)> {
+        let rows = image.rows.range(Keyspace::Heads.key(&[])..Bytes::from(vec![Keyspace::Heads as u8 + 1]));
+        let is_ours = |row: &Bytes| {
+            let key = key_of_head(row).filter(|key| [Kind::OBJECT, Kind::ARCHIVED].contains(&key.kind()));
+            key.and_then(|key| key.bucket()).is_some_and(|set| self.bucket.has_prefix(set))
+        };
+        rows.filter(|(row, _)| is_ours(row)).map(|(row, value)| (row.clone(), value.clone())).collect()
+    }
+
+    /// Returns all the versions that the survivor has held since it began to catch up.
+    async fn fall_behind_and_catch_up_in_part(&self) -> (Survivor, Ids) {
+        use Survivor::{IsABackup, IsEmpty, MissedSomeWrites, WasMoved, WasMovedToAFullDisk, WasOff};
+        let Self { world, dice, survivor, .. } = self;
+        let kind = dice.pick(&[
+            WasOff,
+            WasOff,
+            MissedSomeWrites,
+            WasMoved,
+            WasMovedToAFullDisk,
+            IsABackup,
+            IsABackup,
+            IsEmpty,
+        ]);
+        let (disk, backup) = (world.disk(*survivor), world.disk(*survivor).image());
+        let missed = dice.pick(&[&["Store"][..], &["AcceptSwap", "PullSwap", "Read"]]).iter();
+        let behind = (kind == MissedSomeWrites).then(|| {
+            (world.stop_repair(), Vec::from_iter(missed.map(|it| world.net().lose(Calls::named(it).to(*survivor)))))
+        });
+        if ![MissedSomeWrites, IsABackup].contains(&kind) {
+            world.crash(*survivor);
+        }
+        self.change_versions().await;
+        if kind == IsABackup {
+            // The others purge deletions that the backup has never seen.
+            sleep(world.setup().tuning.collection_delay * dice.pick(&[0, 6])).await;
+            self.change_versions().await;
+        }
+        world.crash(*survivor);
+        drop(behind);
+        match kind {
+            WasOff | MissedSomeWrites => {}
+            WasMoved | WasMovedToAFullDisk => world.move_folder(*survivor),
+            IsABackup => world.restore_files(*survivor, backup),
+            IsEmpty => world.wipe(*survivor),
+        }
+        if kind == WasMovedToAFullDisk {
+            disk.leave_only(1 << 20, 2 << 20);
+        }
+
+        let (mut held, mut rows, mut changes) = (Ids::new(), Vec::new(), dice.within(1..=dice.pick(&[3, 20])));
+        if kind == MissedSomeWrites && dice.chance(0.7) {
+            changes = 1;
+        }
+        world.restart(*survivor).await;
+        for _ in 0..dice.pick(&[10_000, 30_000]) {
+            let now = self.rows_in(&disk.image());
+            if now != rows {
+                held.extend(now.iter().filter_map(|(row, value)| version_in(row, value)));
+                (rows, changes) = (now, changes - 1);
+            }
+            if changes == 0 {
+                break;
+            }
+            sleep(Duration::from_millis(1)).await;
+        }
+        (kind, held)
+    }
+
+    async fn check(&self, held: &Ids, long_deleted: &Ids) {
+        let listed = self.listed().await;
+        assert!(held.is_subset(&listed), "the survivor held {:?}, which the loss has taken or hidden", held - &listed);
+        assert!(listed.is_disjoint(long_deleted), "the loss has brought back {:?}", &listed & long_deleted);
+
+        // Half of the keys are written, which would uncover a hidden version. The others lose all versions first.
+        let mut expected = listed;
+        for (key, made) in self.made.iter().enumerate() {
+            let doomed = Vec::from_iter(made.borrow().keys().copied().filter(|_| key % 2 == 0));
+            for id in doomed {
+                self.delete(key, id).await;
+                expected.remove(&id);
+            }
+            self.put(key).await;
+        }
+        sleep(self.world.setup().tuning.collection_delay * 6).await;
+        let known = &self.ids(true) | &self.ids(false);
+        let listed = &self.listed().await & &known;
+        // A deleted version that the loss has brought back goes again if its blocks were freed.
+        assert!(listed.is_subset(&expected), "{:?} have appeared since the loss", &listed - &expected);
+        let gone = &(&expected - &listed) - &self.ids(true);
+        assert!(gone.is_empty(), "{gone:?} have vanished since the loss");
+    }
+}
+
+fn version_in(row: &Bytes, value: &Bytes) -> Option<VersionId> {
+    let (key, entry) = (key_of_head(row)?, HEAD.decode(value).ok()?);
+    let (history, _) = (SCHEMA.split_head)(&entry.head?, entry.stamp)?;
+    Some(VersionId::Numbered(if key.kind() == Kind::ARCHIVED { head_and_number(&key)?.1 } else { history.current }))
+}
