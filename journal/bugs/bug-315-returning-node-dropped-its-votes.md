@@ -13,7 +13,7 @@ placements in which the node is absent. A join runs under no such placement, and
 
 **The judge.** The simulator saw a dropped write only if a site failed before repair had copied it again. `testing/sim/src/custody.rs` now watches the disks in every scenario and random run.
 No node may drop a version that a quorum has held if that leaves a quorum without it, nor free the last copy of a block that such a version refers to.
-Its first form failed two of 859 scenarios, both for what a refilling node held or dropped while it had no vote. So it leaves out nodes whose disks a scenario has changed.
+Its first form failed two of 859 scenarios, both for what a refilling node held or dropped while it had no vote. So it leaves out a node whose disk a scenario has changed, for as long as that node does not count or is damaged.
 
 **The other places that drop entries.**
 
@@ -27,5 +27,7 @@ Its first form failed two of 859 scenarios, both for what a refilling node held 
 
 **Tests.** `a_node_that_gets_its_places_back_while_it_catches_up_keeps_the_writes_for_which_it_votes` fails without the two rules.
 The first two of `tests/faults/layout/test_returns.py` are the cases that showed it, by chance.
+The first could no longer be staged in 0.5.0, and the test was at fault. It cut off a site and then waited for a dead node to be replaced. A later rule, `hung_site_is_a_fault`, replaces nobody while one site is away and another has stand-ins.
+It also took any new layout for the replacement, though the returning node takes some partitions back early. The cut now follows the replacement's line in the log, and the backlog that keeps the node catching up is deleted only then.
 
 **Cost.** None.

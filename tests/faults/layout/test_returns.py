@@ -39,7 +39,7 @@ def delete(node, bucket, keys):
 @with_control
 def test_a_returning_node_keeps_its_votes_when_the_cluster_replaces_another(new_cluster, monkeypatch, control):
     """Nobody gives a command. Porto has had stand-ins, and catches up over a thin line. A node in graz is dead, and the
-    cluster replaces it, which gives porto its places back. Gent is cut off meanwhile, and a member uploads. Once
+    cluster replaces it, which gives porto its places back. Gent is cut off at once, and a member uploads. Once
     partitions have moved, gent returns, and lyon is cut off. The long names make some partitions slow to mirror. The
     small nodes keep gent from getting stand-ins, and graz from losing its vote. In the control porto has not begun to
     catch up."""
@@ -67,11 +67,7 @@ def test_a_returning_node_keeps_its_votes_when_the_cluster_replaces_another(new_
         eventually(lambda: porto.status() if control else '"missed"' in (porto.cli("inspect", "entries") or ""), 60),
         "porto to return",
     )
-    batches = [
-        (bucket, range(at, at + 500))
-        for bucket, count in (("missed", 2500), ("notes", 70_500))
-        for at in range(0, count, 500)
-    ]
+    batches = [("notes", range(at, at + 500)) for at in range(0, 70_500, 500)]
     names = lambda length: [secrets.token_urlsafe(length)[:length] for _ in range(random.randrange(520, 575))]
     batches += [(f"long{length}", names(length)) for length in lengths for _ in range(2)]
     each(lambda batch: delete(lyon, *batch), batches, 8)
@@ -92,13 +88,18 @@ def test_a_returning_node_keeps_its_votes_when_the_cluster_replaces_another(new_
         while seen.update(layouts()) or len(seen) == count:
             need(time.sleep(0.02) or time.monotonic() < deadline, what)
 
-    need(eventually(lambda: len(layouts()) == 1, 10), "one layout")
-    with ThreadPoolExecutor(64) as pool:
+    # No node is replaced while a site is cut off and another has stand-ins, so the cut comes just afterwards.
+    need(not was_replaced(), "the deletions to end before the dead node is replaced")
+    need(row_of(porto, lyon)["partitions_with_stand_ins"], "porto to be catching up")
+    deadline = time.monotonic() + 120
+    while not was_replaced():
+        need(time.sleep(0.02) or time.monotonic() < deadline, "the cluster to replace the dead node")
+    with ThreadPoolExecutor(64 + 5) as pool:
         with site_cut_off(cluster, "gent"), ExitStack() as cleanup:
             cleanup.callback(have_moved.set)
             seen = layouts()
-            need(not was_replaced(), "the deletions to end before the dead node is replaced")
-            await_next_layout("the cluster to replace the dead node")
+            for at in range(0, 2500, 500):
+                pool.submit(delete, lyon, "missed", range(at, at + 500))
             for _ in range(64):
                 pool.submit(write)
             need(eventually(lambda: len(saved) > 500, 120), "porto to vote")
@@ -110,7 +111,6 @@ def test_a_returning_node_keeps_its_votes_when_the_cluster_replaces_another(new_
             eventually(lambda: not gent.wrong_reads(dict.fromkeys(f"/notes/none{number}" for number in range(100))), 40)
             wrong = gent.wrong_reads(uploads)
             later = wrong and (time.sleep(15) or gent.wrong_reads(uploads))
-    need(was_replaced(), "the cluster to have replaced the dead node")
     assert 404 not in wrong, f"{len(uploads)} uploads got 200, and reads of them get {wrong}, and 15 s later {later}"
 
 
