@@ -87,3 +87,5 @@ One run each, before the bound on keys below. Three nodes 60 ms apart and MinIO 
 Each time includes the survey and making the bucket. Small objects were held up by the processor: the gateway took 1 ms for each, and MinIO 0.7 ms. **They miss the aim of 2,000 a second here,** and nobody has tried an optimised build on free cores.
 
 **I trusted the window of bulk work to bound memory.** It lets 8,192 keys be under way, and the gateway grew to 690 MiB. A run now works on 1,024 at most.
+With that bound its peak was 266 MiB for 20,000 objects and 292 for 60,000, from 70 at its start, and with its own replica's share. The rates were then 550 and 410 a second, but the simulator had the same three cores, so they say nothing of the bound.
+A second run peaked at 94 and 101 MiB, and sent under 0.1 MiB to other sites. A million objects have not been tried.

@@ -22,7 +22,7 @@ use crate::{
     api::{BucketImport, FinishedImports},
 };
 
-/// Each takes up to about 150 MB, and they would only share one line.
+/// Each takes up to about 200 MB, and they would only share one line.
 static RUNS: Semaphore = Semaphore::const_new(4);
 const EVENTS_IN_QUEUE: usize = 256;
 const FINISHES_AT_ONCE: usize = 8;
