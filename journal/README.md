@@ -103,6 +103,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [late-copies.md](decisions/late-copies.md): how much has only two copies, for how long, and what bounds it
 - [rows.md](decisions/rows.md): entries in RocksDB
 - [commits-on-an-idle-disk.md](decisions/commits-on-an-idle-disk.md): winning back most of what a commit's second sync cost
+- [crash-simulation.md](decisions/crash-simulation.md): the row log on a fake disk that is crashed at every step, and what that found
 - [spinning-disks.md](decisions/spinning-disks.md): a log of our own for small bodies, against RocksDB used well
 - [old-desktops.md](decisions/old-desktops.md): dividing the keys between the replicas' caches, keeping the index in memory, and what old desktops then carry
 - [block-files.md](decisions/block-files.md): one file for each block, or packs

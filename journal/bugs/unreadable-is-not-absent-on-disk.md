@@ -20,4 +20,4 @@ Left as they are, since they err on the safe side: an anchor, a mark or a receip
 a disk that cannot be listed has its blocks fetched again, and never answers that it lacks one. Parity that cannot be read protects nothing, and RocksDB's own checksums remain.
 
 **The tests.** `crates/disk/tests/unreadable.rs` has the format, the labels' folder, the drain, the pack, the mount and the staged block.
-The others have none.
+The [crash simulation](../decisions/crash-simulation.md) fails the lookup of the claim. The others have none.

@@ -1,7 +1,6 @@
 //! A node's real storage, behind the interfaces of [`cobble_host::disk`].
 
 mod blocks;
-mod in_place;
 mod inodes;
 mod mounts;
 mod probe;
@@ -11,6 +10,7 @@ mod rows;
 mod scheduler;
 mod staged;
 mod stopwatch;
+mod vfs;
 mod watchdog;
 
 pub use blocks::{BlockDisks, DiskState, Owner, is_one_disk, is_unlabelled};

@@ -23,6 +23,8 @@ use rustix::{
     io::Errno,
 };
 
+use crate::vfs::unless_missing;
+
 /// The kind of the error for an absent disk, which is no fault of that disk.
 pub(crate) const NOT_MOUNTED: io::ErrorKind = io::ErrorKind::AddrNotAvailable;
 
@@ -141,11 +143,4 @@ fn resolved(path: &Path) -> io::Result<PathBuf> {
         }
     }
     Ok(path)
-}
-
-fn unless_missing<T>(found: io::Result<T>) -> io::Result<Option<T>> {
-    match found {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        found => found.map(Some),
-    }
 }

@@ -88,6 +88,8 @@ struct Reads {
 
 #[derive(Default)]
 struct Pace {
+    /// In a simulation, whose steps must not depend on how long they take.
+    ignores_time: bool,
     sync_interval: Duration,
     last_sync: Option<Instant>,
     last_use: Option<Instant>,
@@ -119,6 +121,12 @@ impl Scheduler {
         static BY_DEVICE: Mutex<BTreeMap<u64, Arc<Scheduler>>> = Mutex::new(BTreeMap::new());
         let device = fs::metadata(folder).map_or(0, |found| found.dev());
         BY_DEVICE.lock().entry(device).or_default().clone()
+    }
+
+    /// One that takes every disk for fast.
+    #[cfg(test)]
+    pub fn without_a_clock() -> Self {
+        Self { pace: Pace { ignores_time: true, ..Pace::default() }.into(), ..Self::default() }
     }
 
     /// Runs `read` on a blocking thread when its turn comes.
@@ -261,7 +269,7 @@ impl Scheduler {
 impl Pace {
     /// `None` on a disk that keeps up.
     fn interval(&self) -> Option<Duration> {
-        Some(self.sync_interval).filter(|&interval| interval > SEEK)
+        Some(self.sync_interval).filter(|&interval| interval > SEEK && !self.ignores_time)
     }
 
     fn learn(&mut self, bytes: usize, took: Duration) {

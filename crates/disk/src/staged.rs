@@ -21,7 +21,7 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, Semaphore};
 
-use crate::{BlockDisks, RocksStore, rows::STAGED_TABLE};
+use crate::{BlockDisks, RocksStore, rows::STAGED_TABLE, vfs::ERRORS_PASS_WITHIN};
 
 /// Larger blocks are rare at the peak, and are not worth writing twice.
 const LARGEST: usize = 64 << 10;
@@ -30,8 +30,6 @@ const MAX_BYTES: usize = 8 << 20;
 /// Each may hold a thread while it waits for its commit, and a hung disk must leave threads for the others.
 const MAX_COMMITTING: usize = 128;
 const MOVE_EVERY: Duration = Duration::from_secs(2);
-/// A block may have no other copy, so a start does not take the first read error for damage.
-const ERRORS_PASS_WITHIN: Duration = Duration::from_secs(2);
 
 type StagedName = (PartitionId, BlockHash);
 
@@ -78,6 +76,7 @@ impl StagedBlocks {
                     name_in(&key).into_iter().for_each(|name| this.set(name, Some(bytes.clone())));
                     key
                 }
+                // The block may have no other copy.
                 Err(DiskError::BadValue(_)) if !std::mem::replace(&mut has_waited, true) => {
                     tokio::time::sleep(ERRORS_PASS_WITHIN).await;
                     continue;

@@ -95,7 +95,7 @@ impl Index {
 
     /// Fails if its folder has gone, or another has taken its place, as when a disk is mounted over it.
     pub fn check_in_place(&self) -> io::Result<()> {
-        let is_in_place = crate::in_place::is_in_place(&self.folder, &self.path)?;
+        let is_in_place = crate::vfs::REAL.is_in_place(&self.folder, &self.path)?;
         is_in_place.then_some(()).ok_or_else(|| io::Error::other("its folder has gone, or another has taken its place"))
     }
 

@@ -7,13 +7,15 @@ use std::{collections::BTreeMap, io, path::PathBuf, sync::atomic::Ordering::Rela
 
 use bytes::Bytes;
 use cobble_host::{DiskError, disk::LARGE_TABLE};
-use rust_rocksdb::{ReadOptions, WriteBatch};
+use cobble_model::mutation::{Limit, rule};
 
 use super::{
     STAGED_TABLE,
     engine::Engine,
     file_error,
-    files::{FileSet, Kind, Place, ValueFile, drop_from_page_cache, stretches, write_behind},
+    files::{FileSet, Kind, Place, ValueFile, stretches},
+    index::{Changes, Index},
+    page_cache::{drop_from_page_cache, write_behind},
     tasks::Job,
 };
 use crate::scheduler::CHUNK;
@@ -21,7 +23,7 @@ use crate::scheduler::CHUNK;
 /// The keys that one survey may hold in memory. It leaves other files to the next.
 const MAX_KEYS: u64 = 250_000;
 /// Rows that are looked up or switched at once. A commit waits for at most one such step, about a millisecond.
-const KEYS_PER_STEP: usize = 256;
+const KEYS_PER_STEP: Limit = Limit::new(256, 2);
 /// A file is too small to keep apart if it is under this fraction of a new one.
 const SMALL_FILE: u64 = 8;
 /// Compaction leaves one part in this many of a nearly full disk.
@@ -46,30 +48,13 @@ struct Live {
     in_index: u64,
 }
 
-fn uncached() -> ReadOptions {
-    let mut options = ReadOptions::default();
-    options.fill_cache(false);
-    options
-}
-
-pub fn visit_places(engine: &Engine, mut visit: impl FnMut(&[u8], Place)) -> Result<(), DiskError> {
-    let mut options = uncached();
-    options.set_readahead_size(CHUNK);
-    let mut rows = engine.db.raw_iterator_opt(options);
-    for table in [LARGE_TABLE, STAGED_TABLE] {
-        rows.seek([table]);
-        while let Some((key, place)) = rows.item().filter(|(key, _)| key.first() == Some(&table)) {
-            visit(key, Place::decode(place)?);
-            rows.next();
-        }
-        rows.status().map_err(|error| engine.error(error))?;
-    }
-    Ok(())
+pub fn visit_places(engine: &Engine<impl Index>, mut visit: impl FnMut(&[u8], Place)) -> Result<(), DiskError> {
+    engine.index.visit(&[LARGE_TABLE, STAGED_TABLE], &mut |key, place| Place::decode(place).map(|it| visit(key, it)))
 }
 
 /// Counts what is live in each file, by reading the index. Counting at each deletion would make commits read.
 /// A file is to be emptied if it is a log or suspect, or if more than one part in `tolerance` of it is dead.
-pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
+pub fn survey(engine: &Engine<impl Index>, tolerance: u64) -> Result<Survey, DiskError> {
     // No commit is under way now, so none will ever name a place in any of these files but the active one.
     let (files, active) = {
         let log = engine.log.lock();
@@ -92,11 +77,15 @@ pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
             live(file).rows == 0 || file.size().saturating_sub(live(file).bytes) > file.size() / tolerance;
         file.kind == Kind::Log || is_wasteful || engine.files.is_suspect(file.number)
     };
-    let mut candidates: Vec<_> =
-        files.values().filter(|file| Some(file.number) != active && !engine.files.is_kept(file.number)).collect();
+    let mut candidates: Vec<_> = files
+        .values()
+        .filter(|file| {
+            (Some(file.number) != active || !rule("active_log_is_not_compacted")) && !engine.files.is_kept(file.number)
+        })
+        .collect();
     candidates.retain(|file| is_due(file) || file.size() < target / SMALL_FILE);
     // Without room to compact the index, work that is meant to free room must not take more than it frees.
-    if *engine.is_tight.lock() == Some(true) {
+    if engine.index.is_tight() {
         let frees_room = |file: &ValueFile| file.size() >= live(file).bytes + live(file).in_index;
         candidates.retain(|file| file.kind == Kind::Log || frees_room(file) || engine.files.is_suspect(file.number));
     }
@@ -131,26 +120,31 @@ pub fn survey(engine: &Engine, tolerance: u64) -> Result<Survey, DiskError> {
 }
 
 /// Empties a job's files into a new one. It gives up, and leaves all as it was, as soon as `go_on` says no.
-pub fn compact(engine: &Engine, mut job: Job, go_on: &impl Fn() -> io::Result<()>) -> Result<(), DiskError> {
+pub fn compact(
+    engine: &Engine<impl Index>,
+    mut job: Job,
+    go_on: &impl Fn() -> io::Result<()>,
+) -> Result<(), DiskError> {
     let current = engine.files.current();
     job.files.retain(|file| current.contains_key(&file.number) && !engine.files.is_kept(file.number));
     job.keys.sort_unstable();
     job.keys.dedup();
     let mut rows = Vec::new();
-    for keys in job.keys.chunks(KEYS_PER_STEP) {
+    for keys in job.keys.chunks(KEYS_PER_STEP.get()) {
         let places = keys.iter().zip(engine.disk.in_background(|| places(engine, keys))?);
         let is_moved = |place: &Place| job.files.iter().any(|file| file.number == place.file);
         rows.extend(places.filter_map(|(key, place)| Some((key.clone(), place.filter(is_moved)?))));
     }
     // Files that it has emptied before may still take their room, and so may these. Commits need some meanwhile.
-    engine.room.measure();
     let moved: u64 = rows.iter().map(|(_, place)| u64::from(place.len)).sum();
-    let left = engine.room.available();
+    let left = engine.index.free_room();
     if moved + engine.files.lingering_size().min(LEFT_TO_COMMITS * moved) > left - left / LEFT_TO_COMMITS {
         return Err(DiskError::Full);
     }
     let (values, unreadable) = read(engine, &current, rows, go_on).map_err(file_error)?;
-    job.files.retain(|file| unreadable.iter().all(|place| place.file != file.number));
+    job.files.retain(|file| {
+        unreadable.iter().all(|place| place.file != file.number) || !rule("unread_value_keeps_its_file")
+    });
 
     if values.is_empty() && job.files.is_empty() {
         return Ok(());
@@ -164,22 +158,24 @@ pub fn compact(engine: &Engine, mut job: Job, go_on: &impl Fn() -> io::Result<()
             (key, from, Place { file: sorted.number, offset: offset - from.len, ..from })
         };
         let moves: Vec<_> = values.into_iter().map(&mut moved).collect();
-        moves.chunks(KEYS_PER_STEP).try_for_each(|moves| switch(engine, moves))?;
+        moves.chunks(KEYS_PER_STEP.get()).try_for_each(|moves| switch(engine, moves))?;
     }
-    engine.flush_index()?;
+    if rule("index_is_flushed_before_a_file_goes") {
+        engine.index.flush()?;
+    }
     // Room for the parity may come only from deleting these files.
-    let _ = engine.update_parity();
+    let _ = engine.index.update_parity();
     job.files.iter().for_each(|file| engine.files.delete(file));
     Ok(())
 }
 
 /// Looks up where these keys' values lie. It fills the cache, so that a second look at the same keys needs no disk,
 /// however short the page cache is.
-fn places<'a>(engine: &Engine, keys: impl IntoIterator<Item = &'a Bytes>) -> Result<Vec<Option<Place>>, DiskError> {
-    let place = |key| {
-        let found = engine.db.get_pinned(key).map_err(|error| engine.error(error))?;
-        found.map(|place| Place::decode(&place)).transpose()
-    };
+fn places<'a>(
+    engine: &Engine<impl Index>,
+    keys: impl IntoIterator<Item = &'a Bytes>,
+) -> Result<Vec<Option<Place>>, DiskError> {
+    let place = |key: &Bytes| engine.index.get(key)?.map(|place| Place::decode(&place)).transpose();
     keys.into_iter().map(place).collect()
 }
 
@@ -187,7 +183,7 @@ type Values = Vec<(Bytes, Place, Bytes)>;
 
 /// The values in the order of their keys, and the places of those that cannot be read.
 fn read(
-    engine: &Engine,
+    engine: &Engine<impl Index>,
     files: &FileSet,
     rows: Vec<(Bytes, Place)>,
     go_on: &impl Fn() -> io::Result<()>,
@@ -207,39 +203,46 @@ fn read(
     Ok((values, unreadable))
 }
 
-fn write(engine: &Engine, sorted: &ValueFile, values: &Values, go_on: &impl Fn() -> io::Result<()>) -> io::Result<()> {
+fn write(
+    engine: &Engine<impl Index>,
+    sorted: &ValueFile,
+    values: &Values,
+    go_on: &impl Fn() -> io::Result<()>,
+) -> io::Result<()> {
     let (mut pending, mut offset) = (Vec::with_capacity(2 * CHUNK), 0);
     for (_, _, value) in values {
         pending.extend_from_slice(value);
         if pending.len() >= CHUNK {
             go_on()?;
-            engine.disk.in_background(|| write_behind(&sorted.file, &pending[..CHUNK], offset))?;
+            engine.disk.in_background(|| write_behind(&*sorted.file, &pending[..CHUNK], offset))?;
             pending.drain(..CHUNK);
             offset += CHUNK as u64;
         }
     }
-    write_behind(&sorted.file, &pending, offset)?;
-    sorted.sync()?;
+    write_behind(&*sorted.file, &pending, offset)?;
+    if rule("sorted_file_is_synced") {
+        sorted.file.sync_data()?;
+    }
     sorted.note_length(offset + pending.len() as u64);
     // Few of these values will be read soon, and on a slow disk the page cache is needed for the index.
     if engine.disk.is_contended() {
-        drop_from_page_cache(&sorted.file);
+        drop_from_page_cache(&*sorted.file);
     }
     Ok(())
 }
 
 /// Points each row at its new place, unless a commit has changed it since.
-fn switch(engine: &Engine, moves: &[(Bytes, Place, Place)]) -> Result<(), DiskError> {
+fn switch<I: Index>(engine: &Engine<I>, moves: &[(Bytes, Place, Place)]) -> Result<(), DiskError> {
     let keys = || moves.iter().map(|(key, ..)| key);
     // Any wait for the disk happens here, and not while commits are locked out.
     engine.disk.in_background(|| places(engine, keys()))?;
-    engine.resume()?;
-    let (_alone, mut changes) = (engine.changing_index.lock(), WriteBatch::default());
+    engine.index.resume()?;
+    let (_alone, mut changes) = (engine.changing_index.lock(), I::Changes::default());
     for ((key, from, to), now) in moves.iter().zip(places(engine, keys())?) {
-        if now == Some(*from) {
-            changes.put(key, to.encode());
+        if now == Some(*from) || !rule("changed_row_is_not_moved") {
+            changes.put(key, &to.encode());
             engine.values.was_moved(*from, *to);
         }
     }
-    engine.write_index(changes)
+    engine.index.write(changes)
 }

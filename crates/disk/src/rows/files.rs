@@ -5,10 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
     io,
-    num::NonZeroU64,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -21,15 +18,13 @@ use cobble_host::DiskError;
 use cobble_model::mutation::rule;
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
-use rustix::{
-    fs::{Advice, fadvise},
-    io::Errno,
+use rustix::io::Errno;
+
+use super::{home::Home, page_cache::drop_pages, second_names};
+use crate::{
+    scheduler::{CHUNK, Scheduler},
+    vfs::{Advice, ERRORS_PASS_WITHIN, File, Fs, Mode, OpenFile},
 };
-
-use super::{home::Home, second_names};
-use crate::scheduler::{CHUNK, Scheduler};
-
-pub const PAGE: usize = 4096;
 
 /// A new file is a sixteenth of the store, within these bounds. A small store then takes little room, and in a large
 /// one each of a node's hundred partitions has a stretch of some 400 kB in every file.
@@ -119,7 +114,7 @@ pub struct ValueFile {
 
 impl ValueFile {
     pub fn new(number: u32, kind: Kind, file: File, logged: Option<AtomicU64>) -> Self {
-        Self { least_size: file.metadata().map_or(0, |found| found.len()).into(), number, kind, file, logged }
+        Self { least_size: file.stat().map_or(0, |found| found.len).into(), number, kind, file, logged }
     }
 
     pub fn note_length(&self, written: u64) {
@@ -129,7 +124,7 @@ impl ValueFile {
     /// Whether something else has cut it short.
     pub fn was_emptied(&self) -> bool {
         let least = self.least_size.load(Relaxed);
-        self.file.metadata().is_ok_and(|found| found.len() < least)
+        self.file.stat().is_ok_and(|found| found.len < least)
     }
 
     pub fn note_emptied(&self) {
@@ -143,21 +138,17 @@ impl ValueFile {
     /// No log does that has a record.
     pub fn begins_blank(&self) -> bool {
         let mut start = [0; 16];
-        self.file.read_at(&mut start, 0).is_ok_and(|len| len == 0 || len == start.len() && start == [0; 16])
+        self.file.read(&mut start, 0).is_ok_and(|len| len == 0 || len == start.len() && start == [0; 16])
     }
 
     pub fn size(&self) -> u64 {
-        self.file.metadata().map_or(0, |found| found.len())
+        self.file.stat().map_or(0, |found| found.len)
     }
 
     pub fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; len];
-        self.file.read_exact_at(&mut bytes, offset)?;
+        self.file.read_exact(&mut bytes, offset)?;
         Ok(bytes.into())
-    }
-
-    pub fn sync(&self) -> io::Result<()> {
-        sync_data(&self.file)
     }
 
     fn name(&self) -> String {
@@ -173,7 +164,7 @@ fn name(number: u32, kind: Kind) -> String {
 pub type FileSet = Arc<BTreeMap<u32, Arc<ValueFile>>>;
 
 pub struct Files {
-    pub home: Home,
+    pub home: Arc<Home>,
     pub folder: PathBuf,
     /// With the highest number that a file has had. No number is used twice, so no address ever names two values.
     set: Mutex<(FileSet, u32)>,
@@ -197,18 +188,30 @@ pub struct Files {
 }
 
 impl Files {
-    pub fn open(home: Home, folder: &Path, highest_used: u32) -> io::Result<Self> {
+    pub fn open(home: Arc<Home>, folder: &Path, highest_used: u32) -> io::Result<Self> {
         home.check()?;
-        make_folder(folder)?;
-        let restored = second_names::restore_all(folder, [Kind::Log, Kind::Sorted].map(Kind::extension), highest_used)?;
+        let fs = &*home.fs;
+        make_folder(fs, folder)?;
+        let restored =
+            second_names::restore_all(fs, folder, [Kind::Log, Kind::Sorted].map(Kind::extension), highest_used)?;
+        // A power cut must not bring back a failed commit that this start has not seen.
+        if rule("start_syncs_the_names") {
+            fs.sync_folder(folder)?;
+        }
         let (mut found, mut highest, mut lost_log) = (Vec::new(), highest_used, None);
-        for path in fs::read_dir(folder)? {
-            let path = path?.path();
+        let mut has_waited = false;
+        let mut open_again = |path: &Path| {
+            if !std::mem::replace(&mut has_waited, true) && rule("start_waits_for_an_error_to_pass") {
+                fs.pause(ERRORS_PASS_WITHIN);
+            }
+            open(fs, path)
+        };
+        for path in fs.list(folder)? {
             let number = path.file_stem().and_then(|stem| stem.to_str()?.parse().ok());
             let is_its = |kind: &Kind| path.extension().is_some_and(|extension| extension == kind.extension());
             if let Some((number, kind)) = number.zip([Kind::Log, Kind::Sorted].into_iter().find(is_its)) {
                 highest = highest.max(number);
-                match open(&path).or_else(|_| open(&path)) {
+                match open(fs, &path).or_else(|_| open_again(&path)) {
                     Ok(file) => found.push(ValueFile::new(number, kind, file, None)),
                     Err(error) if is_about_the_process(&error) => return Err(error),
                     Err(error) => {
@@ -238,6 +241,10 @@ impl Files {
         Ok(files)
     }
 
+    pub fn fs(&self) -> Fs<'_> {
+        &*self.home.fs
+    }
+
     pub fn current(&self) -> FileSet {
         self.set.lock().0.clone()
     }
@@ -250,17 +257,18 @@ impl Files {
             *highest += 1;
             *highest
         };
-        let path = self.folder.join(name(number, kind));
-        from.map_or(Ok(()), |from| fs::rename(from, &path))?;
-        let file = open(&path).and_then(|file| sync_folder(&self.folder).map(|()| file));
+        let (fs, path) = (self.fs(), self.folder.join(name(number, kind)));
+        from.map_or(Ok(()), |from| fs.rename(from, &path))?;
+        let save_name = || if rule("name_of_a_new_file_is_synced") { fs.sync_folder(&self.folder) } else { Ok(()) };
+        let file = open(fs, &path).and_then(|file| save_name().map(|()| file));
         let logged = (kind == Kind::Log).then(AtomicU64::default);
-        Ok(self.insert(ValueFile::new(number, kind, file.inspect_err(|_| _ = fs::remove_file(&path))?, logged)))
+        Ok(self.insert(ValueFile::new(number, kind, file.inspect_err(|_| _ = fs.remove(&path))?, logged)))
     }
 
     /// It replaces any file of the same number.
     pub fn insert(&self, file: ValueFile) -> Arc<ValueFile> {
         if file.kind == Kind::Log {
-            second_names::give(&file.file, &self.path_of(&file));
+            second_names::give(self.fs(), &*file.file, &self.path_of(&file));
         }
         let file = Arc::new(file);
         Arc::make_mut(&mut self.set.lock().0).insert(file.number, file.clone());
@@ -278,8 +286,11 @@ impl Files {
         self.deleted.lock().extend(removed.as_ref().map(Arc::downgrade));
         self.suspects.lock().remove(&file.number);
         let path = self.path_of(file);
-        if let Err(error) =
-            self.home.check().inspect(|()| second_names::remove(&path)).and_then(|()| fs::remove_file(&path))
+        if let Err(error) = self
+            .home
+            .check()
+            .inspect(|()| second_names::remove(self.fs(), &path))
+            .and_then(|()| self.fs().remove(&path))
         {
             tracing::warn!("cannot delete {} in {}: {error}", file.name(), self.folder.display());
         }
@@ -310,7 +321,8 @@ impl Files {
 
     /// Whether compaction must leave the file alone.
     pub fn is_kept(&self, number: u32) -> bool {
-        number == self.unsettled_log.load(Relaxed) || number <= self.kept_up_to.load(Relaxed)
+        number == self.unsettled_log.load(Relaxed) && rule("log_of_a_failed_commit_is_kept")
+            || number <= self.kept_up_to.load(Relaxed)
     }
 
     pub fn is_suspect(&self, number: u32) -> bool {
@@ -329,7 +341,7 @@ impl Files {
     /// Reads one value, with one seek.
     pub fn read(&self, files: &FileSet, key: &Bytes, place: Place) -> Result<Bytes, DiskError> {
         let problem = match files.get(&place.file).map(|file| file.read(place.offset.into(), place.len as usize)) {
-            Some(Ok(value)) if place.holds(key, &value) => return Ok(value),
+            Some(Ok(value)) if place.holds(key, &value) || !rule("value_is_checked") => return Ok(value),
             Some(Ok(_)) => "a value fails its checksum".into(),
             Some(Err(error)) => error.to_string(),
             None => "the file is gone".into(),
@@ -355,7 +367,7 @@ impl Files {
             // Pages that members have read lie scattered in the page cache, and each gap between them would be a
             // request.
             if len as u64 > LONGEST_GAP && disk.is_contended() {
-                drop_pages(&file.file, first.offset.into(), len);
+                drop_pages(&*file.file, first.offset.into(), len);
             }
             file.read(first.offset.into(), len).ok()
         });
@@ -399,89 +411,45 @@ pub fn is_about_the_process(error: &io::Error) -> bool {
     matches!(errno, Some(E::ACCESS | E::PERM | E::MFILE | E::NFILE | E::NOMEM | E::ROFS | E::NOSPC | E::DQUOT))
 }
 
-pub fn make_folder(folder: &Path) -> io::Result<()> {
-    if !folder.exists() {
-        fs::create_dir(folder)?;
-        sync_folder(&folder.join(".."))?;
+pub fn make_folder(fs: Fs, folder: &Path) -> io::Result<()> {
+    if !fs.exists(folder)? {
+        fs.create_folder(folder)?;
+        fs.sync_folder(folder.parent().unwrap_or(folder))?;
     }
     Ok(())
 }
 
-pub fn open(path: &Path) -> io::Result<File> {
-    let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+fn open(fs: Fs, path: &Path) -> io::Result<File> {
+    let file = fs.open(path, Mode::Write)?;
     // Whoever wants more than one value asks for it, so reading ahead would only fill the page cache.
-    let _ = fadvise(&file, 0, None, Advice::Random);
+    file.advise(0, 0, Advice::Random);
     Ok(file)
 }
 
 /// Copies an open file that has lost its name to that name, and returns the copy.
-pub fn copy_to_its_name(old: &File, path: &Path) -> io::Result<File> {
+pub fn copy_to_its_name(fs: Fs, old: &dyn OpenFile, path: &Path) -> io::Result<File> {
     let (folder, draft) = (path.parent().unwrap_or(path), path.with_file_name("vanished.new"));
     let copy = || {
-        make_folder(folder)?;
-        let (file, size, mut buffer) = (open(&draft)?, old.metadata()?.len(), vec![0; CHUNK]);
+        make_folder(fs, folder)?;
+        let (file, size, mut buffer) = (open(fs, &draft)?, old.stat()?.len, vec![0; CHUNK]);
         file.set_len(0)?;
         file.set_len(size)?;
         for offset in (0..size).step_by(CHUNK) {
             let chunk = &mut buffer[..CHUNK.min((size - offset) as usize)];
-            old.read_exact_at(chunk, offset)?;
+            old.read_exact(chunk, offset)?;
             // A log's unused end needs no room, and the disk may be nearly full.
             if chunk.iter().any(|&byte| byte != 0) {
-                file.write_all_at(chunk, offset)?;
+                file.write(chunk, offset)?;
             }
         }
-        sync_data(&file)?;
-        fs::rename(&draft, path)?;
-        sync_folder(folder).map(|()| file)
+        file.sync_data()?;
+        fs.rename(&draft, path)?;
+        fs.sync_folder(folder).map(|()| file)
     };
-    let file = copy().inspect_err(|_| _ = fs::remove_file(&draft))?;
+    let file = copy().inspect_err(|_| _ = fs.remove(&draft))?;
     tracing::error!(
         "something has deleted or renamed {}, which holds members' data; it is written again",
         path.display()
     );
     Ok(file)
-}
-
-pub fn sync_data(file: &File) -> io::Result<()> {
-    if rule("disk_syncs") { file.sync_data() } else { Ok(()) }
-}
-
-pub fn sync_folder(folder: &Path) -> io::Result<()> {
-    if rule("disk_syncs") { File::open(folder)?.sync_all() } else { Ok(()) }
-}
-
-/// Writes a chunk and sends it on its way to the disk, so that the file's sync does not come with all of them at once.
-pub fn write_behind(file: &File, chunk: &[u8], offset: u64) -> io::Result<()> {
-    file.write_all_at(chunk, offset)?;
-    // On pages that are dirty, this advice only starts their writing.
-    let _ = fadvise(file, offset, NonZeroU64::new(chunk.len() as u64), Advice::DontNeed);
-    Ok(())
-}
-
-pub fn drop_from_page_cache(file: &File) {
-    let _ = fadvise(file, 0, None, Advice::DontNeed);
-}
-
-/// Drops every page that these bytes touch.
-pub fn drop_pages(file: &File, offset: u64, len: usize) {
-    let (start, end) = (offset - offset % PAGE as u64, (offset + len as u64).next_multiple_of(PAGE as u64));
-    let _ = fadvise(file, start, NonZeroU64::new(end - start), Advice::DontNeed);
-}
-
-/// A file from `start` on, as the disk holds it, and the offsets of the pages that cannot be read. Those are zeros.
-pub fn read_what_is_readable(file: &File, start: usize) -> (Vec<u8>, BTreeSet<usize>) {
-    // The process may have died before a sync, or after one that failed and left its pages in the cache.
-    let _ = file.sync_data();
-    drop_from_page_cache(file);
-    let mut bytes = vec![0; (file.metadata().map_or(0, |found| found.len()) as usize).saturating_sub(start)];
-    let read =
-        |into: &mut [u8], offset: usize| file.read_exact_at(into, offset as u64).inspect_err(|_| into.fill(0)).is_ok();
-    let mut unreadable = BTreeSet::new();
-    for (chunk, offset) in bytes.chunks_mut(CHUNK).zip((start..).step_by(CHUNK)) {
-        if !read(chunk, offset) {
-            let pages = chunk.chunks_mut(PAGE).zip((offset..).step_by(PAGE));
-            unreadable.extend(pages.filter_map(|(page, offset)| (!read(page, offset)).then_some(offset)));
-        }
-    }
-    (bytes, unreadable)
 }

@@ -4,29 +4,32 @@
 //! making and deleting files, whose paths lead into the other folder.
 
 use std::{
-    fs::File,
     io,
     path::{Path, PathBuf},
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
-use crate::in_place::is_in_place;
+use crate::vfs::{File, FileSystem, Mode};
 
 pub struct Home {
-    path: PathBuf,
+    pub fs: Arc<dyn FileSystem>,
+    pub path: PathBuf,
     opened: File,
     /// It stays set, since a file may have been made in the other folder meanwhile.
     is_displaced: AtomicBool,
 }
 
 impl Home {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        Ok(Self { path: path.into(), opened: File::open(path)?, is_displaced: false.into() })
+    pub fn open(fs: Arc<dyn FileSystem>, path: &Path) -> io::Result<Self> {
+        Ok(Self { path: path.into(), opened: fs.open(path, Mode::Read)?, fs, is_displaced: false.into() })
     }
 
     /// Fails unless the folder is known to be in its place.
     pub fn check(&self) -> io::Result<()> {
-        if self.is_displaced() || !is_in_place(&self.opened, &self.path)? {
+        if self.is_displaced() || !self.fs.is_in_place(&*self.opened, &self.path)? {
             self.is_displaced.store(true, Relaxed);
             return Err(io::Error::other("its folder has gone, or another has taken its place"));
         }

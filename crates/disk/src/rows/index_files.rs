@@ -3,16 +3,15 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
-    io,
+    fs, io,
     path::{Path, PathBuf},
     time::SystemTime,
 };
 
 use rust_rocksdb::DB;
 
-use super::files::{copy_to_its_name, sync_folder};
-use crate::in_place::is_in_place;
+use super::files::copy_to_its_name;
+use crate::vfs::{File, Mode, REAL};
 
 /// It names the manifest.
 const CURRENT: &str = "CURRENT";
@@ -58,8 +57,8 @@ impl IndexFiles {
     pub fn look(&mut self, db: &DB, has_room: impl Fn(u64) -> bool) -> io::Result<Option<Flaw>> {
         let changed_at = changed_at(db.path());
         self.whole_at = None;
-        let write_again = |file: &File, path: &Path| match has_room(file.metadata()?.len()) {
-            true => copy_to_its_name(file, path),
+        let write_again = |file: &File, path: &Path| match has_room(file.stat()?.len) {
+            true => copy_to_its_name(REAL, &**file, path),
             false => Err(io::ErrorKind::StorageFull.into()),
         };
         let flaw = self.keep_tables(db, write_again)?;
@@ -77,14 +76,14 @@ impl IndexFiles {
         self.tables.retain(|path, _| live.contains_key(path));
         for (path, size) in live {
             if !self.tables.contains_key(&path) {
-                self.tables.extend(File::open(&path).map(|file| (path.clone(), file)));
+                self.tables.extend(REAL.open(&path, Mode::Read).map(|file| (path.clone(), file)));
             }
             // RocksDB deletes a table only once that is no longer live, so this is asked last.
             let is_still_live = || live_tables(db).map(|now| now.contains_key(&path));
             match self.tables.get(&path) {
                 None if is_absent(&path) && is_still_live()? => flaw = flaw.or(Some(Flaw::NeverHeld)),
-                Some(file) if file.metadata().is_ok_and(|found| found.len() < size) => flaw = Some(Flaw::Emptied),
-                Some(file) if !is_in_place(file, &path).unwrap_or(true) && is_still_live()? => {
+                Some(file) if file.stat().is_ok_and(|found| found.len < size) => flaw = Some(Flaw::Emptied),
+                Some(file) if !REAL.is_in_place(&**file, &path).unwrap_or(true) && is_still_live()? => {
                     let copy = write_again(file, &path)?;
                     self.tables.insert(path, copy);
                 }
@@ -97,16 +96,21 @@ impl IndexFiles {
     fn keep_manifest(&mut self, db: &DB, write_again: impl Fn(&File, &Path) -> io::Result<File>) -> io::Result<()> {
         let (folder, current) = (db.path(), db.path().join(CURRENT));
         // RocksDB deletes a manifest only once it has named the next, so this is asked first.
-        let has_vanished =
-            self.manifest.as_ref().is_some_and(|(name, file)| !is_in_place(file, &folder.join(name)).unwrap_or(true));
+        let has_vanished = self
+            .manifest
+            .as_ref()
+            .is_some_and(|(name, file)| !REAL.is_in_place(&**file, &folder.join(name)).unwrap_or(true));
         let named = match fs::read_to_string(&current) {
             Ok(named) => named.trim_end().to_owned(),
             Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
             Err(_) => return Ok(()),
         };
         let Some((name, file)) = self.manifest.as_ref().filter(|(name, _)| named.is_empty() || *name == named) else {
-            self.manifest =
-                File::open(folder.join(&named)).ok().filter(|_| !named.is_empty()).map(|file| (named, file));
+            self.manifest = REAL
+                .open(&folder.join(&named), Mode::Read)
+                .ok()
+                .filter(|_| !named.is_empty())
+                .map(|file| (named, file));
             return Ok(());
         };
         let path = folder.join(name);
@@ -115,13 +119,13 @@ impl IndexFiles {
             db.disable_file_deletions().map_err(io::Error::other)?;
             self.has_copied_manifest = true;
         }
-        if has_vanished && fs::metadata(&path).map(|copy| copy.len()).ok() != Some(file.metadata()?.len()) {
+        if has_vanished && fs::metadata(&path).map(|copy| copy.len()).ok() != Some(file.stat()?.len) {
             write_again(file, &path)?;
         }
         if named.is_empty() {
             fs::write(&current, format!("{name}\n"))?;
-            File::open(current)?.sync_all()?;
-            sync_folder(folder)?;
+            fs::File::open(current)?.sync_all()?;
+            REAL.sync_folder(folder)?;
         }
         Ok(())
     }

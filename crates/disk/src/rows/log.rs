@@ -6,9 +6,7 @@
 //! Invariant: no page of a log is written twice. After a start or a failed write, commits go to a new file.
 
 use std::{
-    fs::{self, File},
     io,
-    os::unix::fs::FileExt,
     path::PathBuf,
     sync::{
         Arc, LazyLock,
@@ -20,14 +18,19 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::Batch;
+use cobble_model::mutation::rule;
 
 use super::{
-    files::{Files, Kind, LARGEST_FILE, ValueFile, drop_from_page_cache, write_behind},
+    files::{Files, Kind, LARGEST_FILE, ValueFile},
+    page_cache::{drop_from_page_cache, write_behind},
     record::{Checkpoint, Record},
     tasks::{Job, Task},
     vanished,
 };
-use crate::scheduler::{CHUNK, Scheduler};
+use crate::{
+    scheduler::{CHUNK, Scheduler},
+    vfs::{FileSystem, Mode},
+};
 
 struct Active {
     file: Arc<ValueFile>,
@@ -48,11 +51,21 @@ pub struct Log {
     upkeep: SyncSender<Task>,
     /// A log was emptied, so a start could not replay later commits until the index is flushed.
     pub has_gap: bool,
+    /// Whether a commit has failed after its record was written whole, and none has succeeded since.
+    pub ends_in_a_failure: bool,
 }
 
 impl Log {
     pub fn new(last: Checkpoint, upkeep: SyncSender<Task>) -> Self {
-        Self { active: None, last, repeated: Bytes::new(), unrepeated_since: None, upkeep, has_gap: false }
+        Self {
+            active: None,
+            last,
+            repeated: Bytes::new(),
+            unrepeated_since: None,
+            upkeep,
+            has_gap: false,
+            ends_in_a_failure: false,
+        }
     }
 
     /// Writes and syncs the batch. It counts as failed unless [`Log::confirm`] follows.
@@ -74,8 +87,9 @@ impl Log {
         let (log, offset) = (&active.file, active.end);
         let record = Record::new(batch, (log.number, offset as u32), self.last, &self.repeated)?;
         let written = disk.sync(record.bytes.len(), || {
-            log.file.write_all_at(&record.bytes, offset)?;
-            log.sync()
+            log.file.write(&record.bytes, offset)?;
+            self.ends_in_a_failure = true;
+            if rule("record_is_synced") { log.file.sync_data() } else { Ok(()) }
         });
         if let Err(error) = written {
             self.seal(files);
@@ -111,6 +125,7 @@ impl Log {
 
     pub fn confirm(&mut self, record: &Record) {
         (self.last, self.repeated) = (self.checkpoint_at(record), record.encoded.clone());
+        self.ends_in_a_failure = false;
         self.unrepeated_since = (!record.commit.rows.is_empty()).then(Instant::now);
     }
 
@@ -136,6 +151,7 @@ impl Log {
 
 /// The next log, filled with zeros in the background.
 pub struct Spare {
+    fs: Arc<dyn FileSystem>,
     path: PathBuf,
     ready: AtomicBool,
 }
@@ -143,7 +159,7 @@ pub struct Spare {
 impl Spare {
     pub fn new(files: &Files) -> Self {
         let path = files.folder.join("spare");
-        Self { ready: path.exists().into(), path }
+        Self { fs: files.home.fs.clone(), ready: files.fs().exists(&path).unwrap_or(false).into(), path }
     }
 
     pub fn is_ready(&self) -> bool {
@@ -151,7 +167,7 @@ impl Spare {
     }
 
     pub fn size(&self) -> u64 {
-        fs::metadata(&self.path).map_or(0, |found| found.len())
+        self.fs.stat(&self.path).map_or(0, |found| found.len)
     }
 
     fn take(&self, files: &Files) -> io::Result<Arc<ValueFile>> {
@@ -167,16 +183,16 @@ impl Spare {
         static ZEROS: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; CHUNK]);
         let draft = self.path.with_extension("new");
         let fill = || {
-            let file = File::create(&draft)?;
+            let file = self.fs.open(&draft, Mode::Truncate)?;
             for offset in (0..size).step_by(CHUNK) {
                 go_on()?;
-                disk.in_background(|| write_behind(&file, &ZEROS, offset))?;
+                disk.in_background(|| write_behind(&*file, &ZEROS[..CHUNK.min((size - offset) as usize)], offset))?;
             }
             file.sync_data()?;
-            drop_from_page_cache(&file);
-            fs::rename(&draft, &self.path)
+            drop_from_page_cache(&*file);
+            self.fs.rename(&draft, &self.path)
         };
-        fill().inspect_err(|_| _ = fs::remove_file(&draft))?;
+        fill().inspect_err(|_| _ = self.fs.remove(&draft))?;
         self.ready.store(true, Relaxed);
         Ok(())
     }

@@ -9,29 +9,31 @@
 //! has been synced, and it names every time to which a power cut could take that mark back.
 
 use std::{
-    fs::{self, File, Metadata},
     io,
-    os::unix::fs::{FileExt, MetadataExt},
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{
         Arc, OnceLock,
-        mpsc::{self, Receiver, SyncSender},
+        mpsc::{self, SyncSender},
     },
     thread,
     time::Duration,
 };
 
 use bytes::Bytes;
+use cobble_model::mutation::rule;
 use parking_lot::Mutex;
-use rustix::fs::{FsWord, Timespec, Timestamps, UTIME_NOW, futimens, statfs};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    files::{sync_data, sync_folder},
+    home::Home,
+    index::decode,
     receipt::{self, Receipts},
-    record::Checkpoint,
+    record::{Checkpoint, Commit},
 };
-use crate::scheduler::Scheduler;
+use crate::{
+    scheduler::Scheduler,
+    vfs::{File, Fs, Mode, OpenFile, Stat},
+};
 
 /// At both ends of the index, as the checkpoint is.
 pub const CLAIM_ROWS: [&[u8]; 2] = [b"\0marks", b"\xffmarks"];
@@ -41,46 +43,13 @@ pub const NAMES: [&str; 2] = ["mark-even", "mark-odd"];
 const REST: Duration = Duration::from_secs(1);
 /// An error must last a minute to count as a change.
 const TRIES: usize = 600;
-const PAUSE: Duration = Duration::from_millis(100);
 /// After a power cut ZFS makes each synced change again, at a new time. It saves the others as they were, within
 /// seconds. So there the marks are only touched and never synced, and the receipts have files of their own.
-/// A receipt that was made again cannot be told from one that a tool has put back, and both [count](receipts_follow) so.
-const ZFS: FsWord = 0x2fc1_2fc1;
+/// A receipt that was made again cannot be told from one that a tool has put back, and both [count](Marks::follow_their_receipts) so.
 const RECEIPTS_ON_ZFS: [&str; 2] = ["receipt-even", "receipt-odd"];
 
 /// In nanoseconds. A mark is touched right after its receipt is written.
 const TOUCH_FOLLOWS_WITHIN: i64 = 1_000_000_000;
-
-fn is_on_zfs(folder: &Path) -> bool {
-    receipt::patiently(|| Ok(statfs(folder)?)).is_ok_and(|found| found.f_type == ZFS)
-        || cfg!(test) && folder.join("as-on-zfs").exists()
-}
-
-fn receipt_files(folder: &Path) -> [PathBuf; 2] {
-    if is_on_zfs(folder) { RECEIPTS_ON_ZFS } else { NAMES }.map(|name| folder.join(name))
-}
-
-pub fn read_receipts(folder: &Path, salt: u64) -> Receipts {
-    let (ours, unsynced) =
-        (receipt_files(folder).map(|file| receipt::read(&file, salt)), folder.join(receipt::UNSYNCED));
-    Receipts {
-        synced: ours.into_iter().chain([receipt::read(&unsynced, salt)]).flatten().max().unwrap_or_default(),
-        is_exact: ours.iter().all(Option::is_some) && unsynced.try_exists().is_ok_and(|exists| !exists),
-    }
-}
-
-/// Where receipts have files of their own: whether each was last changed just before its mark. A power cut can take the
-/// marks back to the moment of a backup, and a tool that skips equal files then rewrites only the receipts.
-pub fn receipts_follow(folder: &Path) -> bool {
-    let time = |file: &Path| receipt::patiently(|| fs::metadata(file)).map(|found| Times::of(found).0);
-    receipt_files(folder).iter().zip(NAMES).all(|(receipt, mark)| {
-        receipt.ends_with(mark)
-            || match time(receipt).and_then(|written| Ok(time(&folder.join(mark))?.saturating_sub(written))) {
-                Ok(gap) => (0..TOUCH_FOLLOWS_WITHIN).contains(&gap),
-                Err(error) => error.kind() == io::ErrorKind::NotFound,
-            }
-    })
-}
 
 /// The earliest and the latest of some times of change, in nanoseconds. A clock may go back, so they have no order.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -89,9 +58,8 @@ struct Times(i64, i64);
 impl Times {
     const ANY: Self = Self(i64::MIN, i64::MAX);
 
-    fn of(file: Metadata) -> Self {
-        let time = file.ctime().saturating_mul(1_000_000_000).saturating_add(file.ctime_nsec());
-        Self(time, time)
+    fn of(found: io::Result<Stat>) -> Self {
+        found.map_or(Self::ANY, |found| Self(found.ctime, found.ctime))
     }
 
     fn and(self, other: Self) -> Self {
@@ -109,23 +77,9 @@ pub struct Claim {
 cobble_model::fixture!("claim about a mark", type Claim);
 
 impl Claim {
-    /// Whether it is certain that no commit was acknowledged after this one. Its receipt would be in the claimed mark,
-    /// and the commit itself may have been wiped out without a trace.
-    pub fn is_known_to_be_last(self, folder: &Path, salt: u64) -> bool {
-        let file = &receipt_files(folder)[self.number as usize % 2];
-        folder.join(receipt::UNSYNCED).exists() || receipt::read(file, salt).is_some()
-    }
-
-    pub fn holds_in(self, folder: &Path) -> bool {
-        let look = |_| match fs::metadata(folder.join(NAMES[self.number as usize % 2])) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                thread::sleep(PAUSE);
-                None
-            }
-            found => Some(found.ok()),
-        };
-        let found = || (0..TRIES).find_map(look).flatten().map_or(Times::ANY, Times::of);
-        self.times == Times::ANY || self.times.and(found()) == self.times
+    /// A commit that only repeats another has none.
+    pub fn of(commit: &Commit) -> Option<Self> {
+        commit.rows.iter().rfind(|(key, _)| key == CLAIM_ROWS[0]).and_then(|(_, claim)| decode(claim.as_ref()?).ok())
     }
 }
 
@@ -133,20 +87,24 @@ impl Claim {
 struct LateFile(PathBuf, OnceLock<File>);
 
 impl LateFile {
-    fn get(&self) -> io::Result<&File> {
+    fn get(&self, fs: Fs) -> io::Result<&dyn OpenFile> {
         if let Some(file) = self.1.get() {
-            return Ok(file);
+            return Ok(&**file);
         }
-        let file = File::options().write(true).create(true).truncate(false).open(&self.0)?;
-        sync_folder(self.0.parent().unwrap_or(&self.0))?;
-        Ok(self.1.get_or_init(|| file))
+        let file = fs.open(&self.0, Mode::Write)?;
+        if rule("name_of_a_mark_is_synced") {
+            fs.sync_folder(self.0.parent().unwrap_or(&self.0))?;
+        }
+        Ok(&**self.1.get_or_init(|| file))
     }
 }
 
 struct Mark {
+    home: Arc<Home>,
     file: LateFile,
-    /// The receipt's file, where that is not the mark itself.
-    apart: Option<LateFile>,
+    /// Except on ZFS it is the same file. But Linux reports a failed write only once through each descriptor, so a sync
+    /// of the mark's time must not use this one.
+    receipt: LateFile,
     times: Mutex<MarkTimes>,
 }
 
@@ -158,38 +116,56 @@ struct MarkTimes {
 }
 
 impl Mark {
-    fn open(folder: &Path, index: usize) -> Self {
-        let (file, receipt) = (folder.join(NAMES[index]), receipt_files(folder)[index].clone());
-        let apart = (receipt != file).then(|| LateFile(receipt, OnceLock::new()));
-        let times = MarkTimes { possible: Times::ANY, after_sync: Times::ANY };
-        Self { file: LateFile(file, OnceLock::new()), apart, times: times.into() }
+    fn new(home: &Arc<Home>, index: usize, is_on_zfs: bool) -> Self {
+        let late = |name| LateFile(home.path.join(name), OnceLock::new());
+        let (file, receipt) = (late(NAMES[index]), late(if is_on_zfs { RECEIPTS_ON_ZFS } else { NAMES }[index]));
+        Self {
+            home: home.clone(),
+            file,
+            receipt,
+            times: MarkTimes { possible: Times::ANY, after_sync: Times::ANY }.into(),
+        }
     }
 
-    fn receipt(&self) -> &LateFile {
-        self.apart.as_ref().unwrap_or(&self.file)
+    fn fs(&self) -> Fs<'_> {
+        &*self.home.fs
+    }
+
+    fn is_on_zfs(&self) -> bool {
+        self.receipt.0 != self.file.0
+    }
+
+    fn has_time_within(&self, times: Times) -> bool {
+        times == Times::ANY
+            || times.and(Times::of(self.fs().with_tries(TRIES, || self.fs().stat(&self.file.0)))) == times
     }
 
     /// Saves a receipt, which changes the mark's time. A write that fails may change it too.
-    fn write(&self, receipt: &[u8]) -> io::Result<()> {
-        let (mark, file) = (self.file.get()?, self.receipt().get()?);
-        let written = file.write_all_at(receipt, 0);
-        if self.apart.is_some() {
-            let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-            let _ = futimens(mark, &Timestamps { last_access: now, last_modification: now });
+    fn write(&self, receipt: &[u8], saves_time: bool) -> io::Result<()> {
+        let mark = self.file.get(self.fs())?;
+        let file = if rule("receipt_has_its_own_descriptor") { self.receipt.get(self.fs())? } else { mark };
+        let written = file.write(receipt, 0);
+        if self.is_on_zfs() {
+            let _ = mark.touch();
         }
         let mut times = self.times.lock();
-        let found = mark.metadata().map_or(Times::ANY, Times::of);
-        *times = MarkTimes { possible: times.possible.and(found), after_sync: times.after_sync.and(found) };
+        let found = Times::of(mark.stat());
+        let possible = if rule("claim_names_every_unsynced_time") { times.possible.and(found) } else { found };
+        *times = MarkTimes { possible, after_sync: times.after_sync.and(found) };
         drop(times);
-        written.and_then(|()| sync_data(file))
+        written.and_then(|()| match saves_time {
+            true => file.sync_all(),
+            false if rule("receipt_is_synced") => file.sync_data(),
+            false => Ok(()),
+        })
     }
 
     fn sync(&self) {
-        let Ok(file) = self.file.get() else { return };
+        let Ok(file) = self.file.get(self.fs()) else { return };
         let mut times = self.times.lock();
-        times.after_sync = file.metadata().map_or(Times::ANY, Times::of);
+        times.after_sync = Times::of(file.stat());
         drop(times);
-        if file.sync_all().is_ok() {
+        if !rule("time_of_a_mark_is_synced") || file.sync_all().is_ok() {
             let mut times = self.times.lock();
             times.possible = times.after_sync;
         }
@@ -197,37 +173,102 @@ impl Mark {
 }
 
 pub struct Marks {
+    home: Arc<Home>,
     marks: Arc<[Mark; 2]>,
     /// The number of the next claim.
     next: Mutex<u64>,
-    ask_for_sync: SyncSender<()>,
+    /// The commit whose receipt the start has failed to write.
+    owed: Mutex<Option<Checkpoint>>,
+    ask_for_sync: OnceLock<SyncSender<()>>,
 }
 
 impl Marks {
-    /// `last` is the claim that the rows hold.
-    pub fn open(folder: &Path, last: Option<Claim>) -> io::Result<Self> {
-        let marks = Arc::new([0, 1].map(|index| Mark::open(folder, index)));
-        marks.iter().for_each(Mark::sync);
-        let ((ask_for_sync, asked), shared) = (mpsc::sync_channel(1), marks.clone());
-        if !is_on_zfs(folder) {
-            thread::Builder::new().name("rows-marks".into()).spawn(move || keep_synced(&shared, &asked))?;
+    /// It changes nothing, so that a start can judge the marks first. [`Self::begin_at`] must follow.
+    pub fn find(home: &Arc<Home>) -> io::Result<Self> {
+        let is_on_zfs = home.fs.patiently(|| home.fs.is_zfs(&home.path))?;
+        let marks = Arc::new([0, 1].map(|index| Mark::new(home, index, is_on_zfs)));
+        Ok(Self { home: home.clone(), marks, next: 0.into(), owed: None.into(), ask_for_sync: OnceLock::new() })
+    }
+
+    fn unsynced_receipt(&self) -> PathBuf {
+        self.home.path.join(receipt::UNSYNCED)
+    }
+
+    pub fn receipts(&self, salt: u64) -> Receipts {
+        let (fs, unsynced) = (&*self.home.fs, self.unsynced_receipt());
+        let ours = self.marks.each_ref().map(|mark| receipt::read(fs, &mark.receipt.0, salt));
+        Receipts {
+            synced: ours.into_iter().chain([receipt::read(fs, &unsynced, salt)]).flatten().max().unwrap_or_default(),
+            are_sound: ours.map(|found| found.is_some()),
+            may_be_outdated: fs.patiently(|| fs.exists(&unsynced)).unwrap_or(true),
         }
-        Ok(Self { marks, next: last.map_or(0, |last| last.number + 1).into(), ask_for_sync })
+    }
+
+    pub fn bear_out(&self, claim: Claim) -> bool {
+        self.marks[claim.number as usize % 2].has_time_within(claim.times) || !rule("claim_is_checked")
+    }
+
+    /// Where receipts have files of their own: whether each was last changed just before its mark. A power cut can take
+    /// the marks back to the moment of a backup, and a tool that skips equal files then rewrites only the receipts.
+    pub fn follow_their_receipts(&self) -> bool {
+        let fs = &*self.home.fs;
+        let time = |file: &LateFile| fs.patiently(|| fs.stat(&file.0)).map(|found| found.ctime);
+        self.marks.iter().filter(|mark| mark.is_on_zfs()).all(|Mark { file, receipt, .. }| {
+            match time(receipt).and_then(|written| Ok(time(file)?.saturating_sub(written))) {
+                Ok(gap) => (0..TOUCH_FOLLOWS_WITHIN).contains(&gap),
+                Err(error) => error.kind() == io::ErrorKind::NotFound,
+            }
+        })
+    }
+
+    /// `next` is how many commits the rows hold.
+    pub fn begin_at(&self, next: u64) {
+        *self.next.lock() = next;
+        self.sync();
+    }
+
+    /// Saves the marks' times, so that later claims name only a short range of them. Only one thread may call this.
+    pub fn sync(&self) {
+        self.marks.iter().for_each(Mark::sync);
+    }
+
+    /// Starts the thread that does so after commits. It ends with the marks.
+    pub fn keep_synced(&self) -> io::Result<()> {
+        if !self.marks[0].is_on_zfs() {
+            let ((ask, asked), marks) = (mpsc::sync_channel(1), self.marks.clone());
+            let keep_synced = move || {
+                for () in asked {
+                    marks.iter().for_each(Mark::sync);
+                    thread::sleep(REST);
+                }
+            };
+            thread::Builder::new().name("rows-marks".into()).spawn(keep_synced)?;
+            let _ = self.ask_for_sync.set(ask);
+        }
+        Ok(())
     }
 
     /// The rows for the next commit. Commits must come one at a time.
-    pub fn claim(&self) -> [(Bytes, Option<Bytes>); 2] {
+    pub fn claim(&self) -> io::Result<[(Bytes, Option<Bytes>); 2]> {
+        if rule("owed_receipt_precedes_a_commit") {
+            self.write_owed_receipt()?;
+        }
         let number = *self.next.lock();
-        let claim = Claim { number, times: self.marks[number as usize % 2].times.lock().possible };
-        let encoded = Bytes::from(postcard::to_stdvec(&claim).expect("numbers can be encoded"));
-        CLAIM_ROWS.map(|key| (key.into(), Some(encoded.clone())))
+        let mark = &self.marks[number as usize % 2];
+        let mut times = mark.times.lock().possible;
+        // After an error any earlier time is possible, but a later one must still break the claim.
+        if times == Times::ANY && rule("claim_excludes_later_times") {
+            times.1 = mark.file.get(mark.fs())?.stat()?.ctime;
+        }
+        let encoded = Bytes::from(postcard::to_stdvec(&Claim { number, times }).expect("numbers can be encoded"));
+        Ok(CLAIM_ROWS.map(|key| (key.into(), Some(encoded.clone()))))
     }
 
     /// Saves the receipt of a synced commit that holds the claim. Call it before anybody sees that commit.
     pub fn write_receipt(&self, synced: Checkpoint, disk: &Scheduler) -> io::Result<()> {
-        let (mark, page) = (&self.marks[(*self.next.lock() + 1) as usize % 2], receipt::page(synced));
-        let _ = self.ask_for_sync.try_send(());
-        disk.sync(page.len(), || mark.write(&page))
+        let (mark, page) = (&self.marks[receipt::mark_of(*self.next.lock())], receipt::page(synced));
+        self.ask_for_sync.get().inspect(|ask| _ = ask.try_send(()));
+        disk.sync(page.len(), || mark.write(&page, false))
     }
 
     /// How many commits have succeeded since the store was made.
@@ -240,58 +281,72 @@ impl Marks {
         *self.next.lock() += 1;
     }
 
-    /// At a start, saves the receipt of the last commit, which a crash may have left without one.
-    pub fn catch_up(&self, folder: &Path, last: Checkpoint) -> io::Result<()> {
+    /// Gives both marks of a store without a commit a receipt, so that a missing one means damage from then on.
+    pub fn begin_store(&self, empty: Checkpoint) -> io::Result<()> {
+        self.marks.iter().try_for_each(|mark| mark.write(&receipt::page(empty), false))
+    }
+
+    /// At a start, saves the receipt of the last commit. A crash may have left that without one, or with one that only
+    /// the page cache has. If this fails, the next commit tries again.
+    pub fn catch_up(&self, last: Checkpoint) -> io::Result<()> {
+        *self.owed.lock() = Some(last).filter(|_| rule("replayed_commit_gets_a_receipt"));
+        self.write_owed_receipt()
+    }
+
+    fn write_owed_receipt(&self) -> io::Result<()> {
+        let Some(last) = *self.owed.lock() else { return Ok(()) };
         let mark = &self.marks[*self.next.lock() as usize % 2];
-        // The process may have died between the receipt's write and its sync.
-        if receipt::read(&mark.receipt().0, last.salt) == Some(last.last) {
-            sync_data(mark.receipt().get()?)?;
-        } else {
-            mark.write(&receipt::page(last))?;
-        }
-        let _ = fs::remove_file(folder.join(receipt::UNSYNCED));
+        // A commit that the crash has lost claimed this mark, and a backup may hold that commit.
+        mark.write(&receipt::page(last), rule("start_breaks_the_claim_of_a_lost_commit"))?;
+        *self.owed.lock() = None;
+        let _ = self.home.fs.remove(&self.unsynced_receipt());
         Ok(())
     }
 }
 
-fn keep_synced(marks: &[Mark; 2], asked: &Receiver<()>) {
-    while asked.recv().is_ok() {
-        marks.iter().for_each(Mark::sync);
-        thread::sleep(REST);
-    }
-}
+#[cfg(test)]
+mod tests {
+    use std::{fs, os::unix::fs::symlink, path::Path};
 
-#[test]
-fn a_claim_names_every_time_since_the_last_sync_and_no_other() {
-    let folder = tempfile::tempdir().unwrap();
-    let mark = Mark::open(folder.path(), 0);
-    let claim = || Claim { number: 0, times: mark.times.lock().possible };
-    let time = || Times::of(fs::metadata(folder.path().join(NAMES[0])).unwrap());
-    mark.sync();
-    let (synced, earlier_claim) = (time(), claim());
-    while time() == synced {
-        mark.write(b"receipt").unwrap();
-    }
-    assert!(claim().times == synced.and(time()) && claim().holds_in(folder.path()));
-    assert!(!earlier_claim.holds_in(folder.path()));
-    mark.sync();
-    assert!(claim().times == time());
-}
+    use super::*;
+    use crate::vfs::{REAL, Real};
 
-#[test]
-fn errors_that_pass_after_some_seconds_break_no_claim() {
-    let (folder, above) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let mark = Mark::open(folder.path(), 0);
-    mark.sync();
-    let claim = Claim { number: 0, times: mark.times.lock().possible };
-    // Nothing can be found through a link to itself.
-    let [link, sound] = ["rows", "sound"].map(|name| above.path().join(name));
-    std::os::unix::fs::symlink(&link, &link).and(std::os::unix::fs::symlink(folder.path(), &sound)).unwrap();
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            thread::sleep(Duration::from_secs(3));
-            fs::rename(&sound, &link).unwrap();
+    fn synced_mark(folder: &Path) -> Mark {
+        let mark = Mark::new(&Home::open(Arc::new(Real), folder).unwrap().into(), 0, false);
+        mark.sync();
+        mark
+    }
+
+    #[test]
+    fn a_claim_names_every_time_since_the_last_sync_and_no_other() {
+        let folder = tempfile::tempdir().unwrap();
+        let mark = synced_mark(folder.path());
+        let claimed = || mark.times.lock().possible;
+        let time = || Times::of(REAL.stat(&folder.path().join(NAMES[0])));
+        let (synced, claimed_earlier) = (time(), claimed());
+        while time() == synced {
+            mark.write(b"receipt", false).unwrap();
+        }
+        assert!(claimed() == synced.and(time()) && mark.has_time_within(claimed()));
+        assert!(!mark.has_time_within(claimed_earlier));
+        mark.sync();
+        assert!(claimed() == time());
+    }
+
+    #[test]
+    fn errors_that_pass_after_some_seconds_break_no_claim() {
+        let (folder, above) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let [link, sound] = ["rows", "sound"].map(|name| above.path().join(name));
+        symlink(folder.path(), &link).unwrap();
+        let mark = synced_mark(&link);
+        // Nothing can be found through a link to itself.
+        fs::rename(&link, &sound).and(symlink(&link, &link)).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                thread::sleep(Duration::from_secs(3));
+                fs::rename(&sound, &link).unwrap();
+            });
+            assert!(mark.has_time_within(mark.times.lock().possible));
         });
-        assert!(claim.holds_in(&link));
-    });
+    }
 }

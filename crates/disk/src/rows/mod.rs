@@ -4,6 +4,9 @@
 //! RocksDB keeps no log of its own. For a large row the index holds only the value's place, so the index stays small
 //! enough for memory, and a value is one seek. In the background, [compaction] rewrites each log in the order of its
 //! keys, which is how repair reads. `journal/decisions/spinning-disks.md` has the reasons.
+//!
+//! The [engine] reaches files through [`crate::vfs`] and RocksDB through [`index::Index`], so that `tests/crashes` can
+//! crash it at every step.
 
 mod cache;
 mod clean_ups;
@@ -19,11 +22,14 @@ mod marks;
 mod moved_values;
 mod opened_index;
 pub(crate) mod options;
+mod page_cache;
 mod parity;
 mod patrol;
 pub(crate) mod precheck;
 mod receipt;
 mod record;
+mod recovery;
+mod rocks;
 mod salvage;
 mod second_names;
 mod sound_blocks;
@@ -52,8 +58,8 @@ use cobble_host::{
 use futures::FutureExt;
 use rust_rocksdb::ErrorKind;
 
-use self::{engine::Engine, receipt::patiently, upkeep::Upkeep, view::View};
-use crate::{Probe, Reserve, quota::is_full};
+use self::{engine::Engine, index::Index, upkeep::Upkeep, view::View};
+use crate::{Probe, Reserve, quota::is_full, vfs::REAL};
 
 const FORMAT_FILE: &str = "FORMAT";
 const FORMAT: &str = "cobble rows 2\n";
@@ -126,12 +132,13 @@ impl RocksStore {
 
     /// Whether the index is damaged. That in time stops all commits, until the store is opened again and salvages it.
     pub fn is_rotten(&self) -> bool {
-        self.engine.is_rotten()
+        self.engine.index.is_rotten()
     }
 
     /// Whether an error that has passed still stops all commits until the store is opened again, or a clean-up calls for that.
     pub fn is_stuck(&self) -> bool {
-        self.engine.is_stuck.load(Relaxed) || self.engine.needs_reopening.load(Relaxed) && !self.has_vanished_files()
+        self.engine.index.is_stuck.load(Relaxed)
+            || self.engine.index.needs_reopening.load(Relaxed) && !self.has_vanished_files()
     }
 
     /// Whether a read or a commit has waited too long for the disk, and still does.
@@ -152,27 +159,27 @@ impl RocksStore {
 
     /// Whether something has deleted files that it has yet to write again. A restart would lose their rows.
     pub fn has_vanished_files(&self) -> bool {
-        self.engine.has_vanished_files.load(Relaxed)
+        self.engine.index.has_vanished_files.load(Relaxed)
     }
 
     /// Whether it was opened with a damaged index, for lack of room or on a disk that fails.
     pub fn salvage_has_failed(&self) -> bool {
-        self.engine.salvage_has_failed
+        self.engine.index.salvage_has_failed
     }
 
     /// Whether the disk has the room that a salvage may need.
     pub fn has_room_for_salvage(&self) -> bool {
-        self.engine.room.available() >= index::room_to_rewrite(self.engine.index_size())
+        self.engine.index.room.available() >= index::room_to_rewrite(self.engine.index.size())
     }
 
     /// Takes over what the reserve of its disk knows of a quota, so that its upkeep counts on no more room than there is.
     pub fn share_quota_of(&self, reserve: &Reserve) {
-        self.engine.room.share_quota_of(reserve);
+        self.engine.index.room.share_quota_of(reserve);
     }
 
     /// Whether the next opening will try a salvage that this one did not.
     pub fn has_asked_for_salvage(&self) -> bool {
-        !self.salvage_has_failed() && salvage::request(&self.engine.index_folder).exists()
+        !self.salvage_has_failed() && salvage::request(&self.engine.index.folder).exists()
     }
 
     /// Whether it keeps files because they may hold values whose rows it has lost.
@@ -187,7 +194,7 @@ impl RocksStore {
 
     /// The bytes of all its files. [`Store::size`] leaves out the logs' room for future commits.
     pub fn size_on_disk(&self) -> u64 {
-        self.engine.files.size() + self.engine.spare.size() + self.engine.index_size()
+        self.engine.files.size() + self.engine.spare.size() + self.engine.index.size()
     }
 
     /// Lets the caches take this many bytes together.
@@ -269,7 +276,8 @@ async fn blocking<T: Send + 'static>(
 /// Marks a new store with this version's format, and refuses one of another before RocksDB can change it. The mark is
 /// written twice, so that a flipped bit does not pass for another format.
 fn check_format(dir: &Path) -> Result<(), DiskError> {
-    let found = patiently(|| fs::read(dir.join(FORMAT_FILE))).map(|found| String::from_utf8_lossy(&found).into_owned());
+    let found =
+        REAL.patiently(|| fs::read(dir.join(FORMAT_FILE))).map(|found| String::from_utf8_lossy(&found).into_owned());
     match found {
         Ok(found) if found.contains(FORMAT) => Ok(()),
         Ok(found) if found.starts_with("cobble rows") => Err(DiskError::Io(format!(

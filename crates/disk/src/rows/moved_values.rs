@@ -11,12 +11,13 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use cobble_host::{DiskError, disk::small_row_of};
 use cobble_model::format::Versions;
-use rust_rocksdb::WriteBatch;
 
 use super::{
     compaction::visit_places,
     engine::Engine,
-    files::{Kind, Place, checksum, read_what_is_readable},
+    files::{Kind, Place, checksum},
+    index::{Changes, Index},
+    page_cache::read_what_is_readable,
 };
 
 /// A shorter head has no room for a digest, and so says too little about the body.
@@ -26,7 +27,7 @@ const TELLING_HEAD: usize = 16;
 type Wanted = BTreeMap<(u32, u32), Vec<(Bytes, Place)>>;
 
 /// Points such rows at their values. Call it before any compaction, which deletes the values that no row names.
-pub fn find_again(engine: &Engine) -> Result<(), DiskError> {
+pub fn find_again<I: Index>(engine: &Engine<I>) -> Result<(), DiskError> {
     let (files, mut wanted, mut oldest) = (engine.files.current(), Wanted::new(), u32::MAX);
     visit_places(engine, |key, place| {
         if !files.contains_key(&place.file) {
@@ -38,29 +39,30 @@ pub fn find_again(engine: &Engine) -> Result<(), DiskError> {
         }
     })?;
     for file in files.values().filter(|file| file.kind == Kind::Sorted && file.number > oldest) {
-        let (bytes, mut found) = (read_what_is_readable(&file.file, 0).0, WriteBatch::default());
-        let mut offset = 0;
+        let (bytes, mut found) = (read_what_is_readable(&*file.file, 0).0, I::Changes::default());
+        let (mut offset, mut count) = (0, 0);
         while let Ok((Versions::V1(content), rest)) = postcard::take_from_bytes(&bytes[offset..]) {
             let value = &bytes[offset..bytes.len() - rest.len()];
             for (key, place) in wanted.get(&(value.len() as u32, checksum(&[value]))).into_iter().flatten() {
                 if file.number > place.file && has_its_head(engine, key, content)? {
-                    found.put(key, Place { file: file.number, offset: offset as u32, ..*place }.encode());
+                    found.put(key, &Place { file: file.number, offset: offset as u32, ..*place }.encode());
+                    count += 1;
                 }
             }
             offset += value.len();
         }
-        if !found.is_empty() {
-            tracing::warn!("found {} values again in file {}", found.len(), file.number);
-            engine.write_index(found)?;
+        if count > 0 {
+            tracing::warn!("found {count} values again in file {}", file.number);
+            engine.index.write(found)?;
         }
     }
     Ok(())
 }
 
 /// `content` is an entry's head and body. A tombstone has none, and is made again from its small row.
-fn has_its_head(engine: &Engine, key: &[u8], content: Option<(&[u8], &[u8])>) -> Result<bool, DiskError> {
+fn has_its_head(engine: &Engine<impl Index>, key: &[u8], content: Option<(&[u8], &[u8])>) -> Result<bool, DiskError> {
     let Some(((head, body), small_key)) = content.zip(small_row_of(key)) else { return Ok(false) };
-    let small_row = engine.db.get(small_key).map_err(|error| engine.error(error))?.unwrap_or_default();
+    let small_row = engine.index.get(&small_key)?.unwrap_or_default();
     let is_shown = (0..small_row.len()).any(|start| small_row[start..].starts_with(head));
     Ok(is_shown && (head.len() >= TELLING_HEAD || body.is_empty()))
 }

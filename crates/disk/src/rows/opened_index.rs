@@ -3,23 +3,20 @@
 use std::{fs, path::Path};
 
 use cobble_host::DiskError;
-use cobble_model::ranges::Ranges;
 use rust_rocksdb::{Cache, DB};
 
 use super::{
     engine_error, file_error,
-    index::{CHECKPOINT_ROWS, LOSSES_ROW, decode, room_to_rewrite, tables},
+    index::{Start, room_to_rewrite, tables},
     options,
     parity::{self, Outcome},
-    record::Checkpoint,
     salvage,
 };
 use crate::Reserve;
 
 pub struct OpenedIndex {
     pub db: DB,
-    pub checkpoint: Option<Checkpoint>,
-    pub losses: Ranges,
+    pub start: Start,
 }
 
 impl OpenedIndex {
@@ -60,13 +57,7 @@ impl OpenedIndex {
         salvage::check_manifest(folder)?;
         let is_new = tables(folder).map_err(file_error)?.is_empty();
         let db = DB::open(&options::rows(cache, is_new), folder).map_err(engine_error)?;
-        let get = |key| db.get(key).map_err(engine_error);
-        let checkpoint = match get(CHECKPOINT_ROWS[0])? {
-            None => get(CHECKPOINT_ROWS[1])?,
-            first => first,
-        };
-        let checkpoint = checkpoint.map(|encoded| decode(&encoded)).transpose()?;
-        let losses = get(LOSSES_ROW)?.map(|encoded| decode(&encoded)).transpose()?.unwrap_or_default();
-        Ok(Self { db, checkpoint, losses })
+        let start = Start::read(|key| db.get(key).map_err(engine_error))?;
+        Ok(Self { db, start })
     }
 }

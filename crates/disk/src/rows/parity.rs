@@ -21,12 +21,14 @@ use rust_rocksdb::DB;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    files::{PAGE, checksum, read_what_is_readable, sync_folder},
+    files::checksum,
     index::tables,
+    page_cache::{PAGE, read_what_is_readable},
 };
 use crate::{
     Reserve,
     scheduler::{CHUNK, Scheduler},
+    vfs::REAL,
 };
 
 /// The open index whose files get parity.
@@ -190,7 +192,7 @@ pub fn tidy(index: &Path) -> io::Result<()> {
             fs::remove_file(parity)?;
         }
     }
-    sync_folder(&folder)
+    REAL.sync_folder(&folder)
 }
 
 /// Keeps the parity of an open index up to date.
@@ -271,13 +273,13 @@ mod tests {
     fn a_file_of_any_size_is_repaired_up_to_the_limit_and_left_alone_beyond_it() {
         let (dir, mut dice) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(0));
         let engine = super::super::engine::Engine::open(dir.path(), super::super::tasks::channel().0).unwrap();
-        let path = engine.index_folder.join("file");
-        engine.update_parity().unwrap();
+        let path = engine.index.folder.join("file");
+        super::super::index::Index::update_parity(&engine.index).unwrap();
         for len in [1, 63, PAGE, PAGE + 1, 200_000, STRIPE, 2 * STRIPE + 5] {
             let mut bytes = vec![0; len];
             dice.fill(&mut bytes[..]);
             fs::write(&path, &bytes).unwrap();
-            protect(&engine.protected(), &path, &bytes[..], len).unwrap();
+            protect(&engine.index.protected(), &path, &bytes[..], len).unwrap();
             assert_eq!(repair_file(&path).unwrap(), Outcome::Sound);
             for (file, spots) in [(&path, 10), (&parity_of(&path), PARITY_SHARDS - 10)] {
                 let mut damaged = fs::read(file).unwrap();

@@ -18,7 +18,7 @@ use rustix::fs::{Advice, fadvise};
 
 use super::{
     engine::Engine,
-    files::{drop_from_page_cache, drop_pages},
+    page_cache::{drop_from_page_cache, drop_pages},
 };
 use crate::scheduler::{CHUNK, with_bytes_moved};
 
@@ -47,7 +47,7 @@ impl Patrol {
         if self.next.is_some_and(|next| Instant::now() < next) {
             return;
         }
-        let mut tables = engine.db.live_files().unwrap_or_default();
+        let mut tables = engine.index.db.live_files().unwrap_or_default();
         // What members' requests use most comes first: the newest rows, then the heads.
         tables.sort_by(|a, b| (a.level, &a.start_key).cmp(&(b.level, &b.start_key)));
         self.checksums.retain(|name, _| tables.iter().any(|table| table.name == *name));
@@ -59,7 +59,7 @@ impl Patrol {
             let fits = total + table.size as u64 <= engine.cache_size();
             let is_its_turn = has_turn && index == self.turns % tables.len();
             // Compaction may have deleted it.
-            let Ok(file) = File::open(engine.index_folder.join(table.name.trim_start_matches('/'))) else { continue };
+            let Ok(file) = File::open(engine.index.folder.join(table.name.trim_start_matches('/'))) else { continue };
             if is_its_turn {
                 drop_from_page_cache(&file);
             }
@@ -67,8 +67,8 @@ impl Patrol {
                 match self.read_through(&file, self.rounds > 0 && !is_its_turn, engine, &go_on) {
                     _ if !go_on() => return,
                     Ok(sum) if *self.checksums.entry(table.name.clone()).or_insert(sum) == sum => {}
-                    Ok(_) => engine.note_damage(format_args!("{} has changed", table.name)),
-                    Err(error) => engine.note_damage(format_args!("{}: {error}", table.name)),
+                    Ok(_) => engine.index.note_damage(format_args!("{} has changed", table.name)),
+                    Err(error) => engine.index.note_damage(format_args!("{}: {error}", table.name)),
                 }
             }
             if fits {
@@ -128,10 +128,10 @@ fn damage_to_the_index_is_noticed_although_the_caches_hide_it() {
     let mut finds_damage = || {
         patrol.next = None;
         patrol.go_round_if_due(&engine, || true);
-        engine.is_rotten()
+        engine.index.is_rotten()
     };
     assert!(!finds_damage() && !finds_damage());
-    let table = engine.index_folder.join(engine.db.live_files().unwrap()[0].name.trim_start_matches('/'));
+    let table = engine.index.folder.join(engine.index.db.live_files().unwrap()[0].name.trim_start_matches('/'));
     File::options().write(true).open(table).unwrap().write_all_at(b"damage", 0).unwrap();
     assert!(finds_damage());
 }
@@ -145,14 +145,14 @@ fn the_first_round_reads_as_much_of_the_index_as_the_caches_size_allows() {
         let mut row = rust_rocksdb::WriteBatch::default();
         rand::fill(&mut value[..]);
         row.put(format!("e{number:04}"), &value);
-        engine.write_index(row).unwrap();
+        super::index::Index::write(&engine.index, row).unwrap();
     }
-    engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
+    engine.index.db.compact_range(None::<&[u8]>, None::<&[u8]>);
     let unread_with = |cache_size| {
         let mut patrol = Patrol::default();
         engine.set_cache_size(cache_size);
         patrol.go_round_if_due(&engine, || true);
-        engine.db.live_files().unwrap().len() - patrol.checksums.len()
+        engine.index.db.live_files().unwrap().len() - patrol.checksums.len()
     };
     assert!(unread_with(0) > 0);
     assert_eq!(unread_with(1 << 30), 0);
@@ -160,7 +160,7 @@ fn the_first_round_reads_as_much_of_the_index_as_the_caches_size_allows() {
 
 #[test]
 fn a_chunk_with_gaps_is_read_whole_and_one_without_is_not_read_at_all() {
-    use super::files::PAGE;
+    use super::page_cache::PAGE;
 
     let (file, mut chunk) = (tempfile::tempfile().unwrap(), vec![1; CHUNK]);
     file.write_all_at(&chunk, 0).and(file.sync_all()).unwrap();

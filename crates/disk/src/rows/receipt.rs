@@ -3,36 +3,41 @@
 //! The log alone cannot tell a write that a power cut has torn from one that was damaged after its acknowledgement.
 //! Receipts go into the two [marks](super::marks) in turn, so a power cut can spoil only the one under way.
 //!
-//! Invariant: while both receipts are sound, nobody has seen a change from a commit beyond the later one.
+//! Invariant: no commit beyond the later receipt was acknowledged, unless the mark for its own receipt is damaged.
 
-use std::{
-    fs::File,
-    io::{self, ErrorKind},
-    os::unix::fs::FileExt,
-    path::Path,
-    thread,
-    time::Duration,
-};
+use std::path::Path;
 
 use super::{
-    files::{Address, PAGE, checksum},
+    files::{Address, checksum},
+    page_cache::PAGE,
     record::Checkpoint,
 };
+use crate::vfs::{Fs, Mode};
 
 /// Release 0.2 keeps one receipt in this file, and never syncs it. While it is there, ours may be out of date.
 pub const UNSYNCED: &str = "receipt";
-
-/// A read error must last two seconds to count as damage.
-const TRIES: usize = 20;
-const PAUSE: Duration = Duration::from_millis(100);
 
 /// What a start learns from the receipts.
 #[derive(Clone, Copy)]
 pub struct Receipts {
     /// Commits up to this one were written whole.
     pub synced: Address,
-    /// Whether it is also certain that no later one was acknowledged.
-    pub is_exact: bool,
+    /// By mark: whether its receipt is sound.
+    pub are_sound: [bool; 2],
+    /// Whether the file [`UNSYNCED`] may be there.
+    pub may_be_outdated: bool,
+}
+
+impl Receipts {
+    /// Whether it is certain that the commit whose claim has this number would show here, had it been acknowledged.
+    pub fn would_show(self, number: u64) -> bool {
+        self.are_sound[mark_of(number)] && !self.may_be_outdated
+    }
+}
+
+/// The mark that gets the receipt of the commit with this number. Its claim is about the other one.
+pub fn mark_of(number: u64) -> usize {
+    (number as usize + 1) % 2
 }
 
 fn encode(salt: u64, (file, offset): Address) -> Vec<u8> {
@@ -47,22 +52,9 @@ pub fn page(synced: Checkpoint) -> Vec<u8> {
     page
 }
 
-/// Tries again for a while, unless the file is missing or short.
-pub fn patiently<T>(mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    for _ in 1..TRIES {
-        match read() {
-            Err(error) if ![ErrorKind::NotFound, ErrorKind::UnexpectedEof].contains(&error.kind()) => {
-                thread::sleep(PAUSE)
-            }
-            outcome => return outcome,
-        }
-    }
-    read()
-}
-
-pub fn read(file: &Path, salt: u64) -> Option<Address> {
+pub fn read(fs: Fs, file: &Path, salt: u64) -> Option<Address> {
     let mut found = [[0; 4]; 3];
-    patiently(|| File::open(file)?.read_exact_at(found.as_flattened_mut(), 0)).ok()?;
+    fs.patiently(|| fs.open(file, Mode::Read)?.read_exact(found.as_flattened_mut(), 0)).ok()?;
     let address = (u32::from_be_bytes(found[0]), u32::from_be_bytes(found[1]));
     (encode(salt, address) == found.as_flattened()).then_some(address)
 }

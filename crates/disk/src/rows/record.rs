@@ -8,20 +8,24 @@
 //! failed or was under way, but only as the last.
 //!
 //! The [receipts](super::receipt) say which commits were acknowledged. A flaw in one of those is damage, and a flaw
-//! beyond them is none, whatever a power cut has left there. Only if a receipt is lost too does replay go by looks: a
+//! beyond them is none, whatever a power cut has left there. Only if its receipt would be in a damaged mark does replay go by looks: a
 //! torn write leaves zeros in the sectors that it did not reach, so a flaw without such a sector is damage.
 
 use std::{io, ops::Range};
 
 use bytes::Bytes;
 use cobble_host::Batch;
+use cobble_model::mutation::rule;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    files::{Address, FileSet, Kind, PAGE, Place, checksum, read_what_is_readable},
+    files::{Address, Files, Kind, Place, ValueFile, checksum},
     is_large,
+    marks::Claim,
+    page_cache::{PAGE, read_past_the_cache},
     receipt::Receipts,
 };
+use crate::vfs::ERRORS_PASS_WITHIN;
 
 /// A disk writes this much whole or not at all.
 const SECTOR: usize = 512;
@@ -127,7 +131,8 @@ fn parse(bytes: &[u8], salt: u64, at: Address) -> PageStart {
     }
     let start = HEADER + fields[0] as usize;
     let end = start + fields[1] as usize;
-    let changes = bytes.get(start..end).filter(|changes| checksum(&[changes]) == fields[2]);
+    let changes =
+        bytes.get(start..end).filter(|changes| checksum(&[changes]) == fields[2] || !rule("record_is_checked"));
     match changes.and_then(|changes| postcard::from_bytes::<[&[u8]; 2]>(changes).ok()) {
         Some(commits) => {
             let commits = commits.into_iter().filter_map(|commit| postcard::from_bytes(commit).ok());
@@ -144,16 +149,33 @@ pub struct Replay {
     pub commits: Vec<Commit>,
     /// Whether others may be missing among or after them.
     pub has_gap: bool,
+    /// Whether what follows the last one looks more like damage than like a torn write.
+    pub end_is_damaged: bool,
 }
 
 /// The commits after the checkpoint.
-pub fn replay(files: &FileSet, checkpoint: Checkpoint, Receipts { synced, is_exact }: Receipts) -> Replay {
+pub fn replay(files: &Files, checkpoint: Checkpoint, receipts: Receipts) -> Replay {
+    let synced = receipts.synced;
+    let (fs, files) = (files.fs(), files.current());
+    let read = |log: &ValueFile, start| {
+        // A commit that this start shows must outlast a power cut, and so must the length of its log.
+        if rule("replay_syncs_first") {
+            let _ = fs.patiently(|| log.file.sync_data());
+        }
+        match read_past_the_cache(&*log.file, start) {
+            (_, unreadable) if !unreadable.is_empty() && rule("start_waits_for_an_error_to_pass") => {
+                fs.pause(ERRORS_PASS_WITHIN);
+                read_past_the_cache(&*log.file, start)
+            }
+            found => found,
+        }
+    };
     // The failed commits whose place the last one has taken.
     let mut displaced = Vec::new();
     let (mut chain, mut has_gap, mut end_is_damaged) = (Vec::<Commit>::new(), false, false);
     for log in files.range(checkpoint.last.0..).map(|(_, file)| file).filter(|file| file.kind == Kind::Log) {
         let start = if log.number == checkpoint.last.0 { checkpoint.last.1 as usize } else { 0 };
-        let ((bytes, unreadable), mut offset, mut is_past_end) = (read_what_is_readable(&log.file, start), 0, false);
+        let ((bytes, unreadable), mut offset, mut is_past_end) = (read(log, start), 0, false);
         while offset < bytes.len() {
             let at = (log.number, (start + offset) as u32);
             let (commits, len) = match parse(&bytes[offset..], checkpoint.salt, at) {
@@ -179,23 +201,33 @@ pub fn replay(files: &FileSet, checkpoint: Checkpoint, Receipts { synced, is_exa
                 }
                 let follows = position_of(commit.previous).map(|position| position + 1);
                 let follows = follows.or((commit.previous == checkpoint.last).then_some(0));
-                has_gap |= follows.is_none();
-                displaced = chain.split_off(follows.unwrap_or(chain.len()));
+                has_gap |= follows.is_none() && rule("missing_commit_is_a_gap");
+                let kept = follows.filter(|_| rule("failed_commit_is_displaced"));
+                displaced = chain.split_off(kept.unwrap_or(chain.len()));
                 chain.push(commit);
             }
         }
     }
     // Only the last commit can have been torn, since each is synced before the next is written.
-    let is_torn = |(key, place): (&Bytes, Place)| {
+    let is_torn = |(key, place): (&Bytes, Place), is_exact: bool| {
         let start = place.offset as usize % SECTOR;
         let (value, first_sector) = (start..start + place.len as usize, u64::from(place.offset) - start as u64);
-        let sectors = files.get(&place.file).map(|log| log.read(first_sector, value.end.next_multiple_of(SECTOR)));
+        let sectors = files
+            .get(&place.file)
+            .map(|log| fs.patiently(|| log.read(first_sector, value.end.next_multiple_of(SECTOR))));
         let Some(Ok(sectors)) = sectors else { return is_exact };
         !place.holds(key, &sectors[value.clone()]) && (is_exact || has_unwritten_sector(&sectors, value))
     };
-    if chain.pop_if(|last| last.at > synced && last.places().any(is_torn)).is_some() {
-        chain.extend(displaced.into_iter().filter(|failed| failed.at <= synced || !failed.places().any(is_torn)));
+    let is_dropped = |commit: &Commit| {
+        let is_exact = match Claim::of(commit) {
+            Some(claim) => receipts.would_show(claim.number),
+            None => receipts.would_show(0) && receipts.would_show(1),
+        };
+        commit.at > synced && commit.places().any(|value| is_torn(value, is_exact)) && rule("torn_commit_is_dropped")
+    };
+    if chain.pop_if(|last| is_dropped(last)).is_some() {
+        chain.extend(displaced.into_iter().filter(|failed| !is_dropped(failed)));
     }
-    let ends_early = chain.last().map_or(checkpoint.last, |last| last.at) < synced;
-    Replay { commits: chain, has_gap: has_gap || ends_early || (end_is_damaged && !is_exact) }
+    let ends_early = chain.last().map_or(checkpoint.last, |last| last.at) < synced && rule("log_reaches_its_receipt");
+    Replay { commits: chain, has_gap: has_gap || ends_early, end_is_damaged }
 }

@@ -21,15 +21,14 @@ use rust_rocksdb::{DB, ReadOptions};
 
 use super::{
     engine_error, file_error,
-    files::{read_what_is_readable, sync_folder},
-    index::{CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, tables, unlogged},
+    index::{ALL_KEYS, CHECKPOINT_ROWS, HAS_LOSSES_ROW, LOSSES_ROW, decode, tables, unlogged},
     options,
+    page_cache::read_what_is_readable,
     parity::{self, Outcome},
     precheck::precheck,
     sound_blocks::{Put, SoundBlocks},
 };
-
-pub const ALL_KEYS: Range<Bytes> = Bytes::new()..Bytes::from_static(&[u8::MAX; 2]);
+use crate::vfs::REAL;
 
 /// A range that fails at both ends is halved this many times in search of rows that RocksDB can reach, as between two
 /// bad parts of a table's own index. On a real disk, each read of a bad sector takes seconds.
@@ -64,7 +63,7 @@ pub fn tidy(index: &Path) -> io::Result<()> {
         fs::rename(&new, index)?;
     }
     if old.try_exists()? {
-        sync_folder(&index.join(".."))?;
+        REAL.sync_folder(&index.join(".."))?;
     }
     [new, old, sound].iter().filter(|folder| folder.exists()).try_for_each(fs::remove_dir_all)
 }

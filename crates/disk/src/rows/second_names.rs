@@ -5,12 +5,11 @@
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
     io,
     path::{Path, PathBuf},
 };
 
-use crate::in_place::is_in_place;
+use crate::vfs::{Fs, OpenFile, unless_missing};
 
 const EXTENSION: &str = "kept";
 
@@ -19,27 +18,27 @@ fn of(log: &Path) -> PathBuf {
 }
 
 /// Whether the log's second name is that of the open file.
-pub fn leads_to(opened: &File, log: &Path) -> bool {
-    is_in_place(opened, &of(log)).unwrap_or(false)
+pub fn leads_to(fs: Fs, opened: &dyn OpenFile, log: &Path) -> bool {
+    fs.is_in_place(opened, &of(log)).unwrap_or(false)
 }
 
 /// A tool that has copied the folder may have made two files of the two names. The first name then counts.
-pub fn give(opened: &File, log: &Path) {
-    if !leads_to(opened, log) {
-        remove(log);
-        let _ = fs::hard_link(log, of(log));
+pub fn give(fs: Fs, opened: &dyn OpenFile, log: &Path) {
+    if !leads_to(fs, opened, log) {
+        remove(fs, log);
+        let _ = fs.link(log, &of(log));
     }
 }
 
-pub fn remove(log: &Path) {
-    let _ = fs::remove_file(of(log));
+pub fn remove(fs: Fs, log: &Path) {
+    let _ = fs.remove(&of(log));
 }
 
 /// Gives the log its first name again.
-pub fn restore(log: &Path) -> io::Result<()> {
+pub fn restore(fs: Fs, log: &Path) -> io::Result<()> {
     // `logrotate` leaves an empty file there.
-    let _ = fs::remove_file(log);
-    fs::hard_link(of(log), log)
+    let _ = fs.remove(log);
+    fs.link(&of(log), log)
 }
 
 pub fn report(log: &Path) {
@@ -51,17 +50,23 @@ pub fn report(log: &Path) {
 ///
 /// It reports the logs from `first_replayed` on, and returns the earlier ones by their numbers. Those may hold nothing,
 /// since release 0.4 leaves the second name of a log that it has emptied and deleted.
-pub fn restore_all(folder: &Path, extensions: [&str; 2], first_replayed: u32) -> io::Result<BTreeMap<u32, PathBuf>> {
+pub fn restore_all(
+    fs: Fs,
+    folder: &Path,
+    extensions: [&str; 2],
+    first_replayed: u32,
+) -> io::Result<BTreeMap<u32, PathBuf>> {
     let mut earlier = BTreeMap::new();
-    let is_empty = |path: &Path| fs::metadata(path).is_ok_and(|found| found.len() == 0);
-    for second in fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect::<io::Result<Vec<_>>>()? {
+    // A log that one start overlooked would bring its failed commits to the next.
+    let len = |path: &Path| unless_missing(fs.patiently(|| fs.stat(path)).map(|found| found.len));
+    for second in fs.list(folder)? {
         let [log, sorted] = extensions.map(|extension| second.with_extension(extension));
-        if second == of(&log) && (is_empty(&log) || log.try_exists().is_ok_and(|exists| !exists)) {
-            if is_empty(&second) || sorted.exists() {
-                remove(&log);
+        if second == of(&log) && matches!(len(&log), Ok(None | Some(0))) {
+            if matches!(len(&second), Ok(Some(0))) || matches!(len(&sorted), Ok(Some(_))) {
+                remove(fs, &log);
                 continue;
             }
-            restore(&log)?;
+            restore(fs, &log)?;
             match log.file_stem().and_then(|stem| stem.to_str()?.parse().ok()) {
                 Some(number) if number < first_replayed => drop(earlier.insert(number, log)),
                 _ => report(&log),

@@ -23,10 +23,7 @@ use cobble_host::DiskError;
 use cobble_model::ranges::{Ranges, only};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{
-    file_error,
-    files::{is_about_the_process, read_what_is_readable},
-};
+use super::{file_error, files::is_about_the_process, page_cache::read_what_is_readable};
 
 pub type Put<'a> = &'a dyn Fn(&[u8], &[u8]) -> Result<(), DiskError>;
 

@@ -4,12 +4,17 @@
 //! twenty of those RocksDB stops taking writes. So on a tight disk its own compactions are off, which lifts that limit,
 //! and only the newest tables are merged, as far as they fit.
 
-use std::{cmp::Reverse, sync::atomic::Ordering::Relaxed};
+use std::cmp::Reverse;
 
 use cobble_host::DiskError;
 use rust_rocksdb::{DBCompressionType, ErrorKind, WriteBatch, compaction::CompactionOptions};
 
-use super::{engine::Engine, engine_error, index::room_to_rewrite, options::BUFFERED_BYTES};
+use super::{
+    engine_error,
+    index::{Index, room_to_rewrite},
+    options::BUFFERED_BYTES,
+    rocks::RocksIndex,
+};
 
 /// The most that a compaction below the newest tables takes in: one table, and some ten times as much under it.
 const LARGEST_COMPACTION: u64 = 400 << 20;
@@ -18,25 +23,25 @@ const FEWEST_MERGED: usize = 4;
 const SMALLEST: u64 = 64 << 10;
 
 /// Turns RocksDB's compactions on or off, and stands in for them. Only one thread may call this.
-pub fn tend(engine: &Engine) -> Result<(), DiskError> {
+pub fn tend(index: &RocksIndex) -> Result<(), DiskError> {
     let failed = |error: rust_rocksdb::Error| match error.kind() {
-        ErrorKind::Corruption => engine.error(error),
+        ErrorKind::Corruption => index.error(error),
         // Such as a table that a compaction from before has taken.
         _ => DiskError::Io(error.into_string()),
     };
-    let mut newest = engine.db.live_files().map_err(failed)?;
+    let mut newest = index.db.live_files().map_err(failed)?;
     newest.retain(|table| table.level == 0);
     newest.sort_by_key(|table| Reverse(table.largest_seqno));
     let largest = LARGEST_COMPACTION + newest.iter().map(|table| table.size as u64).sum::<u64>();
-    engine.room.measure();
-    let rewritten = engine.index_size().min(largest);
+    index.room.measure();
+    let rewritten = index.size().min(largest);
     // Flushes go on beside a compaction, and sorting a log may write as many rows again as the index has.
-    let is_tight = engine.room.available() < room_to_rewrite(rewritten) + rewritten.min(BUFFERED_BYTES);
+    let is_tight = index.room.available() < room_to_rewrite(rewritten) + rewritten.min(BUFFERED_BYTES);
 
-    let mut was_tight = engine.is_tight.lock();
+    let mut was_tight = index.is_tight.lock();
     if *was_tight != Some(is_tight) {
         let value = if is_tight { "true" } else { "false" };
-        let switched = set_option(engine, "disable_auto_compactions", value)?;
+        let switched = set_option(index, "disable_auto_compactions", value)?;
         *was_tight = switched.is_ok().then_some(is_tight);
         switched.map_err(failed)?;
     }
@@ -45,13 +50,13 @@ pub fn tend(engine: &Engine) -> Result<(), DiskError> {
         let (size, is_first) = (table.size as u64, sum == 0);
         let is_alike = is_first || size <= SMALLEST.max(2 * sum);
         sum += size;
-        is_alike && sum <= engine.room.available() / 4
+        is_alike && sum <= index.room.available() / 4
     });
     let merged: Vec<_> = merged.map(|table| table.name.as_str()).collect();
     if is_tight && merged.len() >= FEWEST_MERGED {
         let mut options = CompactionOptions::default();
         options.set_compression(DBCompressionType::Lz4);
-        engine.db.compact_files(&options, merged, 0).map_err(failed)?;
+        index.db.compact_files(&options, merged, 0).map_err(failed)?;
     }
     Ok(())
 }
@@ -60,19 +65,19 @@ pub fn tend(engine: &Engine) -> Result<(), DiskError> {
 /// change of an option makes it (as of 11.12) forget that and delete them, and the index would not open again.
 ///
 /// So the outer error says that the index has halted, and that nothing was changed.
-fn set_option(engine: &Engine, name: &str, value: &str) -> Result<Result<(), rust_rocksdb::Error>, DiskError> {
-    let db = &engine.db;
+fn set_option(index: &RocksIndex, name: &str, value: &str) -> Result<Result<(), rust_rocksdb::Error>, DiskError> {
+    let db = &index.db;
     let failures = || db.property_int_value("rocksdb.background-errors").ok().flatten();
-    engine.resume()?;
+    index.resume()?;
     let before = failures();
-    engine.write_index(WriteBatch::default())?;
+    index.write(WriteBatch::default())?;
     db.disable_file_deletions().map_err(engine_error)?;
     let switched = db.set_options(&[(name, value)]);
     if failures() == before {
         db.enable_file_deletions().map_err(engine_error)?;
     } else {
         // A flush has failed meanwhile. All tables stay until an opening has read the manifest.
-        engine.needs_reopening.store(true, Relaxed);
+        index.ask_for_reopening();
     }
     Ok(switched)
 }

@@ -21,12 +21,16 @@ use super::{
     compaction::{compact, survey},
     engine::Engine,
     file_error,
+    index::Index,
     patrol::Patrol,
+    rocks::RocksIndex,
     tasks::{Job, Task},
     tight,
 };
 
 const TICK: Duration = Duration::from_secs(1);
+/// A node that has any work at all commits more often than this.
+const REPEAT_AFTER: Duration = Duration::from_secs(2);
 
 /// A file is rewritten once a third of it is dead. On a full node, once a thirty-second is.
 const TOLERANCE: u64 = 3;
@@ -94,14 +98,14 @@ impl Worker {
     fn run(mut self, tasks: &Receiver<Task>) {
         let (mut task, mut patrol) = (None, Patrol::default());
         while self.go_on().is_ok() {
-            let merged = tight::tend(&self.engine);
+            let merged = tight::tend(&self.engine.index);
             // This also lets go of the tables that were merged, which frees their room.
             let named = self.engine.undo_clean_ups();
-            self.engine.room.measure();
-            let (prepared, parity) = (self.prepare_log(), self.engine.update_parity());
+            self.engine.index.room.measure();
+            let (prepared, parity) = (self.prepare_log(), self.engine.index.update_parity());
             patrol.go_round_if_due(&self.engine, || self.go_on().is_ok());
             self.notice_if_stuck();
-            let repeated = self.engine.repeat_last_commit();
+            let repeated = self.engine.repeat_last_commit(REPEAT_AFTER);
             let outcomes = [
                 named,
                 merged,
@@ -136,16 +140,16 @@ impl Worker {
         let trial = self.engine.files.folder.join("trial");
         let takes_writes = || {
             let written = File::create(&trial).and_then(|mut file| file.write_all(&[1; 4096]).and(file.sync_all()));
-            let has_room = self.engine.room.available() > self.engine.unflushed_size() + ROOM_TO_RESTART;
+            let has_room = self.engine.index.room.available() > self.engine.index.unflushed_size() + ROOM_TO_RESTART;
             written.and(fs::remove_file(&trial)).is_ok() && has_room
         };
-        let is_halted = self.engine.resume().is_err() && takes_writes();
+        let is_halted = self.engine.index.resume().is_err() && takes_writes();
         self.halted_since = is_halted.then(|| self.halted_since.unwrap_or_else(Instant::now));
-        self.engine.is_stuck.store(self.halted_since.is_some_and(|since| since.elapsed() > STUCK_AFTER), Relaxed);
+        self.engine.index.is_stuck.store(self.halted_since.is_some_and(|since| since.elapsed() > STUCK_AFTER), Relaxed);
     }
 
     fn prepare_log(&self) -> Result<(), DiskError> {
-        let Engine { spare, files, disk, room, .. } = &*self.engine;
+        let Engine { spare, files, disk, index: RocksIndex { room, .. }, .. } = &*self.engine;
         if spare.is_ready() {
             return Ok(());
         }
@@ -172,12 +176,12 @@ impl Worker {
             Task::Reclaim(tell) => {
                 self.engine.log.lock().seal(&self.engine.files);
                 let outcome = self.survey(TOLERANCE_WHEN_FULL);
-                self.engine.room.measure();
+                self.engine.index.room.measure();
                 // RocksDB may write all of the index again before it frees any of it.
-                if self.engine.room.available() > 2 * self.engine.index_size() {
-                    self.engine.db.compact_range(None::<&[u8]>, None::<&[u8]>);
+                if self.engine.index.room.available() > 2 * self.engine.index.size() {
+                    self.engine.index.db.compact_range(None::<&[u8]>, None::<&[u8]>);
                 }
-                let _ = self.engine.keep_index_named().and(self.engine.update_parity());
+                let _ = self.engine.index.keep_named().and(self.engine.index.update_parity());
                 self.engine.measure();
                 let _ = tell.send(outcome.clone());
                 outcome

@@ -8,24 +8,23 @@
 use std::{io, sync::Arc, sync::atomic::Ordering::Relaxed};
 
 use super::{
-    files::{Files, ValueFile, copy_to_its_name, sync_folder},
+    files::{Files, ValueFile, copy_to_its_name},
     second_names,
 };
-use crate::in_place::is_in_place;
 
 pub fn has_vanished(files: &Files, file: &ValueFile) -> io::Result<bool> {
-    Ok(!is_in_place(&file.file, &files.path_of(file))?)
+    Ok(!files.fs().is_in_place(&*file.file, &files.path_of(file))?)
 }
 
 /// Gives the file its name again, or else a copy, which takes its place among `files`. Nothing may write to it meanwhile.
 pub fn write_again(files: &Files, old: &Arc<ValueFile>) -> io::Result<Arc<ValueFile>> {
     files.home.check()?;
-    let path = files.path_of(old);
-    if second_names::leads_to(&old.file, &path) && second_names::restore(&path).is_ok() {
+    let (fs, path) = (files.fs(), files.path_of(old));
+    if second_names::leads_to(fs, &*old.file, &path) && second_names::restore(fs, &path).is_ok() {
         second_names::report(&path);
-        return sync_folder(&files.folder).map(|()| old.clone());
+        return fs.sync_folder(&files.folder).map(|()| old.clone());
     }
-    let file = copy_to_its_name(&old.file, &path)?;
+    let file = copy_to_its_name(fs, &*old.file, &path)?;
     let logged = old.logged.as_ref().map(|bytes| bytes.load(Relaxed).into());
     Ok(files.insert(ValueFile::new(old.number, old.kind, file, logged)))
 }

@@ -26,8 +26,9 @@ use rust_rocksdb::{ReadOptions, ReadTier, Snapshot};
 
 use super::{
     engine::Engine,
-    files::{FileSet, Place, drop_pages, stretches},
+    files::{FileSet, Place, stretches},
     is_large,
+    page_cache::drop_pages,
 };
 use crate::scheduler::Lane;
 
@@ -62,7 +63,7 @@ impl View {
     pub fn frozen(engine: Arc<Engine>) -> Self {
         let at = EngineAt::new(engine, |engine| {
             loop {
-                let (files, snapshot) = (engine.files.current(), engine.db.snapshot());
+                let (files, snapshot) = (engine.files.current(), engine.index.db.snapshot());
                 if Arc::ptr_eq(&files, &engine.files.current()) {
                     return Some((snapshot, files));
                 }
@@ -124,7 +125,7 @@ impl View {
     /// What the index has for the key.
     fn look_up(&self, key: &[u8], tier: ReadTier) -> Result<Option<Bytes>, rust_rocksdb::Error> {
         let in_index = || {
-            let value = self.engine().db.get_pinned_opt(key, &self.options(tier))?;
+            let value = self.engine().index.db.get_pinned_opt(key, &self.options(tier))?;
             Ok(value.map(|value| Bytes::copy_from_slice(&value)))
         };
         let is_cached = self.at.borrow_dependent().is_none() && !self.is_background && !is_large(key);
@@ -150,7 +151,8 @@ impl View {
             Some(Ok(found)) => (keys, found),
             _ => {
                 let on_disk = move |view: &Self| {
-                    let found = look_up(view, &keys, ReadTier::All).map_err(|error| view.engine().error(error))?;
+                    let found =
+                        look_up(view, &keys, ReadTier::All).map_err(|error| view.engine().index.error(error))?;
                     Ok((keys, found))
                 };
                 view.schedule(LOOKUPS, on_disk).await?
@@ -185,7 +187,7 @@ impl View {
             let value = view.engine().files.read(&files, &key, place);
             // The value gets a place in the cache. Its pages would only push the index out of the page cache.
             if let Some(file) = files.get(&place.file).filter(|_| view.engine().disk.is_contended()) {
-                drop_pages(&file.file, place.offset.into(), place.len as usize);
+                drop_pages(&*file.file, place.offset.into(), place.len as usize);
             }
             value
         };
@@ -199,7 +201,7 @@ impl View {
     fn scan_index(&self, scan: Scan, leap: Option<Leap>) -> Result<Vec<Row>, DiskError> {
         let mut options = self.options(ReadTier::All);
         options.set_iterate_upper_bound(scan.until.to_vec());
-        let mut cursor = self.engine().db.raw_iterator_opt(options);
+        let mut cursor = self.engine().index.db.raw_iterator_opt(options);
         let (mut rows, mut bytes) = (Vec::new(), 0);
         cursor.seek(&scan.from);
         while let Some((key, value)) = cursor.item() {
@@ -221,7 +223,7 @@ impl View {
                 cursor.seek(target);
             }
         }
-        cursor.status().map_err(|error| self.engine().error(error))?;
+        cursor.status().map_err(|error| self.engine().index.error(error))?;
         Ok(rows)
     }
 

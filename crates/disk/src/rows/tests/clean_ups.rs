@@ -4,7 +4,7 @@ use super::*;
 
 /// Those of the index whose names hold `part`.
 fn index_files(rig: &Rig, part: &str) -> Vec<PathBuf> {
-    let files = fs::read_dir(&rig.engine.index_folder).unwrap().map(Result::unwrap);
+    let files = fs::read_dir(&rig.engine.index.folder).unwrap().map(Result::unwrap);
     let named = files.filter(|file| file.file_name().to_str().unwrap().contains(part));
     named.map(|file| file.path()).filter(|path| path.is_file()).collect()
 }
@@ -20,7 +20,7 @@ async fn deleted_files_of_the_index_are_back_before_the_next_commit_ends() {
     for part in [".sst", "MANIFEST", "CURRENT", ""] {
         let rig = Rig::new();
         rig.put([0]);
-        rig.engine.flush_index().unwrap();
+        rig.engine.index.flush().unwrap();
         // A folder's time moves in steps.
         std::thread::sleep(Duration::from_millis(20));
         index_files(&rig, part).into_iter().for_each(|file| fs::remove_file(file).unwrap());
@@ -33,9 +33,9 @@ async fn deleted_files_of_the_index_are_back_before_the_next_commit_ends() {
 async fn the_copy_of_a_deleted_manifest_follows_it_before_a_log_is_deleted() {
     let rig = Rig::new();
     rig.put([0]);
-    fs::remove_dir_all(&rig.engine.index_folder).unwrap();
+    fs::remove_dir_all(&rig.engine.index.folder).unwrap();
     rig.put([1]);
-    assert!(rig.engine.needs_reopening.load(Relaxed));
+    assert!(rig.engine.index.needs_reopening.load(Relaxed));
     rig.seal();
     rig.tidy(3);
     assert_whole_after_a_crash(rig, 0..2).await;
@@ -45,7 +45,7 @@ async fn the_copy_of_a_deleted_manifest_follows_it_before_a_log_is_deleted() {
 async fn a_table_that_is_deleted_as_soon_as_it_is_made_is_written_again() {
     let rig = Rig::new();
     rig.put([0]);
-    rig.engine.db.flush().unwrap();
+    rig.engine.index.db.flush().unwrap();
     index_files(&rig, ".sst").into_iter().for_each(|file| fs::remove_file(file).unwrap());
     rig.engine.undo_clean_ups().unwrap();
     assert_whole_after_a_crash(rig, 0..1).await;
@@ -65,13 +65,26 @@ async fn a_log_that_is_deleted_or_rotated_just_before_a_crash_loses_nothing() {
 }
 
 #[tokio::test]
+async fn a_deleted_log_is_put_back_although_its_name_cannot_be_looked_up_at_first() {
+    let rig = Rig::new();
+    let (log, _) = rig.put([0]);
+    fs::remove_file(&log).and_then(|()| std::os::unix::fs::symlink(&log, &log)).unwrap();
+    let errors = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_millis(300));
+        fs::remove_file(log).unwrap();
+    });
+    assert_whole_after_a_crash(rig, 0..1).await;
+    errors.join().unwrap();
+}
+
+#[tokio::test]
 async fn an_earlier_log_that_is_put_back_is_reported_only_if_it_has_live_values() {
     for was_emptied in [false, true] {
         let rig = Rig::new();
         let (log, _) = rig.put([0]);
         rig.seal();
         rig.put([1]);
-        rig.engine.flush_index().unwrap();
+        rig.engine.index.flush().unwrap();
         let bytes = fs::read(&log).unwrap();
         if was_emptied {
             rig.tidy(3);
@@ -96,7 +109,7 @@ async fn an_emptied_log_gets_its_recent_values_back_with_or_without_another_comm
         } else {
             rig.engine.undo_clean_ups().unwrap()
         }
-        assert!(!rig.engine.needs_reopening.load(Relaxed));
+        assert!(!rig.engine.index.needs_reopening.load(Relaxed));
         assert_whole_after_a_crash(rig, 0..commits).await;
     }
 }
@@ -108,9 +121,9 @@ async fn values_of_an_emptied_file_that_are_not_in_memory_are_listed_as_lost() {
     let rig = rig.crash_and(|| ());
     File::create(log).unwrap();
     rig.engine.undo_clean_ups().unwrap();
-    assert!(rig.engine.needs_reopening.load(Relaxed));
+    assert!(rig.engine.index.needs_reopening.load(Relaxed));
     rig.put([1]);
     let rig = rig.crash_and(|| ());
-    assert!(!rig.has_losses() && rig.engine.db.get(b"!v").unwrap().is_some());
+    assert!(!rig.has_losses() && rig.engine.index.db.get(b"!v").unwrap().is_some());
     assert_eq!(rig.held().await, (vec![0, 1], vec![0]));
 }

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use tempfile::TempDir;
 
 mod clean_ups;
+mod crashes;
 mod moved;
 mod receipts;
 
@@ -54,7 +55,7 @@ impl Rig {
     }
 
     fn place_of(&self, key: &[u8]) -> (PathBuf, Place) {
-        let place = Place::decode(&self.engine.db.get(key).unwrap().unwrap()).unwrap();
+        let place = Place::decode(&self.engine.index.db.get(key).unwrap().unwrap()).unwrap();
         (self.engine.files.path_of(&self.engine.files.current()[&place.file]), place)
     }
 
@@ -67,7 +68,7 @@ impl Rig {
     }
 
     fn has_losses(&self) -> bool {
-        self.engine.db.get(b"!a").unwrap().is_some()
+        self.engine.index.db.get(b"!a").unwrap().is_some()
     }
 
     fn seal(&self) {
@@ -196,7 +197,7 @@ async fn any_one_page_of_a_log_costs_at_most_its_values_or_the_last_commit() {
         let expected =
             if loses_commit { (vec![0, 1, 2], vec![]) } else { (vec![0, 1, 2, 3], vec![page / PAGES_PER_RECORD]) };
         assert_eq!(rig.held().await, expected, "page {page}");
-        assert_eq!(rig.engine.db.get(b"!a").unwrap().is_some(), loses_commit, "page {page}");
+        assert_eq!(rig.engine.index.db.get(b"!a").unwrap().is_some(), loses_commit, "page {page}");
     }
 }
 
@@ -209,7 +210,7 @@ async fn after_a_power_cut(harm: impl FnOnce(&mut [u8])) -> ((Vec<u32>, Vec<u32>
     let end = bytes.iter().rposition(|&byte| byte != 0).unwrap();
     harm(&mut bytes[place.offset as usize / 4096 * 4096..=end]);
     let rig = rig.crash_and(|| fs::write(&log, bytes).unwrap());
-    (rig.held().await, rig.engine.db.get(b"!a").unwrap().is_some())
+    (rig.held().await, rig.engine.index.db.get(b"!a").unwrap().is_some())
 }
 
 #[tokio::test]
@@ -245,7 +246,7 @@ fn rows_that_are_put_back_by_one_commit_are_noticed_and_a_crash_is_not() {
         std::thread::sleep(Duration::from_millis(1100));
         rig.put([9]);
         let rig = rig.crash_and(|| backup.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap()));
-        assert!(rig.engine.was_put_back && rig.engine.db.get(b"!a").unwrap().is_none());
+        assert!(rig.engine.was_put_back && rig.engine.index.db.get(b"!a").unwrap().is_none());
 
         // The evidence lasts until the next commit.
         let rig = rig.crash_and(|| ());
@@ -262,7 +263,7 @@ async fn a_gap_in_the_log_is_listed_as_a_loss_and_the_commits_after_it_are_kept(
     let spoil = |(log, place): &(PathBuf, Place)| overwrite(log, place.end(), b"damage");
     let rig = rig.crash_and(|| places[1..3].iter().for_each(spoil));
     assert_eq!(rig.held().await, (vec![0, 2, 3, 4], vec![]));
-    assert!(rig.engine.db.get(b"!a").unwrap().is_some_and(|until| until == b"b"));
+    assert!(rig.engine.index.db.get(b"!a").unwrap().is_some_and(|until| until == b"b"));
     rig.put([7]);
     assert_eq!(rig.crash_and(|| ()).held().await, (vec![0, 2, 3, 4, 7], vec![]));
 }
@@ -318,12 +319,12 @@ async fn a_file_that_cannot_be_opened_costs_its_own_rows() {
     let spoil = |file: &Path| fs::remove_file(file).and_then(|()| fs::create_dir(file)).unwrap();
     let rig = rig.crash_and(|| spoil(&sorted));
     assert_eq!(rig.held().await, (vec![0, 1, 2], vec![0, 1]));
-    assert!(rig.engine.db.get(b"!a").unwrap().is_none());
+    assert!(rig.engine.index.db.get(b"!a").unwrap().is_none());
 
     let (later_log, _) = rig.put([3]);
     assert_ne!(later_log, log);
     let rig = rig.crash_and(|| spoil(&later_log));
-    assert!(rig.engine.db.get(b"!a").unwrap().is_some());
+    assert!(rig.engine.index.db.get(b"!a").unwrap().is_some());
 }
 
 #[tokio::test]
@@ -347,6 +348,6 @@ async fn damage_to_the_end_of_the_log_is_not_taken_for_a_torn_write_once_it_was_
         let [_, (log, place)] = [0, 1].map(|number| rig.put([number]));
         let rig = rig.crash_and(|| overwrite(&log, place.end() - 1, &vec![0; zeros]));
         assert_eq!(rig.held().await, if zeros == 1 { (vec![0, 1], vec![1]) } else { (vec![0], vec![]) });
-        assert_eq!(rig.engine.db.get(b"!a").unwrap().is_none(), zeros == 1);
+        assert_eq!(rig.engine.index.db.get(b"!a").unwrap().is_none(), zeros == 1);
     }
 }

@@ -19,8 +19,8 @@ async fn a_moved_value_is_found_if_its_head_agrees_and_outlasts_the_release_of_o
     let old_rows = entries.each_ref().map(|[_, (key, _)]| (key, rig.place_of(key).1));
     rig.seal();
     rig.tidy(3);
-    old_rows.iter().for_each(|(key, place)| rig.engine.db.put(key, place.encode()).unwrap());
-    rig.engine.db.put(&entries[0][0].0, [9; 24]).unwrap();
+    old_rows.iter().for_each(|(key, place)| rig.engine.index.db.put(key, place.encode()).unwrap());
+    rig.engine.index.db.put(&entries[0][0].0, [9; 24]).unwrap();
 
     moved_values::find_again(&rig.engine).unwrap();
     rig.engine.release_orphans().unwrap();

@@ -44,11 +44,11 @@ async fn a_commit_that_a_start_has_shown_has_a_receipt() {
     let rig = Rig::new();
     rig.put([0]);
     let start = rig.begin(1);
-    let salt = index::decode::<record::Checkpoint>(&rig.engine.db.get(b"\0log").unwrap().unwrap()).unwrap().salt;
+    let salt = index::decode::<record::Checkpoint>(&rig.engine.index.db.get(b"\0log").unwrap().unwrap()).unwrap().salt;
     let rig = rig.crash_and(|| ());
     assert_eq!(rig.held().await, (vec![0, 1], vec![]));
-    let receipts = marks::read_receipts(rig.dir.path(), salt);
-    assert!(receipts.is_exact && u64::from(receipts.synced.1) == start);
+    let receipts = rig.engine.marks.receipts(salt);
+    assert!(receipts.would_show(0) && receipts.would_show(1) && u64::from(receipts.synced.1) == start);
 }
 
 #[tokio::test]
@@ -78,7 +78,8 @@ async fn a_commit_that_fails_after_its_receipt_makes_no_old_disk() {
     for is_followed_by_a_torn_one in [false, true] {
         let rig = Rig::new();
         rig.put([0]);
-        let rows = rows_of(1).map(|(key, value)| (key, Some(value))).into_iter().chain(rig.engine.marks.claim());
+        let rows =
+            rows_of(1).map(|(key, value)| (key, Some(value))).into_iter().chain(rig.engine.marks.claim().unwrap());
         rig.engine.save(&mut rig.engine.log.lock(), Batch { erase: Vec::new(), rows: rows.collect() }).unwrap();
         let (log, _) = rig.place_of(&rows_of(0)[1].0);
         let torn = is_followed_by_a_torn_one.then(|| rig.begin(2));
@@ -96,13 +97,15 @@ fn only_the_receipt_that_a_later_commit_would_have_written_must_be_sound() {
     for commits in 1..=2 {
         let rig = Rig::new();
         (0..commits).for_each(|number| _ = rig.put([number]));
-        let salt = index::decode::<record::Checkpoint>(&rig.engine.db.get(b"\0log").unwrap().unwrap()).unwrap().salt;
-        let claim: marks::Claim = index::decode(&rig.engine.db.get(marks::CLAIM_ROWS[0]).unwrap().unwrap()).unwrap();
+        let salt =
+            index::decode::<record::Checkpoint>(&rig.engine.index.db.get(b"\0log").unwrap().unwrap()).unwrap().salt;
+        let claim: marks::Claim =
+            index::decode(&rig.engine.index.db.get(marks::CLAIM_ROWS[0]).unwrap().unwrap()).unwrap();
         let [own, next] = [commits, commits + 1].map(|number| rig.marks()[number as usize % 2].clone());
         overwrite(&own, 0, &[0xee; 512]);
-        assert!(claim.is_known_to_be_last(rig.dir.path(), salt));
+        assert!(rig.engine.marks.receipts(salt).would_show(claim.number + 1));
         overwrite(&next, 0, &[0xee; 512]);
-        assert!(!claim.is_known_to_be_last(rig.dir.path(), salt));
+        assert!(!rig.engine.marks.receipts(salt).would_show(claim.number + 1));
     }
 }
 

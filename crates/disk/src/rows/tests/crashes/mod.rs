@@ -1,0 +1,150 @@
+//! The crash simulation: the engine that ships, on a [fake disk](crate::vfs::fake) and a fake [index].
+//!
+//! A run does random work, and at every step also starts another [life] from what a crash there would leave. Each is
+//! judged by a plain [model]. `docs/protocols/disk.md` has the faults, and how to replay a seed.
+
+mod index;
+mod life;
+mod model;
+
+use std::{env, ops::Range, panic::catch_unwind, sync::Arc};
+
+use cobble_model::mutation::{set_small_limits, take_counts, without};
+use rand::{Rng, seq::IndexedRandom};
+
+use self::life::{VIOLATION, World};
+use crate::vfs::fake::{Dice, Weather};
+
+/// What happens besides crashes and power cuts.
+#[derive(Clone, Copy, Debug)]
+struct Faults {
+    failing_writes: bool,
+    failing_reads: bool,
+    fills: bool,
+    damage: bool,
+    restores: bool,
+}
+
+impl Faults {
+    /// Seeds go through all combinations in turn.
+    fn of(seed: u64) -> Self {
+        let [failing_writes, damage, restores, fills, failing_reads] = [0, 1, 2, 3, 4].map(|bit| seed >> bit & 1 == 1);
+        Self { failing_writes, failing_reads, fills, damage, restores }
+    }
+
+    fn weather(self, dice: &mut Dice) -> Weather {
+        let mut chance = |is_on| if is_on { *[0.0, 0.03, 0.2].choose(dice).unwrap() } else { 0.0 };
+        let (failing_writes, failing_reads) = (chance(self.failing_writes), chance(self.failing_reads));
+        Weather { failing_writes, failing_reads, room: (self.fills && dice.random()).then(|| dice.random_range(0..12)) }
+    }
+}
+
+/// Returns the story of the run's main line. With `minds_alarms`, a sound disk must lose nothing and raise no alarm.
+fn run(seed: u64, minds_alarms: bool) -> Vec<Arc<str>> {
+    set_small_limits(true);
+    World::new(seed, Faults::of(seed), minds_alarms).run(0)
+}
+
+fn seeds(count: u64) -> Range<u64> {
+    let first = env::var("COBBLE_SEED_SHIFT").map_or(0, |shift| shift.parse().unwrap());
+    first..first + count
+}
+
+fn assert_safe(seeds: Range<u64>) {
+    seeds.clone().for_each(|seed| drop(run(seed, true)));
+    let counts = take_counts();
+    println!("seeds {seeds:?}: {counts:?}");
+    let runs = seeds.end - seeds.start;
+    assert!(counts["starts"] > 300 * runs && counts["commits"] > 50 * runs && counts["compactions"] > 10 * runs);
+}
+
+#[test]
+fn no_crash_loses_a_commit_in_silence() {
+    assert_safe(seeds(128));
+}
+
+#[test]
+#[ignore = "takes half an hour"]
+fn no_crash_loses_a_commit_in_silence_with_new_seeds() {
+    let first = u64::from(rand::random::<u32>());
+    assert_safe(first..first + 20_000);
+}
+
+#[test]
+fn a_seed_replays_its_run() {
+    for seed in seeds(32).step_by(7) {
+        let counted = || (run(seed, true), take_counts());
+        assert!(counted() == counted(), "seed {seed}");
+    }
+}
+
+/// Demands a violation without the rule, in a seed that passes with it. The search begins at `first`, which is a seed
+/// that has shown it before.
+fn needs_rule(rule: &str, first: u64, minds_alarms: bool) {
+    let fails = |&seed: &u64| {
+        let _without = without(rule);
+        let Err(panic) = catch_unwind(|| run(seed, minds_alarms)) else { return false };
+        assert!(panic.downcast_ref::<String>().is_some_and(|text| text.starts_with(VIOLATION)), "another panic");
+        true
+    };
+    let seed = (first..first + 10_000).find(fails).unwrap_or_else(|| panic!("nothing fails without {rule}"));
+    println!("{rule} shows with seed {seed}");
+    run(seed, true);
+}
+
+macro_rules! needs_rules {
+    ($minds_alarms:literal: $($rule:ident $first:literal),*) => {
+        $(#[test]
+        fn $rule() {
+            super::needs_rule(stringify!($rule), $first, $minds_alarms);
+        })*
+    };
+}
+
+/// Without any of these, the store shows wrong or old rows and says nothing.
+mod silent_loss_without {
+    needs_rules!(false:
+        changed_row_is_not_moved 0,
+        claim_excludes_later_times 55,
+        claim_is_checked 4,
+        empty_commit_follows_a_failure 11,
+        gap_is_noted_before_it_is_passed 1602,
+        log_reaches_its_receipt 3,
+        losses_are_saved_first 14,
+        lost_receipt_makes_a_copy 7,
+        missing_commit_is_a_gap 226,
+        receipt_has_its_own_descriptor 479,
+        receipt_is_synced 2,
+        record_is_checked 2,
+        start_breaks_the_claim_of_a_lost_commit 2311,
+        value_is_checked 2,
+        values_without_an_index_are_a_loss 2
+    );
+}
+
+/// Without any of these, a sound disk loses rows or counts as put back.
+mod needless_loss_without {
+    needs_rules!(true:
+        active_log_is_not_compacted 0,
+        claim_names_every_unsynced_time 0,
+        failed_commit_is_displaced 1,
+        index_is_flushed_before_a_file_goes 0,
+        log_of_a_failed_commit_is_kept 359,
+        name_of_a_mark_is_synced 0,
+        name_of_a_new_file_is_synced 0,
+        new_store_has_both_receipts 0,
+        owed_receipt_precedes_a_commit 199,
+        record_is_synced 0,
+        repeat_spares_a_failed_commit 353,
+        replay_reads_past_the_cache 209,
+        replay_syncs_first 0,
+        replayed_commit_gets_a_receipt 5,
+        salt_is_saved_first 0,
+        sorted_file_is_synced 0,
+        start_syncs_the_names 247,
+        start_waits_for_an_error_to_pass 16,
+        time_of_a_mark_is_synced 0,
+        torn_commit_is_dropped 0,
+        unread_value_keeps_its_file 212
+    );
+}
