@@ -125,6 +125,20 @@ async fn a_damaged_index_is_made_again_from_the_packs() {
     }
 }
 
+/// Without its log, the index has its anchor in the first block of a table, and the rows that open it in the last.
+#[tokio::test]
+async fn so_is_one_whose_damage_only_its_shelf_meets() {
+    let root = TempDir::new().unwrap();
+    let (folders, index) = (folders(&root, 1), root.path().join("disk0/index"));
+    fill(&BlockDisks::open(&folders).unwrap(), 0..300).await;
+    drop(BlockDisks::open(&folders).unwrap());
+    files(&index, "log").iter().for_each(|log| fs::write(log, b"").unwrap());
+    for table in files(&index, "sst") {
+        fs::File::options().write(true).open(table).unwrap().write_all_at(b"rot", 200).unwrap();
+    }
+    assert_holds_exactly(&BlockDisks::open(&folders).unwrap(), 0..300).await;
+}
+
 #[tokio::test]
 async fn blocks_that_vanish_under_a_running_node_are_known_to_be_missing_and_can_be_stored_again() {
     let root = TempDir::new().unwrap();

@@ -165,8 +165,17 @@ impl Disk {
         self.drain_mark.load(&self.path).map_err(|error| self.failed(&error))?;
         let scheduler = Scheduler::of(&self.path);
         *self.scheduler.lock() = scheduler;
-        let index = self.open_index(trouble);
-        let shelf = index.and_then(|index| Shelf::open(&self.path, index, self.used.clone(), self.faults.clone()));
+        let open = |index| Shelf::open(&self.path, index, self.used.clone(), self.faults.clone());
+        let mut shelf = self.open_index(trouble).map(open);
+        // The shelf reads more of the index than opening that does. An unreadable one is given up at its second failure.
+        for _ in 0..2 {
+            if let Ok(Err(error)) = &shelf
+                && let found @ (Trouble::Unreadable | Trouble::Damaged) = index::trouble_of(error)
+            {
+                shelf = self.open_index(Some(found)).map(open);
+            }
+        }
+        let shelf = shelf.flatten();
         self.openings.fetch_add(shelf.is_ok().into(), Relaxed);
         shelf.map_err(|error| self.failed(&error))
     }
