@@ -28,6 +28,9 @@ The spare is written first. A note names the record that was written, where it u
 | Any such note makes a copy | One bad sector on the node's disk would cost its vote while a site is away, although the other note says as much |
 | **Only the one furthest from `meta/` does** | Chosen. It is written whenever the other is |
 
+A second model then found that a note in a cache folder that takes no writes was not even read: 27 of 50 deleted objects came back. It is read now. Since it cannot be replaced, it counts only for its own lineage,
+so it misses a snapshot from before the folder last became a copy.
+
 **The other places** where an error became absence:
 
 | What | What it could do | Now |

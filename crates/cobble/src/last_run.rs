@@ -8,7 +8,11 @@
 
 use std::{
     convert::Infallible,
-    env, fs, io,
+    env, fs,
+    io::{
+        self,
+        ErrorKind::{NotADirectory, PermissionDenied},
+    },
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -56,6 +60,15 @@ fn read_notes(files: &[PathBuf]) -> io::Result<Vec<Note>> {
     Ok(found.into_iter().flatten().chain(furthest).collect())
 }
 
+/// A note in a folder that takes no writes stays as it is. So it counts only for its own lineage, and only if this user can
+/// make sense of it. Otherwise it would make a copy at every start.
+fn read_frozen_note(file: &Path, lineage: u64) -> io::Result<Option<Note>> {
+    match read_checked::<Note>(file) {
+        Err(error) if is_damage(&error) || matches!(error.kind(), PermissionDenied | NotADirectory) => Ok(None),
+        found => Ok(found?.filter(|note| note.lineage == lineage)),
+    }
+}
+
 /// What a start finds of the run before it.
 #[derive(Default)]
 pub struct LastRun {
@@ -71,15 +84,23 @@ pub struct LastRun {
 impl LastRun {
     /// Makes `meta/` count as a copy if a note outdates it, or if that cannot be told. Call it before the rows are opened.
     pub async fn find(folder: &Folder, node: NodeId, generation: Option<String>) -> Result<Self> {
-        let in_cache = cache_folder().map(|cache| cache.join(node.to_string()));
-        let notes: Vec<_> = [folder.path().join("run-note")].into_iter().chain(in_cache).collect();
-        Self::among(notes, &folder.meta(), generation.as_deref()).await
+        let (mut notes, mut frozen) = (vec![folder.path().join("run-note")], None);
+        if let Some(cache) = cache_folder() {
+            let file = cache.join(node.to_string());
+            let takes_writes = fs::create_dir_all(&cache).is_ok() && access(&cache, Access::WRITE_OK).is_ok();
+            if takes_writes { notes.push(file) } else { frozen = Some(file) }
+        }
+        Self::among(notes, frozen.as_deref(), &folder.meta(), generation.as_deref()).await
     }
 
-    async fn among(notes: Vec<PathBuf>, meta: &Path, generation: Option<&str>) -> Result<Self> {
+    async fn among(notes: Vec<PathBuf>, frozen: Option<&Path>, meta: &Path, generation: Option<&str>) -> Result<Self> {
         let mut last = Self { meta: meta.into(), notes, ..Self::default() };
         let look = || match lineage::read(meta)?.filter(|record| !record.is_rolled_back(generation)) {
-            Some(record) => Ok(Some((record.is_in_place(meta)?, record, read_notes(&last.notes)?))),
+            Some(record) => {
+                let mut notes = read_notes(&last.notes)?;
+                notes.extend(frozen.map(|file| read_frozen_note(file, record.lineage)).transpose()?.flatten());
+                Ok(Some((record.is_in_place(meta)?, record, notes)))
+            }
             None => Ok(None),
         };
         match lineage::patiently(look).await {
@@ -200,11 +221,9 @@ impl Run {
     }
 }
 
-/// `None` if it takes no writes, since a note there would grow stale.
 fn cache_folder() -> Option<PathBuf> {
     let named = env::var_os("XDG_CACHE_HOME").map(PathBuf::from).filter(|path| path.is_absolute());
-    let folder = named.or_else(|| Some(env::home_dir()?.join(".cache")))?.join("cobble");
-    (fs::create_dir_all(&folder).is_ok() && access(&folder, Access::WRITE_OK).is_ok()).then_some(folder)
+    Some(named.or_else(|| Some(env::home_dir()?.join(".cache")))?.join("cobble"))
 }
 
 #[cfg(test)]
@@ -229,7 +248,7 @@ mod tests {
         /// Also returns whether the folder has kept its lineage.
         async fn start(&self) -> (Arc<Run>, bool) {
             let (meta, notes) = (self.folder.path(), vec![self.file("near"), self.file("far")]);
-            let mut last = LastRun::among(notes, meta, None).await.unwrap();
+            let mut last = LastRun::among(notes, Some(&self.file("frozen")), meta, None).await.unwrap();
             last.check(&self.rows).unwrap();
             let is_kept = lineage::recorded(meta).unwrap().is_some();
             let start = lineage::at_start(meta, None, true, async { Ok(()) }).await.unwrap();
@@ -265,6 +284,16 @@ mod tests {
                 assert!(node.start().await.1, "{unwritten}, {damaged}");
             }
         }
+    }
+
+    #[tokio::test]
+    async fn a_note_that_cannot_be_replaced_exposes_a_snapshot_once() {
+        let node = Node::new();
+        let record = node.start().await.0.record.clone().unwrap();
+        let later = Note { lineage: record.lineage, turn: record.turn + 1, touched: None, uncounted: None };
+        write_checked(&node.file("frozen"), &later).unwrap();
+        assert!(!node.start().await.1);
+        assert!(node.start().await.1, "it is a copy at every start");
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 """The files by which a node tells its folder from a backup or a snapshot cannot be read."""
 
 import os
+import subprocess
 import time
 
 import pytest
@@ -29,7 +30,7 @@ def test_a_failed_write_and_a_bad_sector_do_not_make_a_folder_a_backup(new_clust
 
 
 @slow
-@pytest.mark.parametrize("unreadable", ["lineage", "note", "control"])
+@pytest.mark.parametrize("unreadable", ["lineage", "note", "note_is_read_only", "control"])
 def test_a_snapshot_is_noticed_although_the_evidence_is_unreadable_for_a_while(new_cluster, unreadable):
     """Lyon's disk goes back to before some deletions that porto has missed, and gent is away. It needs real root."""
     cluster = new_cluster()
@@ -51,6 +52,8 @@ def test_a_snapshot_is_noticed_although_the_evidence_is_unreadable_for_a_while(n
         if unreadable == "note":
             note.rename(aside := cluster.root / "note")
             note.mkdir()  # The injector does not reach it, and a folder cannot be read either.
+        if unreadable == "note_is_read_only":
+            run("mount", "--bind", "-o", "ro", note.parent, note.parent)
         lyon.start()
         time.sleep(5)
         need(unreadable != "lineage" or disk.struck(), "a read to fail")
@@ -67,3 +70,4 @@ def test_a_snapshot_is_noticed_although_the_evidence_is_unreadable_for_a_while(n
     finally:
         kill(lyon)
         run("umount", lyon.dir)
+        subprocess.run(["umount", "--quiet", lyon.env["XDG_CACHE_HOME"] / "cobble"], check=False)
