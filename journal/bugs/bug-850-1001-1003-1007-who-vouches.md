@@ -66,5 +66,5 @@ Counting it anyway is what `accept-loss` does. This keeps the number 1001, and h
 
 `test_a_failing_disk_gives_no_wrong_answer_and_is_mended` had failed once in 24 runs of seed 2, with logs that fit 1003 and then 1001. With the fixes that seed passed 30 runs of 30, which is too few to prove much by itself.
 
-Of seeds 0 to 47, seed 25 failed for another reason: a flipped bit in `blocks/index` kept its node from starting, for good. Opening the index reads three kinds of rows, and damage there has it made again.
+Of seeds 0 to 95, only seed 25 failed, and for another reason: a flipped bit in `blocks/index` kept its node from starting, for good. Opening the index reads three kinds of rows, and damage there has it made again.
 The shelf then reads the anchor too, and all partitions if that does not hold. Damage that only those reads met was reported, and forgotten at the next start. It now counts as the index's.
