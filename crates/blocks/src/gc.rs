@@ -284,7 +284,7 @@ impl Blocks {
             move |txn: &mut Txn| {
                 for (key, offset) in keys.iter().zip(0..) {
                     let Some(held) = txn.held(key).filter(|held| held.head.is_some()) else { continue };
-                    if txn.state().whole_partition_epoch(key.partition).is_some() {
+                    if txn.state().is_whole(key.partition) {
                         let watermarks = txn.state().partition(key.partition).watermarks;
                         let above = held.stamp.max(watermarks.announced.max(watermarks.closed).last_stamp());
                         txn.merge(

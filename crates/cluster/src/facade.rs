@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BlockRef, BucketId, Content, Date, Entry, Format, Key, Kind, Layout, NodeId, PartitionId, Salt, Site, Stamp,
+    BlockRef, BucketId, Content, Date, Entry, Format, Key, Kind, Layout, NodeId, PartitionId, Salt, Seal, Site, Stamp,
     Watermark, ranges::Ranges,
 };
 use tokio::time::Instant;
@@ -180,7 +180,7 @@ impl Cluster {
     }
 
     /// The highest stamp that a quorum holds for the key, and its seal. Unlike a read, it stores nothing.
-    pub async fn highest_stamp(&self, key: &Key) -> Result<(Option<Stamp>, u64)> {
+    pub async fn highest_stamp(&self, key: &Key) -> Result<(Option<Stamp>, Seal)> {
         self.table.ask(key).await.map(|heard| (heard.held, heard.seal))
     }
 
@@ -206,11 +206,11 @@ impl Cluster {
         self.table.erase(key).await
     }
 
-    pub async fn seal_shard(&self, shard: PartitionId, prefix: BucketId, seal: u64) -> Result<()> {
+    pub async fn seal_shard(&self, shard: PartitionId, prefix: BucketId, seal: Seal) -> Result<()> {
         self.table.seal_shard(shard, prefix, seal).await
     }
 
-    pub async fn seal_all(&self, shard: PartitionId, prefix: BucketId, seal: u64, limit: Duration) -> Result<bool> {
+    pub async fn seal_all(&self, shard: PartitionId, prefix: BucketId, seal: Seal, limit: Duration) -> Result<bool> {
         self.table.seal_all(shard, prefix, seal, limit).await
     }
 
@@ -222,7 +222,7 @@ impl Cluster {
         &self,
         shard: PartitionId,
         prefix: BucketId,
-        seal: u64,
+        seal: Seal,
         limit: Duration,
     ) -> Result<Option<Watermark>> {
         self.table.fence(shard, prefix, seal, limit).await
@@ -232,7 +232,7 @@ impl Cluster {
         &self,
         shard: PartitionId,
         set: BucketId,
-        seal: u64,
+        seal: Seal,
         from: Bytes,
     ) -> Result<(Vec<(Key, Watermark)>, Option<Bytes>)> {
         self.table.open_ballots(shard, set, seal, from).await
@@ -242,7 +242,7 @@ impl Cluster {
         &self,
         shard: PartitionId,
         prefix: BucketId,
-        seal: u64,
+        seal: Seal,
         kinds: [Kind; 3],
         limit: Duration,
     ) -> Result<Vec<u64>> {

@@ -297,8 +297,8 @@ pub struct Entry {
 
 impl Entry {
     /// For the key of a [seal](Kind::SEAL).
-    pub fn seal(seal: u64) -> Self {
-        Self { stamp: Stamp { time: seal, writer: 0 }, content: Some(Content::default()) }
+    pub fn seal(seal: crate::Seal) -> Self {
+        Self { stamp: seal.stamp(), content: Some(Content::default()) }
     }
 
     /// `None` for a tombstone.

@@ -40,4 +40,5 @@ pub use format::Format;
 pub use horizon::Horizon;
 pub use id::{BlockHash, BucketId, NodeId, PartitionId, Site};
 pub use layout::{Epoch, Layout, LayoutNode, Placement};
+pub use shard_move::Seal;
 pub use watermarks::{Watermark, Watermarks};

@@ -57,49 +57,77 @@ pub enum Access {
     Frozen,
 }
 
-/// Set in the seals of a shard that its bucket is leaving, which never opens again.
-const LEAVING: u64 = 1 << 62;
-
-/// Set in every seal of a shard from the time that its bucket is given versioning. A plain write would replace a key's
-/// versions unseen, so such a shard takes objects only from swaps.
-pub const SWAPS_ONLY: u64 = 1 << 61;
-
-/// Whether this seal keeps out a plain write of an entry of this kind.
-pub fn refuses_plain_writes(seal: u64, kind: Kind) -> bool {
-    seal & SWAPS_ONLY != 0 && kind == Kind::OBJECT && rule("fenced_shard_refuses_plain_writes")
+impl Access {
+    /// The seal for the step with this number.
+    pub const fn seal(self, step: u64) -> Seal {
+        Seal(if matches!(self, Self::Open) { step } else { Seal::LEAVING | step << 2 | self as u64 })
+    }
 }
 
-impl Access {
-    /// The seal for a step with this number. Steps of moves and attempts to delete the bucket share one
-    /// count, so of two seals the later is the greater.
-    pub const fn seal(self, number: u64) -> u64 {
-        if matches!(self, Self::Open) { number } else { LEAVING | number << 2 | self as u64 }
+/// What a shard's replicas remember of the last step of its bucket that concerned them, and show in every answer. Steps of
+/// moves and attempts to delete the bucket share one count, so of two seals the later is the greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Seal(u64);
+
+impl Seal {
+    pub const NONE: Self = Self(0);
+    /// Set in a shard that its bucket is leaving, which never opens again. The two lowest bits are then its access.
+    const LEAVING: u64 = 1 << 62;
+    const FENCE: u64 = 1 << 61;
+    /// A seal is stored as the time of a stamp. With either flag it is at least this, which no clock reaches.
+    pub const ABOVE_TIMES: u64 = Self::FENCE;
+
+    pub fn of(stamp: Stamp) -> Self {
+        Self(stamp.time)
     }
 
-    pub fn of(seal: u64) -> Self {
-        match (seal & LEAVING, seal & 3) {
-            (0, _) => Self::Open,
-            (_, 0 | 1) => Self::NoFastWrites,
-            (_, 2) => Self::Draining,
-            _ => Self::Frozen,
+    pub(crate) fn stamp(self) -> Stamp {
+        Stamp { time: self.0, writer: 0 }
+    }
+
+    #[must_use]
+    pub fn fenced(self) -> Self {
+        Self(self.0 | Self::FENCE)
+    }
+
+    /// Every seal of a shard is a fence from the time that its bucket is given versioning. A plain write would replace a
+    /// key's versions unseen, so such a shard takes objects only from swaps.
+    pub fn is_fence(self) -> bool {
+        self.0 & Self::FENCE != 0
+    }
+
+    pub fn access(self) -> Access {
+        match (self.0 & Self::LEAVING, self.0 & 3) {
+            (0, _) => Access::Open,
+            (_, 0 | 1) => Access::NoFastWrites,
+            (_, 2) => Access::Draining,
+            _ => Access::Frozen,
         }
     }
-}
 
-/// The number of the step that left this seal.
-pub fn number(seal: u64) -> u64 {
-    let seal = seal & !SWAPS_ONLY;
-    if seal & LEAVING == 0 { seal } else { (seal & !LEAVING) >> 2 }
-}
+    /// The number of the step that left it.
+    pub fn step(self) -> u64 {
+        let bits = self.0 & !Self::FENCE;
+        if bits & Self::LEAVING == 0 { bits } else { (bits & !Self::LEAVING) >> 2 }
+    }
 
-/// Whether a write whose first trip met this seal may have begun after one to the new set, and so must go
-/// there too.
-pub fn turns_writes_away(seal: u64) -> bool {
-    Access::of(seal) >= Access::Draining && rule("first_trip_reports_the_move")
-}
+    pub fn refuses_plain_writes(self, kind: Kind) -> bool {
+        self.is_fence() && kind == Kind::OBJECT && rule("fenced_shard_refuses_plain_writes")
+    }
 
-pub fn refuses_fast_writes(seal: u64) -> bool {
-    Access::of(seal) != Access::Open && rule("shard_that_is_left_refuses_fast_writes")
+    /// Whether a write whose first trip met it may have begun after one to the new set, and so must go there too.
+    pub fn turns_writes_away(self) -> bool {
+        self.access() >= Access::Draining && rule("first_trip_reports_the_move")
+    }
+
+    pub fn refuses_fast_writes(self) -> bool {
+        self.access() != Access::Open && rule("shard_that_is_left_refuses_fast_writes")
+    }
+
+    pub fn refuses_writes(self) -> bool {
+        self.access() == Access::Frozen && rule("frozen_shard_refuses_writes")
+    }
 }
 
 /// Whether the new set may be used, given how many of an old shard's replicas refuse fast writes. One that did not
@@ -107,10 +135,6 @@ pub fn refuses_fast_writes(seal: u64) -> bool {
 /// order.
 pub fn may_begin(refusing: usize) -> bool {
     refusing == 3 || !rule("move_begins_behind_three_seals")
-}
-
-pub fn refuses_writes(seal: u64) -> bool {
-    Access::of(seal) == Access::Frozen && rule("frozen_shard_refuses_writes")
 }
 
 /// Whether a shard will never change again, given what its three frozen replicas hold.
@@ -175,7 +199,7 @@ mod tests {
         #[test]
         fn a_seal_tells_its_step_and_later_steps_win(step in 0..1u64 << 40, later in 1..9u64) {
             for access in [Access::Open, Access::NoFastWrites, Access::Draining, Access::Frozen] {
-                prop_assert_eq!((Access::of(access.seal(step)), number(access.seal(step))), (access, step));
+                prop_assert_eq!((access.seal(step).access(), access.seal(step).fenced().step()), (access, step));
                 prop_assert!(Access::Draining.seal(step + later) > access.seal(step));
             }
         }

@@ -7,7 +7,7 @@
 //! Lost disks and changes of layout are left to the simulator.
 
 use cobble_model::{
-    Watermark,
+    Seal, Watermark,
     mutation::{self, rule},
     shard_move::{self as rules, Access, Stage},
 };
@@ -57,7 +57,7 @@ enum Writer {
     /// Its first trip asks replicas 0 and 1 in turn. Those that took its fast write are among the holders.
     Asking {
         next: usize,
-        seal: u64,
+        seal: Seal,
         holders: [bool; 3],
     },
     Storing {
@@ -82,7 +82,7 @@ struct Read {
 struct State {
     stage: Stage,
     number: u64,
-    old: [(Value, u64); 3],
+    old: [(Value, Seal); 3],
     new: Option<(u64, Value)>,
     is_held: bool,
     /// The new shard's closed watermark and resolved watermark, which pass the base and every write so far in one step.
@@ -124,7 +124,7 @@ struct Move {
 }
 
 impl State {
-    fn is_sealed(&self, least: u64) -> bool {
+    fn is_sealed(&self, least: Seal) -> bool {
         self.old.iter().filter(|(_, seal)| *seal >= least).count() >= 2
     }
 
@@ -142,7 +142,7 @@ impl State {
     }
 
     /// A quorum read of this replica and the next, with its write-back.
-    fn read_old(&mut self, first: usize) -> (Value, u64) {
+    fn read_old(&mut self, first: usize) -> (Value, Seal) {
         let [a, b] = [first, (first + 1) % 3];
         let value = self.old[a].0.max(self.old[b].0);
         (self.old[a].0, self.old[b].0) = (value, value);
@@ -178,18 +178,18 @@ impl Move {
     fn write(&self, state: &mut State, who: usize) -> Option<()> {
         let value = [Some(Value::Stale), self.fresh][who]?;
         let next = match state.writers[who] {
-            Writer::Idle if who == 0 => Writer::Asking { next: 0, seal: 0, holders: [false; 3] },
+            Writer::Idle if who == 0 => Writer::Asking { next: 0, seal: Seal::NONE, holders: [false; 3] },
             Writer::Idle if state.stage >= Stage::Draining => Writer::WritingNew,
-            Writer::Asking { next: 2, seal, holders } if rules::turns_writes_away(seal) && holders == [false; 3] => {
+            Writer::Asking { next: 2, seal, holders } if seal.turns_writes_away() && holders == [false; 3] => {
                 Writer::WritingNew
             }
             Writer::Asking { next: 2, holders, .. } => Writer::Storing { holders },
             Writer::Asking { next, seal, mut holders } => {
                 let (held, met) = &mut state.old[next];
-                if self.fast_writes && !rules::refuses_fast_writes(*met) {
+                if self.fast_writes && !met.refuses_fast_writes() {
                     (*held, holders[next]) = (value.max(*held), true);
                 }
-                let is_told = Access::of(*met) >= Access::Draining;
+                let is_told = met.access() >= Access::Draining;
                 Writer::Asking { next: next + 1, seal: if is_told { Access::Draining.seal(0) } else { seal }, holders }
             }
             Writer::Storing { holders } if holders.iter().filter(|&&holds| holds).count() >= 2 => Writer::Acknowledging,
@@ -215,8 +215,7 @@ impl Move {
         match old_replica {
             Some(at) if read.old.is_none() => {
                 let (value, seal) = state.read_old(at);
-                let is_newer =
-                    read.known.map_or(Access::of(seal) >= Access::Draining, |known| rules::number(seal) > known);
+                let is_newer = read.known.map_or(seal.access() >= Access::Draining, |known| seal.step() > known);
                 read.old = Some(Some(value).filter(|_| !is_newer || !rule("read_heeds_a_newer_seal"))?);
             }
             None if read.new.is_none() => {
@@ -259,7 +258,7 @@ impl Model for Move {
         vec![State {
             stage: Stage::Preparing,
             number: 0,
-            old: [(Value::First, 0); 3],
+            old: [(Value::First, Seal::NONE); 3],
             new: None,
             is_held: true,
             resolved: 0,
@@ -317,7 +316,7 @@ impl Model for Move {
             }
             Action::Repair(at) => state.old[at].0 = before.old.map(|(value, _)| value).into_iter().max()?,
             Action::Write(who) => self.write(&mut state, who)?,
-            Action::Store(at) if !rules::refuses_writes(state.old[at].1) => {
+            Action::Store(at) if !state.old[at].1.refuses_writes() => {
                 let Writer::Storing { holders, .. } = &mut state.writers[0] else { return None };
                 (state.old[at].0, holders[at]) = (before.old[at].0.max(Value::Stale), true);
             }

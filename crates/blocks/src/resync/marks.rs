@@ -35,7 +35,7 @@ fn entry(stamp: Stamp) -> Entry {
 /// Whether this node has to hold the mark itself. It fails if it has to, and cannot yet.
 fn is_replica(state: &State, mark: &Key) -> Result<bool, Refusal> {
     let votes = state.placement(mark.partition).is_some_and(|it| it.voters().any(|node| node == state.id));
-    let is_able = state.whole_partition_epoch(mark.partition).is_some() && !state.hides(mark);
+    let is_able = state.is_whole(mark.partition) && !state.hides(mark);
     if votes && !is_able { Err(Refusal::NotCounting) } else { Ok(votes) }
 }
 

@@ -37,7 +37,7 @@ impl Blocks {
         let lost = &state.partition(partition).lost_references;
         let must_keep = !lost.is_empty() && lost.overlaps(rows::all_with(vec![Kind::REFERENCE.0].into()));
         let is_owner = placement.owners().contains(&self.peers.id());
-        let has_history = state.whole_partition_epoch(partition).is_some() && is_owner && !must_keep;
+        let has_history = state.is_whole(partition) && is_owner && !must_keep;
         let resyncs = placement.replicas.contains(&self.peers.id());
         let is_draining = placement.draining.contains(&self.peers.id()) && mutation::rule("draining_keeps_blocks");
         let counts = has_history && placement.old.is_none() || resyncs && !mutation::rule("joiner_frees_nothing");
@@ -45,13 +45,13 @@ impl Blocks {
             resyncs,
             defers: placement.defers_blocks(self.peers.id()) && mutation::rule("stand_in_defers_old_blocks"),
             has_joined: resyncs && state.has_joined(partition),
-            is_whole: state.whole_partition_epoch(partition).is_some(),
+            is_whole: state.is_whole(partition),
             knows_all_references: counts.then_some(placement.since),
             frees: counts || has_history && mutation::rule("owner_frees_during_a_move"),
             has_draining_replicas: resyncs && placement.has_leavers(),
             erases: !must_keep && !is_draining && !placement.voters().any(|node| node == self.peers.id()),
             incarnation: state.partition(partition).incarnation(self.peers.id()),
-            keeps_all: must_keep && (!resyncs || state.whole_partition_epoch(partition).is_some()),
+            keeps_all: must_keep && (!resyncs || state.is_whole(partition)),
         }
     }
 }

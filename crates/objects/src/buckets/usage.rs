@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, ops::Add, time::Duration};
 
 use cobble_cluster::ShardTally;
-use cobble_model::{BucketId, format::leading_fields, mutation::rule, shard_move::Stage};
+use cobble_model::{BucketId, Seal, format::leading_fields, mutation::rule, shard_move::Stage};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use tokio::time::timeout;
 
@@ -219,6 +219,6 @@ struct Count {
     /// Of the shards on which a quorum agrees.
     least: Usage,
     is_disputed: bool,
-    seal: u64,
+    seal: Seal,
     digest: u64,
 }

@@ -4,7 +4,7 @@
 //! whichever gateway. The change seals every shard, and a write reads its key's entry first, with the seal.
 //!
 //! A plain write reads nothing, and wins by its stamp even if it reached one replica only. So before the first change,
-//! **all three** replicas of each shard are [fenced](cobble_model::shard_move::SWAPS_ONLY) against plain writes, and tell
+//! **all three** replicas of each shard are [fenced](cobble_model::Seal::is_fence) against plain writes, and tell
 //! the latest stamp that they hold. Every version is stamped above that.
 //!
 //! With a replica away, or in a move, the gateways [end their plain writes](crate::entries::plain_writes) instead, and the stamp clock

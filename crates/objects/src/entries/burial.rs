@@ -2,7 +2,7 @@
 //! or never will, even if it is still on its way or lies on an absent replica.
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Key, PartitionId, Watermark, mutation::rule, shard_move::Stage};
+use cobble_model::{BucketId, Key, PartitionId, Seal, Watermark, mutation::rule, shard_move::Stage};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use tokio::time::Instant;
 
@@ -52,7 +52,7 @@ impl Objects {
         try_join_all(burials).await.map(drop)
     }
 
-    async fn bury_open_ballots(&self, bucket: &Bucket, shard: PartitionId, set: BucketId, seal: u64) -> Result<()> {
+    async fn bury_open_ballots(&self, bucket: &Bucket, shard: PartitionId, set: BucketId, seal: Seal) -> Result<()> {
         let mut next = Some(Bytes::new());
         while let Some(from) = next {
             let open;

@@ -17,9 +17,8 @@ use cobble_cluster::{
     requester::Requester,
 };
 use cobble_model::{
-    Entry, Key, Stamp,
+    Entry, Key, Seal, Stamp,
     mutation::{reached, rule},
-    shard_move,
 };
 use futures::{TryFutureExt, future::try_join};
 
@@ -58,7 +57,7 @@ enum Step {
 /// What the replicas have decided, and the highest seal that they showed.
 pub(super) enum Verdict {
     Made(Written),
-    Refused { seal: u64, shows: Shows },
+    Refused { seal: Seal, shows: Shows },
 }
 
 impl Objects {
@@ -200,8 +199,7 @@ impl<'a> Commit<'a> {
             Verdict::Made(Written { stamp, seal }) => (Committed::Made(stamp), seal, Shows::of(&self.place, is_live)),
             Verdict::Refused { seal, shows } => (Committed::Refused, seal, shows),
         };
-        let confirmed =
-            self.objects.confirm_in(&self.bucket, self.place.bucket(), shard_move::number(seal), shows).await;
+        let confirmed = self.objects.confirm_in(&self.bucket, self.place.bucket(), seal.step(), shows).await;
         // The only write that is ever undone: nobody can read a deleted bucket.
         if is_live && committed.is_made() && matches!(confirmed, Err(Error::NoSuchBucket | Error::BucketReplaced)) {
             Box::pin(self.objects.cluster.erase(&self.place)).await?;

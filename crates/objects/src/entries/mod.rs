@@ -25,7 +25,7 @@ use cobble_cluster::{
     Found,
 };
 use cobble_model::{
-    BucketId, Entry, Key, PartitionId, Watermark,
+    BucketId, Entry, Key, PartitionId, Seal, Watermark,
     mutation::{Limit, reached, rule},
     shard_move::{self, Access},
 };
@@ -57,8 +57,8 @@ pub(crate) struct Sealed(Mutex<BTreeSet<(BucketId, PartitionId)>>);
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Signs {
     /// The highest seal in the set that takes writes, and in the old set.
-    pub seal: u64,
-    pub old_seal: u64,
+    pub seal: Seal,
+    pub old_seal: Seal,
     /// The highest resolved watermark of a new shard under which the request looked.
     pub resolved: Watermark,
 }
@@ -66,7 +66,7 @@ pub(crate) struct Signs {
 impl Signs {
     /// The latest step of a move, or attempt to delete the bucket.
     pub(crate) fn step(self) -> u64 {
-        shard_move::number(self.seal).max(shard_move::number(self.old_seal))
+        self.seal.step().max(self.old_seal.step())
     }
 }
 
@@ -227,11 +227,10 @@ impl Objects {
 
     /// The record with which a request has to start again, if any.
     pub(crate) async fn superseding(&self, bucket: &Bucket, signs: Signs) -> Result<Option<Box<Bucket>>> {
-        let has_left = Access::of(signs.seal) >= Access::Draining;
-        let is_news =
-            (has_left || shard_move::number(signs.old_seal) > bucket.state.step()) && rule("read_heeds_a_newer_seal");
+        let has_left = signs.seal.access() >= Access::Draining;
+        let is_news = (has_left || signs.old_seal.step() > bucket.state.step()) && rule("read_heeds_a_newer_seal");
         let is_over = bucket.overlay().is_some_and(|moving| shard_move::is_over(signs.resolved, moving.base));
-        let may_be_dropped = signs.seal & shard_move::SWAPS_ONLY != 0
+        let may_be_dropped = signs.seal.is_fence()
             && bucket.versioning().is_none()
             && signs.step() > bucket.state.step()
             && rule("fence_may_mean_a_fresh_start");

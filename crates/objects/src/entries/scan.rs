@@ -11,6 +11,7 @@ use cobble_cluster::{Error::Moved, ListQuery, Listed, Listing};
 use cobble_model::{
     Content, Entry, Key, Kind, PartitionId, Stamp,
     mutation::{Limit, reached, rule},
+    shard_move::Access,
     shard_move::Stage,
 };
 use futures::{
@@ -97,7 +98,7 @@ impl Scan<'_> {
 
     /// Has each replica sealed by this attempt to delete the bucket before it answers.
     pub(crate) fn sealing(mut self, attempt: Option<u64>) -> Self {
-        self.query.seal = attempt;
+        self.query.seal = attempt.map(|attempt| Access::Open.seal(attempt));
         self
     }
 
@@ -198,7 +199,7 @@ impl Scan<'_> {
             return self.list_both(bucket, moving, limit).await;
         }
         // A plain seal would lose to those of a move.
-        let seal = self.query.seal.map(|attempt| self.bucket.as_ref().map_or(attempt, |it| it.seal_of_shards(attempt)));
+        let seal = self.query.seal.map(|seal| self.bucket.as_ref().map_or(seal, |it| it.seal_of_shards(seal.step())));
         let listing = self.ask(ListQuery { limit, seal, ..self.query.clone() }).await?;
         let signs = Signs { seal: listing.seal, ..Signs::default() };
         Ok((listing, signs))
@@ -219,7 +220,7 @@ impl Scan<'_> {
     ) -> BoxFuture<'b, Result<(Listing, Signs)>> {
         async move {
             let query = ListQuery { limit: limit.max(LEAST_OF_BOTH.get()), ..self.query.clone() };
-            let seal = query.seal.map(|attempt| bucket.seal(&moving.other, moving.stage.access(), attempt));
+            let seal = query.seal.map(|seal| bucket.seal(&moving.other, moving.stage.access(), seal.step()));
             let of_old =
                 ListQuery { seal, is_final: moving.stage == Stage::Copying, ..query_in(bucket, &moving.other, &query) };
             let sealing =

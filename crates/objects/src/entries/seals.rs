@@ -40,10 +40,10 @@ impl Objects {
         if current.exists() { Ok(current) } else { Err(Error::NoSuchBucket) }
     }
 
-    /// Checks that an answer from replicas whose seal has this number may be given. It nearly always may,
+    /// Checks that an answer from replicas whose seal is of this step may be given. It nearly always may,
     /// without a trip.
-    pub(crate) async fn confirm(&self, bucket: &Bucket, seal: u64, shows: Shows) -> Result<()> {
-        self.confirm_in(bucket, Some(bucket.shards.prefix), seal, shows).await
+    pub(crate) async fn confirm(&self, bucket: &Bucket, step: u64, shows: Shows) -> Result<()> {
+        self.confirm_in(bucket, Some(bucket.shards.prefix), step, shows).await
     }
 
     /// The same for an answer from this `set` of its shards.
@@ -51,7 +51,7 @@ impl Objects {
         &self,
         bucket: &Bucket,
         set: Option<BucketId>,
-        seal: u64,
+        step: u64,
         shows: Shows,
     ) -> Result<()> {
         let judge = |record: &Bucket| match record.exists() {
@@ -59,16 +59,16 @@ impl Objects {
             true => Ok(()),
             false => Err(Error::NoSuchBucket),
         };
-        if bucket.state.has_outlived(seal) {
+        if bucket.state.has_outlived(step) {
             return judge(bucket);
         }
         let consult = async {
-            let mut current = self.record_that(bucket, |newer| newer.state.has_outlived(seal)).await?;
+            let mut current = self.record_that(bucket, |newer| newer.state.has_outlived(step)).await?;
             let keeps_uploads =
                 current.has_tried_afresh() && current.versioning().is_none() && rule("upload_fails_a_fresh_start");
             let must_fail = shows == Shows::AnObject || (shows == Shows::AnUpload && keeps_uploads);
-            if must_fail && !current.state.has_outlived(seal) {
-                current = self.fail_attempt(bucket, seal).await?;
+            if must_fail && !current.state.has_outlived(step) {
+                current = self.fail_attempt(bucket, step).await?;
             }
             judge(&current)
         };

@@ -84,7 +84,7 @@ impl Commit<'_> {
             Outcome::NotSent(obstacle) => return Ok(Some(Outcome::NotSent(obstacle))),
             Outcome::InDoubt(stamp, doubt) => return Ok(Some(Outcome::InDoubt(stamp, doubt))),
         };
-        if Access::of(found.seal) == Access::Frozen && self.is_cleared().await? {
+        if found.seal.access() == Access::Frozen && self.is_cleared().await? {
             return if has_attempts { Err(MovedMeanwhile.into()) } else { Ok(None) };
         }
         self.swapping.lineage = Some(lineage);

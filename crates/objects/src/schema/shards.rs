@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cobble_model::{
-    BucketId, Key, NodeId, PartitionId, Watermark,
+    BucketId, Key, NodeId, PartitionId, Seal, Watermark,
     id::short_hash,
     mutation::rule,
     shard_move::{self, Access, Stage},
@@ -117,16 +117,16 @@ impl Bucket {
     }
 
     /// The seal that one of its sets gets in the step with this number.
-    pub(crate) fn seal(&self, set: &ShardSet, access: Access, step: u64) -> u64 {
+    pub(crate) fn seal(&self, set: &ShardSet, access: Access, step: u64) -> Seal {
         // A fence that is raised amid a move names the new set, and covers the old one too.
         let is_fenced =
             self.fence.is_some_and(|it| it.set == set.prefix || self.new_set().is_some_and(|new| it.set == new.prefix))
                 || (self.has_tried_afresh() && set.prefix == self.id);
-        access.seal(step) | if is_fenced { shard_move::SWAPS_ONLY } else { 0 }
+        if is_fenced { access.seal(step).fenced() } else { access.seal(step) }
     }
 
     /// The same for the set that takes its writes, which it may be about to leave.
-    pub(crate) fn seal_of_shards(&self, step: u64) -> u64 {
+    pub(crate) fn seal_of_shards(&self, step: u64) -> Seal {
         let is_leaving = self.moving.as_ref().is_some_and(|moving| moving.stage == Stage::Preparing);
         self.seal(&self.shards, if is_leaving { Access::NoFastWrites } else { Access::Open }, step)
     }

@@ -97,7 +97,7 @@ mod tests {
             has_lost_body: false,
             reports_confirmed: true,
             acknowledged: false,
-            seal: 0,
+            seal: Default::default(),
         }
     }
 

@@ -8,10 +8,9 @@
 use std::{ops::ControlFlow, sync::Arc};
 
 use cobble_model::{
-    Content, Entry, Key, NodeId, Placement, Stamp,
+    Content, Entry, Key, NodeId, Placement, Seal, Stamp,
     fast_write::{AbortAnswer, AbortOutcome, Next, after_abort, after_refusal},
     mutation::{reached, rule},
-    shard_move::turns_writes_away,
 };
 use cobble_peers::{DiskWork, Error, Result, Status};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -166,7 +165,7 @@ impl Table {
                 Next::Spread => reached("fast_write_spread"),
             }
             // Only a replica that took it proves that it began before its bucket left this shard.
-            if holders.votes.is_empty() && turns_writes_away(heard.seal) && rule("doubtful_fast_write_is_not_spread") {
+            if holders.votes.is_empty() && heard.seal.turns_writes_away() && rule("doubtful_fast_write_is_not_spread") {
                 return Ok(ControlFlow::Break(Outcome::InDoubt(entry.stamp, Doubt::Moved)));
             }
         }
@@ -220,7 +219,7 @@ impl Table {
         };
         let absent = holders.placement().voters().find(may_miss_it).filter(|_| rule("absent_replica_is_left_out"));
         let left_out = left_out.or(absent.map(Into::into));
-        let seal = if rule("confirmation_reports_seal") { holders.seal() } else { 0 };
+        let seal = if rule("confirmation_reports_seal") { holders.seal() } else { Seal::NONE };
         for node in holders.placement().voters().filter(|node| tentative.asked.contains(node)) {
             self.peers.tell(node, &Confirm { fast_write, seal, left_out });
         }
@@ -266,7 +265,7 @@ impl Table {
                 }
                 AbortOutcome::TooLate => {
                     reached("fast_write_aborted_too_late");
-                    let seal = votes.answers().map(|aborted| aborted.seal).max().unwrap_or(0);
+                    let seal = votes.answers().map(|aborted| aborted.seal).max().unwrap_or_default();
                     return Ok(ControlFlow::Break(Outcome::Done(Written { stamp: fast_write, seal })));
                 }
                 AbortOutcome::Undecided => {

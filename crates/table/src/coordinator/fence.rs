@@ -1,11 +1,9 @@
-//! Closing a shard to [plain writes](cobble_model::shard_move::SWAPS_ONLY).
+//! Closing a shard to [plain writes](cobble_model::Seal::is_fence).
 
 use std::{sync::Arc, time::Duration};
 
 use cobble_host::{DiskError, Rows, Scan};
-use cobble_model::{
-    BucketId, Key, NodeId, PartitionId, Stamp, Watermark, mutation::rule, shard_move::SWAPS_ONLY, tree::Span,
-};
+use cobble_model::{BucketId, Key, NodeId, PartitionId, Seal, Stamp, Watermark, mutation::rule, tree::Span};
 use cobble_peers::{
     Result,
     rpc::{Refusal, Router},
@@ -49,7 +47,10 @@ async fn latest_stamp(
         let (mut latest, mut leaves) = (None, 1);
         loop {
             // The stamps of seals lie above all times.
-            let newest = Span { first: view.tree.start_of_newest(leaves).min(SWAPS_ONLY - 1), last: SWAPS_ONLY - 1 };
+            let newest = Span {
+                first: view.tree.start_of_newest(leaves).min(Seal::ABOVE_TIMES - 1),
+                last: Seal::ABOVE_TIMES - 1,
+            };
             view.visit(newest, 0, |item| latest = latest.max(Some(item.time))).await?;
             if latest.is_some() || newest.first == 0 {
                 break;
@@ -75,7 +76,7 @@ async fn latest_of_set(
     least: u64,
 ) -> Result<Option<u64>, DiskError> {
     let first_at = |time| rows::version_key(&Key { partition, name: Default::default() }, Stamp { time, writer: 0 });
-    let (mut from, until, mut latest) = (first_at(least), first_at(SWAPS_ONLY), least);
+    let (mut from, until, mut latest) = (first_at(least), first_at(Seal::ABOVE_TIMES), least);
     for _ in 0..PAGES_AHEAD {
         let page = store.scan(Scan { from, until: until.clone(), max_rows: usize::MAX, max_bytes: PAGE_BYTES }).await?;
         let Some((last, _)) = page.last() else { return Ok(Some(latest)) };
@@ -94,7 +95,7 @@ impl Table {
         self: &Arc<Self>,
         shard: PartitionId,
         prefix: BucketId,
-        seal: u64,
+        seal: Seal,
         limit: Duration,
     ) -> Result<Option<Watermark>> {
         let since = self.no_votes::<()>(shard)?.partition_epoch().since;

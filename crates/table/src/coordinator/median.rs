@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use cobble_model::{
-    Entry, NodeId, Stamp,
+    Entry, NodeId, Seal, Stamp,
     mutation::{reached, rule},
 };
 use tokio::sync::oneshot;
@@ -57,7 +57,7 @@ impl Table {
 impl ThirdReply {
     /// The middle entry of this reply and the two `votes`, with the seal. `None` unless its stamp is final
     /// and its content is at hand.
-    pub(super) async fn median(self, mut votes: Votes<Held>, cached: Option<Entry>) -> Option<(Entry, u64)> {
+    pub(super) async fn median(self, mut votes: Votes<Held>, cached: Option<Entry>) -> Option<(Entry, Seal)> {
         let is_new = votes.partition_epoch().since == self.partition_epoch.since
             && votes.votes.iter().all(|vote| vote.node != self.node);
         votes.add(self.node, self.reply.await.ok().filter(|_| is_new)?);

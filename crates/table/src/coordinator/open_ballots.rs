@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    BucketId, Entry, Key, Kind, NodeId, PartitionId, Watermark,
+    BucketId, Entry, Key, Kind, NodeId, PartitionId, Seal, Watermark,
     mutation::{Limit, rule},
     open_ballots::{LastBallot, open_ballot},
 };
@@ -36,7 +36,7 @@ const BALLOTS_PER_PAGE: Limit = Limit::new(1000, 2);
 #[derive(Serialize, Deserialize)]
 struct RecentBallots {
     set: BucketId,
-    seal: u64,
+    seal: Seal,
     /// An object's name, or nothing.
     from: Bytes,
 }
@@ -106,7 +106,7 @@ impl Table {
         self: &Arc<Self>,
         shard: PartitionId,
         set: BucketId,
-        seal: u64,
+        seal: Seal,
         from: Bytes,
     ) -> Result<(Vec<(Key, Watermark)>, Option<Bytes>)> {
         let votes = self.gather(shard, Fanout::All, || RecentBallots { set, seal, from: from.clone() }).await?;

@@ -3,7 +3,7 @@
 //! Invariant: content is sent anew only after [`Outcome::NotSent`]. After an error it may still take effect, so an error
 //! ends its request.
 
-use cobble_model::Stamp;
+use cobble_model::{Seal, Stamp};
 use cobble_peers::{Error, Result};
 
 #[must_use]
@@ -20,7 +20,7 @@ pub enum Outcome<T = Written> {
 pub struct Written {
     pub stamp: Stamp,
     /// The highest that one of the replicas had.
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_host::priority::Urgency;
 use cobble_model::{
-    Entry, Key, NodeId, Watermark,
+    Entry, Key, NodeId, Seal, Watermark,
     id::short_hash,
     mutation::{reached, rule},
     stored_edits::may_return,
@@ -38,7 +38,7 @@ pub struct Found {
     /// A tombstone and `None` mean the same.
     pub entry: Option<Entry>,
     /// The latest attempt to delete the key's bucket that one of the replicas has seen, or 0.
-    pub seal: u64,
+    pub seal: Seal,
     /// The highest resolved watermark among the replicas that hold nothing.
     pub resolved: Watermark,
 }
@@ -128,7 +128,7 @@ impl<'a> Reader<'a> {
     async fn try_once(&mut self) -> Result<Option<Found>> {
         let cached = self.table.coordinator.settled.get(self.key);
         let Some((votes, third)) = self.vote(cached.as_ref()).await? else { return Ok(None) };
-        let seal = votes.answers().map(|held| held.seal).max().unwrap_or(0);
+        let seal = votes.answers().map(|held| held.seal).max().unwrap_or_default();
         let resolved = votes.answers().filter_map(|held| held.holding.resolved()).max().unwrap_or_default();
         match decide(&votes, cached.as_ref()) {
             Decision::Known(entry) => return Ok(Some(Found { entry, seal, resolved })),
@@ -210,8 +210,8 @@ impl<'a> Reader<'a> {
     async fn write_back(
         &mut self,
         mut winner: Winner,
-        seal: u64,
-        median: impl Future<Output = Option<(Entry, u64)>>,
+        seal: Seal,
+        median: impl Future<Output = Option<(Entry, Seal)>>,
     ) -> Result<Option<Found>> {
         if winner.is_in_doubt() && (self.attempt == 0 || rule("read_listens_for_every_fast_write")) {
             let _ = self.met.unbounded_send(Found {
@@ -255,7 +255,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Remembers an entry that is known to have reached a quorum.
-    fn remember(&self, entry: Entry, seal: u64) -> Found {
+    fn remember(&self, entry: Entry, seal: Seal) -> Found {
         self.table.coordinator.settled.insert(self.key.clone(), entry.clone());
         Found { entry: Some(entry), seal, resolved: Watermark::default() }
     }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{
-    BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
+    BucketId, Content, Entry, Key, Kind, PartitionId, Seal, Stamp, Watermark,
     shard_move::{is_final, may_begin},
 };
 use cobble_peers::{Error, Result};
@@ -24,13 +24,13 @@ use crate::{
 const PLACED: Stamp = Stamp { time: 1, writer: 0 };
 const LIFTED: Stamp = Stamp { time: 2, writer: 0 };
 
-fn sealing(shard: PartitionId, prefix: BucketId, seal: u64) -> Store {
+fn sealing(shard: PartitionId, prefix: BucketId, seal: Seal) -> Store {
     Store { name: Key::new(shard, Kind::SEAL, &[&prefix.0]).name, entry: Entry::seal(seal), source: Source::Writer }
 }
 
 impl Table {
     /// Resolves once a quorum has this seal or a later one.
-    pub async fn seal_shard(self: &Arc<Self>, shard: PartitionId, prefix: BucketId, seal: u64) -> Result<()> {
+    pub async fn seal_shard(self: &Arc<Self>, shard: PartitionId, prefix: BucketId, seal: Seal) -> Result<()> {
         self.store(&Key::new(shard, Kind::SEAL, &[&prefix.0]), Entry::seal(seal), Rank::New).await?.done().map(drop)
     }
 
@@ -40,7 +40,7 @@ impl Table {
         self: &Arc<Self>,
         shard: PartitionId,
         prefix: BucketId,
-        seal: u64,
+        seal: Seal,
         kinds: [Kind; 3],
         limit: Duration,
     ) -> Result<Vec<u64>> {
@@ -59,7 +59,7 @@ impl Table {
         self: &Arc<Self>,
         shard: PartitionId,
         prefix: BucketId,
-        seal: u64,
+        seal: Seal,
         limit: Duration,
     ) -> Result<bool> {
         Ok(may_begin(self.ask_all(shard, sealing(shard, prefix, seal), limit).await?.votes.len()))

@@ -9,7 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Entry, Key, NodeId, Stamp,
+    Entry, Key, NodeId, Seal, Stamp,
     id::short_hash,
     mutation::{reached, rule},
 };
@@ -89,8 +89,8 @@ impl Table {
 
     /// Hands the cache node an entry that a request has just returned or acknowledged. One from a bucket that somebody
     /// has tried to delete stays here, since a reader of it must hear of that `seal`.
-    pub(super) fn lend(self: &Arc<Self>, cache_node: NodeId, key: &Key, entry: Entry, seal: u64) {
-        if seal == 0 && !is_short(&entry) {
+    pub(super) fn lend(self: &Arc<Self>, cache_node: NodeId, key: &Key, entry: Entry, seal: Seal) {
+        if seal == Seal::NONE && !is_short(&entry) {
             self.peers.straggle(self.peers.call(cache_node, &CacheEntry(key.clone(), entry)).map(drop));
         }
     }

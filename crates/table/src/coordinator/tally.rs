@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_model::{BucketId, Key, Kind, NodeId, PartitionId, mutation::rule};
+use cobble_model::{BucketId, Key, Kind, NodeId, PartitionId, Seal, mutation::rule};
 use cobble_peers::{
     Result,
     rpc::{Refusal, Router},
@@ -37,7 +37,7 @@ pub(super) struct Counted {
     tallies: Vec<Tally>,
     /// Of the stamps of all that was counted.
     pub digest: u64,
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 impl QuorumRequest for Count {
@@ -57,8 +57,9 @@ async fn count(
     let (replica, seal) = (&table.replica, &Key::new(partition_epoch.partition, Kind::SEAL, &[&bucket.0]));
     let look = || async move {
         let tallies = try_join_all(kinds.map(|kind| replica.tally((partition_epoch.partition, kind, bucket)))).await?;
-        let seal =
-            rows::get(&*replica.store, rows::head_key(seal), rows::HEAD).await?.map_or(0, |seal| seal.stamp.time);
+        let seal = rows::get(&*replica.store, rows::head_key(seal), rows::HEAD)
+            .await?
+            .map_or(Seal::NONE, |seal| Seal::of(seal.stamp));
         Ok(Counted { digest: tallies.iter().copied().sum::<Tally>().digest, tallies, seal })
     };
     table.vote_reading(gateway, partition_epoch, |_| look()).await
@@ -72,7 +73,7 @@ pub struct ShardTally {
     /// high, since each replica may lack other deletions.
     pub is_agreed: bool,
     /// The highest.
-    pub seal: u64,
+    pub seal: Seal,
     /// It differs after any write that was acknowledged, since one replica of every quorum has that.
     pub digest: u64,
 }
@@ -87,7 +88,7 @@ impl Table {
             // A further vote may have shown that an earlier one is void.
             self.complete_quorum(&mut votes, Fanout::Nearest, &[], |_| count.clone()).await?;
         }
-        let (agreed, seal) = (agreed(&votes), votes.answers().map(|counted| counted.seal).max().unwrap_or(0));
+        let (agreed, seal) = (agreed(&votes), votes.answers().map(|counted| counted.seal).max().unwrap_or_default());
         let heeded = || votes.answers().filter(|counted| agreed.is_none_or(|digest| counted.digest == digest));
         let tallies = std::array::from_fn(|index| {
             let tallies = heeded().filter_map(|counted| counted.tallies.get(index).copied());

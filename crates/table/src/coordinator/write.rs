@@ -5,11 +5,7 @@
 
 use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
-use cobble_model::{
-    Content, Date, Entry, Key, NodeId, Stamp, UploadId, Watermark, mutant,
-    mutation::rule,
-    shard_move::{refuses_plain_writes, turns_writes_away},
-};
+use cobble_model::{Content, Date, Entry, Key, NodeId, Seal, Stamp, UploadId, Watermark, mutant, mutation::rule};
 use cobble_peers::{Error, Result};
 use futures::{
     FutureExt,
@@ -76,7 +72,7 @@ pub struct Heard {
     /// The highest of those announcements that is a promise to a swap, or 0.
     pub promised: u64,
     pub asked_at: Instant,
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 impl Heard {
@@ -86,13 +82,13 @@ impl Heard {
             announced: Watermark::at(votes.answers().map(|asked| asked.announced).max().unwrap_or(0)),
             promised: votes.answers().map(|asked| asked.announced).filter(|time| time & 1 == 1).max().unwrap_or(0),
             asked_at,
-            seal: votes.answers().map(|asked| asked.seal).max().unwrap_or(0),
+            seal: votes.answers().map(|asked| asked.seal).max().unwrap_or_default(),
         }
     }
 
     fn obstacle(&self, key: &Key) -> Option<Obstacle> {
-        let fenced = || refuses_plain_writes(self.seal, key.kind()).then_some(Obstacle::Fenced);
-        turns_writes_away(self.seal).then_some(Obstacle::Moved).or_else(fenced)
+        let fenced = || self.seal.refuses_plain_writes(key.kind()).then_some(Obstacle::Fenced);
+        self.seal.turns_writes_away().then_some(Obstacle::Moved).or_else(fenced)
     }
 
     /// A stamp above every write that was acknowledged before the first trip began. `now` is the stamp clock's.
@@ -301,7 +297,7 @@ impl Table {
 }
 
 impl Votes<Stored> {
-    pub(super) fn seal(&self) -> u64 {
-        self.answers().map(|stored| stored.seal).max().unwrap_or(0)
+    pub(super) fn seal(&self) -> Seal {
+        self.answers().map(|stored| stored.seal).max().unwrap_or_default()
     }
 }

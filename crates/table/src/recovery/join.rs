@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{
-    Entry, Epoch, Key, Kind, NodeId, PartitionId, Stamp, Watermarks,
+    Entry, Epoch, Key, Kind, NodeId, PartitionId, Seal, Stamp, Watermarks,
     damage::ALL_NAMES,
     mutation::{Limit, rule},
     ranges::{Ranges, only},
@@ -274,7 +274,7 @@ async fn seals_of(
             At(partition_epoch, Range { prefix: prefix.clone(), from, delimiter: None, limit: u32::MAX, seal: None });
         let page = timeout(ENQUIRY_LIMIT, table.peers.call(source, &range)).await.map_err(drop)?.map_err(drop)?.answer;
         let key = |suffix: &[u8]| Key::new(partition_epoch.partition, Kind::SEAL, &[suffix]);
-        seals.extend(page.rows.iter().map(|row| (key(&row.suffix), Entry::seal(row.stamp.time))));
+        seals.extend(page.rows.iter().map(|row| (key(&row.suffix), Entry::seal(Seal::of(row.stamp)))));
         next = page.cut;
     }
     Ok(seals)

@@ -164,7 +164,7 @@ async fn fetch_missing(table: &Arc<Table>, partition: PartitionId) -> bool {
 
 /// Ends an accepted loss once its damage has been restored, so that it covers no later damage.
 fn end_acceptance(txn: &mut Txn, partition: PartitionId) {
-    if txn.state().whole_partition_epoch(partition).is_some() {
+    if txn.state().is_whole(partition) {
         let narrow =
             |state: &mut PartitionState| state.accepted_loss = state.accepted_loss.intersection(&state.damage.names());
         txn.change_partition(partition, narrow);

@@ -82,9 +82,7 @@ pub(super) async fn note_pulls(table: &Arc<Table>, before: &State, pulls: Vec<Pu
     let owner = table.clone();
     let raise = move |txn: &mut Txn| {
         for (terms, incarnations) in finished {
-            if terms.check(txn.state()).is_ok()
-                && txn.state().whole_partition_epoch(terms.partition_epoch.partition).is_some()
-            {
+            if terms.check(txn.state()).is_ok() && txn.state().is_whole(terms.partition_epoch.partition) {
                 raise_watermarks(&owner, txn, terms.partition_epoch.partition);
                 hear_incarnations(txn, terms, &incarnations);
             }

@@ -61,7 +61,7 @@ impl State {
 
     /// The names that are still to be reviewed, in the partitions that this replica has restored.
     pub fn due_for_review(&self) -> impl Iterator<Item = (PartitionId, &Ranges)> {
-        let is_restored = |it| self.whole_partition_epoch(it).is_some() && self.partition(it).accepted_loss.is_empty();
+        let is_restored = |it| self.is_whole(it) && self.partition(it).accepted_loss.is_empty();
         let all = self.acceptances.iter().map(|(&partition, acceptance)| (partition, &acceptance.unreviewed));
         all.filter(move |&(partition, names)| !names.is_empty() && is_restored(partition))
     }

@@ -3,12 +3,11 @@
 use bytes::Bytes;
 use cobble_host::Class;
 use cobble_model::{
-    Ballot, Content, Entry, Epoch, NodeId, PartitionId, Stamp, Watermark,
+    Ballot, Content, Entry, Epoch, NodeId, PartitionId, Seal, Stamp, Watermark,
     fast_write::AbortAnswer,
     id::short_hash,
     mutation::rule,
     position::LogPosition,
-    shard_move::turns_writes_away,
     verdict::{Holding, Version},
 };
 use cobble_peers::{
@@ -156,7 +155,7 @@ pub(crate) struct Held {
     /// Whether the entry is a fast write that its writer has acknowledged. Then `seal` covers the writer's
     /// too.
     pub acknowledged: bool,
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 impl Held {
@@ -206,7 +205,7 @@ pub struct Asked {
     /// The time up to which the replica cannot say which fast writes it has held, and so takes none.
     pub past_unknown: u64,
     pub clock: u64,
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 impl QuorumRequest for Ask {
@@ -269,7 +268,7 @@ impl QuorumRequest for Store {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Stored {
-    pub seal: u64,
+    pub seal: Seal,
     pub kept: Kept,
 }
 
@@ -320,7 +319,7 @@ impl Call for RelayedBody {
 pub enum FastWriteVote {
     /// The replica has synced the entry, and holds nothing greater.
     Taken {
-        seal: u64,
+        seal: Seal,
     },
     Refused(Asked),
 }
@@ -348,7 +347,7 @@ impl QuorumRequest for FastWrite {
         let tentative =
             if rule("closed_watermark_is_judged_by_the_fast_write") { self.entry.stamp.time } else { u64::MAX };
         let is_ahead = |asked: Asked| asked.announced.saturating_sub(asked.clock.min(tentative)) > FAR_AHEAD;
-        answer.refusal().is_some_and(|asked| is_ahead(asked) || turns_writes_away(asked.seal))
+        answer.refusal().is_some_and(|asked| is_ahead(asked) || asked.seal.turns_writes_away())
             && rule("closed_out_fast_write_awaits_every_refusal")
     }
 
@@ -377,7 +376,7 @@ impl QuorumRequest for FastWrite {
 pub(crate) struct Confirm {
     pub fast_write: Stamp,
     /// The latest seal that the writer's quorum had seen.
-    pub seal: u64,
+    pub seal: Seal,
     /// The replica whose copy was left to repair, for lack of room on a line.
     pub left_out: Option<Hint>,
 }
@@ -431,7 +430,7 @@ pub(crate) struct Aborted {
     /// Whether the fast write is below the closed watermark, and so can no longer be acknowledged. See
     /// [`Source::Writer`].
     pub is_closed: bool,
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 /// Names in order, tombstones included. Of the names that share a common prefix, none follow the first that
@@ -444,7 +443,7 @@ pub(crate) struct Range {
     pub limit: u32,
     /// An attempt to delete the bucket. The replica stores it as the shard's seal before it reads the
     /// names.
-    pub seal: Option<u64>,
+    pub seal: Option<Seal>,
 }
 
 impl Range {
@@ -477,7 +476,7 @@ pub(crate) struct Page {
     /// The name at which the reply was cut short.
     pub cut: Option<Bytes>,
     pub resolved: Watermark,
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 impl QuorumRequest for Range {

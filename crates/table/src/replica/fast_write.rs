@@ -6,12 +6,11 @@ use std::{
 };
 
 use cobble_model::{
-    Epoch, Key, NodeId, Site, Stamp,
+    Epoch, Key, NodeId, Seal, Site, Stamp,
     fast_write::{
         AbortAnswer, FastWriteState, ReplacedStamps, copy_is_pending, is_fresh, reports_confirmed, speaks_alone, trace,
     },
     mutation::{Limit, rule},
-    shard_move::{refuses_fast_writes, refuses_plain_writes},
 };
 use cobble_peers::{
     Result,
@@ -59,7 +58,7 @@ struct Accepted {
     /// The last move in which this replica had joined the partition by then. `None` if it was about to.
     joined: Option<Epoch>,
     /// The seal in the writer's confirmation, once that has come.
-    acknowledged: Option<u64>,
+    acknowledged: Option<Seal>,
     left_out: Option<Hint>,
     /// The writer's site, if another replica is there. That one has the entry sooner than this one.
     origin: Option<Site>,
@@ -73,7 +72,7 @@ impl Recent {
             return;
         };
         self.aborts_forgotten += u64::from(status == FastWriteState::Aborted);
-        let left_out = left_out.filter(|_| acknowledged == Some(0) && rule("late_copy_is_remembered"));
+        let left_out = left_out.filter(|_| acknowledged == Some(Seal::NONE) && rule("late_copy_is_remembered"));
         self.short_of_a_copy.extend(left_out.map(|left_out| (fast_write, left_out)));
         while let Some(oldest) = self.short_of_a_copy.keys().next()
             && (self.short_of_a_copy.len() > MAX_SHORT_OF_A_COPY.get()
@@ -142,13 +141,13 @@ impl FastWriteStates {
 
     /// The seal with which the writer has acknowledged a fast write. If it has yet to, `reader` will be
     /// told.
-    pub(super) fn acknowledged(&self, fast_write: Stamp, reader: NodeId) -> Option<u64> {
+    pub(super) fn acknowledged(&self, fast_write: Stamp, reader: NodeId) -> Option<Seal> {
         let mut recent = self.0.lock();
         let Some(Accepted { status, acknowledged, readers, .. }) = recent.fast_write_states.get_mut(&fast_write) else {
-            return recent.short_of_a_copy.contains_key(&fast_write).then_some(0);
+            return recent.short_of_a_copy.contains_key(&fast_write).then_some(Seal::NONE);
         };
         if speaks_alone(*status, acknowledged.is_some()) {
-            return acknowledged.or(Some(0));
+            return acknowledged.or(Some(Seal::NONE));
         }
         if readers.len() < MAX_READERS.get() && !readers.contains(&reader) {
             readers.push(reader);
@@ -240,7 +239,7 @@ async fn fast_write(
             node.asked(txn.held(&key), seal_of(txn, &key), txn.promised(&key), txn.state().partition(key.partition));
         let is_quiet = asked.held.is_none_or(|held| node.is_quiet(held, entry.stamp.time));
         let is_closed = is_closed(txn, &key, entry.stamp);
-        let is_open = !refuses_fast_writes(asked.seal) && !refuses_plain_writes(asked.seal, key.kind());
+        let is_open = !asked.seal.refuses_fast_writes() && !asked.seal.refuses_plain_writes(key.kind());
         // A fast write that meets a swap may be unable to find out what became of it.
         let is_quiet = is_quiet && txn.promised(&key) == Default::default();
         if has_room && is_quiet && is_open && entry.stamp.time > asked.past_unknown.max(asked.announced) {

@@ -58,7 +58,7 @@ pub use self::{
     losses::{add_copies, take_in_losses},
     room::{AskIfFull, Rank, reclaim_while_full},
     schema::Schema,
-    state::{PartitionState, State},
+    state::{PartitionState, Standing, State},
     tallies::Tally,
     writer::{Observer, SyncPriority, Txn},
 };

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::{
     Txn,
     rows::{self, Head, Keyspace},
-    serve::attempt,
+    serve::seal_in,
 };
 use crate::Table;
 
@@ -236,7 +236,7 @@ impl Table {
             let mut heads = rows::heads(store, [&key].into_iter().chain(of_set.iter().flatten())).await?.into_iter();
             let [held, seal, hold] = std::array::from_fn(|_| heads.next().flatten());
             let replaces = is_live(held.as_ref()) && rule("full_replica_takes_a_successor");
-            let is_leaving = Access::of(attempt(seal.as_ref())) != Access::Open && rule("full_replica_lets_a_shard_go");
+            let is_leaving = seal_in(seal.as_ref()).access() != Access::Open && rule("full_replica_lets_a_shard_go");
             let is_arriving = is_live(hold.as_ref()) && rule("full_replica_takes_the_tombstone_of_a_copy");
             let share = match entry.content {
                 None if is_live(held.as_ref()) || is_leaving || is_arriving => Share::Erasure,
@@ -311,7 +311,7 @@ impl Table {
 /// Has the store give back the space of deleted rows. It usually does that as it takes new ones, which a full node does
 /// not.
 pub async fn reclaim_while_full(table: Arc<Table>) {
-    // The position before the last attempt, if that left nothing more to gain.
+    // The position before the last seal_in, if that left nothing more to gain.
     let mut exhausted_at = None;
     loop {
         sleep(RECLAIM_PAUSE).await;

@@ -4,10 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Entry, Key, NodeId, Stamp, Watermark,
+    Entry, Key, NodeId, Seal, Stamp, Watermark,
     fast_write::FastWriteState,
     mutation::rule,
-    shard_move::{refuses_plain_writes, refuses_writes},
     swap::Promised,
     verdict::{Holding, Version},
     watermarks::absence_kills,
@@ -69,7 +68,7 @@ impl Table {
 
     /// A promise counts as an announcement, so that a write which begins now is stamped above that swap. An odd time
     /// tells it from a watermark.
-    pub(super) fn asked(&self, held: Option<&Head>, seal: u64, promised: Promised, state: &PartitionState) -> Asked {
+    pub(super) fn asked(&self, held: Option<&Head>, seal: Seal, promised: Promised, state: &PartitionState) -> Asked {
         let (is_pending, watermark) = (promised.is_above(held.map(|held| held.stamp)), state.watermarks.announced.time);
         Asked {
             held: held.map(|held| held.stamp),
@@ -108,8 +107,8 @@ impl Table {
 }
 
 /// The number of the deletion attempt in a seal's entry, or 0.
-pub(super) fn attempt(seal: Option<&Head>) -> u64 {
-    seal.map_or(0, |seal| seal.stamp.time)
+pub(super) fn seal_in(seal: Option<&Head>) -> Seal {
+    seal.map_or(Seal::NONE, |seal| Seal::of(seal.stamp))
 }
 
 pub(super) async fn read(
@@ -152,7 +151,7 @@ pub(super) async fn read(
                 || node.peers.site_of(gateway).is_some_and(|site| fast_write_states.came_first_to(stamp, &site));
             let content = held.content.or_else(|| (is_in_flight && !reader_has_it()).then(unasked)?);
             let writers_seal = stamp.is_tentative().then(|| fast_write_states.acknowledged(stamp, gateway)).flatten();
-            let seal = held.seal.max(writers_seal.unwrap_or(0));
+            let seal = held.seal.max(writers_seal.unwrap_or_default());
             Ok(Some(Held {
                 reports_confirmed: held.reports_confirmed && reports_confirmed(stamp),
                 acknowledged: writers_seal.is_some(),
@@ -192,7 +191,7 @@ async fn held(
         has_lost_body: false,
         reports_confirmed: promised == Promised::default() || stamp.is_some_and(Stamp::is_tentative),
         acknowledged: false,
-        seal: attempt(seal.as_ref()),
+        seal: seal_in(seal.as_ref()),
     }))
 }
 
@@ -211,7 +210,7 @@ async fn ask(table: Arc<Table>, gateway: NodeId, At(partition_epoch, ask): At<As
         let state = table.replica.state();
         let state = state.partition(key.partition);
         let promised = promised(promise.as_ref(), table.peers.id(), state.watermarks.resolved);
-        Ok(table.asked(head.as_ref(), attempt(seal.as_ref()), promised, state))
+        Ok(table.asked(head.as_ref(), seal_in(seal.as_ref()), promised, state))
     };
     table.vote_reading(gateway, partition_epoch, look).await
 }
@@ -252,7 +251,7 @@ async fn store(
         match source {
             // An acknowledgement would count on a greater entry that the copy of the shard may not have.
             Source::Writer if is_frozen(txn, &key) => return Err(Refusal::BelowWatermark),
-            Source::Writer if refuses_plain_writes(seal_of(txn, &key), key.kind()) && !is_copy_of_a_move => {
+            Source::Writer if seal_of(txn, &key).refuses_plain_writes(key.kind()) && !is_copy_of_a_move => {
                 return Err(Refusal::Late);
             }
             Source::Eraser if entry.content.is_none() && !is_closed(txn, &key, entry.stamp) => txn.merge(&key, &entry),
@@ -278,7 +277,7 @@ async fn store(
 }
 
 /// Merges an entry from a gateway, unless the closed watermark keeps it out, and returns the seal.
-pub(super) fn take(txn: &mut Txn, key: &Key, entry: &Entry) -> Result<u64, Refusal> {
+pub(super) fn take(txn: &mut Txn, key: &Key, entry: &Entry) -> Result<Seal, Refusal> {
     if (is_closed(txn, key, entry.stamp) || is_frozen(txn, key)) && entry.replaces(txn.held(key).map(|held| held.stamp))
     {
         return Err(Refusal::BelowWatermark);
@@ -293,15 +292,15 @@ pub(super) fn is_closed(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
 
 /// Whether the key's bucket has left this shard, which then takes new entries only from its other replicas.
 pub(crate) fn is_frozen(txn: &Txn, key: &Key) -> bool {
-    refuses_writes(seal_of(txn, key))
+    seal_of(txn, key).refuses_writes()
 }
 
 fn is_purged(txn: &Txn, key: &Key, stamp: Stamp) -> bool {
     txn.held(key).is_none() && absence_kills(txn.state().partition(key.partition).resolved_watermark_for(key), stamp)
 }
 
-pub(super) fn seal_of(txn: &Txn, key: &Key) -> u64 {
-    attempt(key.seal().and_then(|seal| txn.held(&seal)))
+pub(super) fn seal_of(txn: &Txn, key: &Key) -> Seal {
+    seal_in(key.seal().and_then(|seal| txn.held(&seal)))
 }
 
 /// Takes what `holder` has for the key, past the closed watermark. The gateway cannot hedge a wait that it does not

@@ -3,9 +3,9 @@
 use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{
-    BucketId, Kind, PartitionId,
+    BucketId, Kind, PartitionId, Seal,
     mutation::{Limit, rule},
-    shard_move::{Access, SWAPS_ONLY, names_of_holds},
+    shard_move::{Access, names_of_holds},
 };
 
 use super::{Replica, rows};
@@ -47,7 +47,7 @@ impl Replica {
     /// True also if the seals cannot be read, or a learner would vote without them.
     pub(crate) async fn has_left_shards(&self, partition: PartitionId) -> bool {
         let Ok(seals) = self.heads_of(partition, Kind::SEAL).await else { return rule("damage_may_hide_a_seal") };
-        let is_fence = |seal| seal & SWAPS_ONLY != 0 && rule("learner_takes_the_fence");
-        seals.iter().any(|(_, seal)| Access::of(seal.stamp.time) != Access::Open || is_fence(seal.stamp.time))
+        let is_fence = |seal: Seal| seal.is_fence() && rule("learner_takes_the_fence");
+        seals.iter().map(|(_, row)| Seal::of(row.stamp)).any(|seal| seal.access() != Access::Open || is_fence(seal))
     }
 }

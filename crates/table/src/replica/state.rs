@@ -103,6 +103,21 @@ record!(pub(super) const BATCHES: (cobble_peers::FormatNote, u64) = "format and 
 pub(super) const DISK_ROW: &[u8] = b"state";
 pub(super) const BATCHES_ROW: &[u8] = b"batches";
 
+/// What a replica may do in one partition. It follows from the layout and the stored state.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    /// The layout gives it no vote.
+    Outside,
+    /// It does not vote until witnesses have shown that its disk is not an old one.
+    Unconfirmed,
+    /// It may have forgotten something, or has yet to enter a move. It does not vote.
+    Joining,
+    /// A move's learner, which votes while it still pulls the history.
+    Learning,
+    /// It votes, pulls and serves pulls.
+    Whole,
+}
+
 #[derive(Clone)]
 pub struct State {
     pub id: NodeId,
@@ -199,17 +214,44 @@ impl State {
         placement.learners().any(|node| node == self.id)
     }
 
-    /// Whether this replica has no join to finish.
-    pub fn has_joined(&self, partition: PartitionId) -> bool {
-        let state = self.partition(partition);
-        let has_pulled = |placement: &Placement| !self.is_learner(placement) || state.joined == placement.since;
-        !state.joining && self.placement(partition).is_some_and(has_pulled)
+    pub fn standing(&self, partition: PartitionId) -> Standing {
+        let (state, Some(placement)) = (self.partition(partition), self.placement(partition)) else {
+            return Standing::Joining;
+        };
+        let is_voter = placement.voters().any(|node| node == self.id);
+        let is_learner = self.is_learner(placement);
+        let may_vote = is_voter && self.is_sound() && (!is_learner || state.entered == placement.since);
+        if state.joining && (rule("joining_does_not_count") || !may_vote) {
+            Standing::Joining
+        } else if state.joining || (is_learner && state.joined != placement.since) {
+            if may_vote { Standing::Learning } else { Standing::Joining }
+        } else if may_vote {
+            Standing::Whole
+        } else if is_voter {
+            Standing::Unconfirmed
+        } else {
+            Standing::Outside
+        }
     }
 
-    /// The partition's epoch, if this replica votes and has joined: only then does it pull and serve pulls.
+    /// Whether this replica has no join to finish.
+    pub fn has_joined(&self, partition: PartitionId) -> bool {
+        !matches!(self.standing(partition), Standing::Joining | Standing::Learning)
+    }
+
+    /// Whether this replica votes.
+    pub fn counts(&self, partition: PartitionId) -> bool {
+        matches!(self.standing(partition), Standing::Learning | Standing::Whole)
+    }
+
+    pub fn is_whole(&self, partition: PartitionId) -> bool {
+        self.standing(partition) == Standing::Whole
+    }
+
+    /// The partition's epoch, if this replica is whole there.
     pub fn whole_partition_epoch(&self, partition: PartitionId) -> Option<PartitionEpoch> {
         let partition_epoch = PartitionEpoch { partition, since: self.placement(partition)?.since };
-        (self.counts(partition) && self.has_joined(partition)).then_some(partition_epoch)
+        self.is_whole(partition).then_some(partition_epoch)
     }
 
     /// The other two replicas, if the watermarks may rise: this one is whole, and the partition is not moving.
@@ -218,16 +260,6 @@ impl State {
         let placement = self.placement(partition).filter(|placement| placement.old.is_none())?;
         let mut others = placement.replicas.into_iter().filter(|&node| node != self.id);
         Some([others.next()?, others.next()?])
-    }
-
-    pub fn counts(&self, partition: PartitionId) -> bool {
-        let state = self.partition(partition);
-        let has_entered = |placement: &Placement| {
-            placement.voters().any(|node| node == self.id)
-                && (!self.is_learner(placement) || state.entered == placement.since)
-        };
-        let remembers = self.is_sound() && (!state.joining || !rule("joining_does_not_count"));
-        remembers && self.placement(partition).is_some_and(has_entered)
     }
 
     /// The partitions that have incarnations on record and another placement in `next`. Votes are compared only within

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_model::{
-    Content, Date, Entry, Key, NodeId, Stamp, Watermark,
+    Content, Date, Entry, Key, NodeId, Seal, Stamp, Watermark,
     fast_write::AbortAnswer,
     mutation::{reached, rule},
     swap::{EarlyLineage, InTime, Lineage, Promised},
@@ -70,7 +70,7 @@ pub(crate) struct Prepared {
     pub forgotten_until: u64,
     /// What became of the request's fast write here, if the replica will never vote for it again.
     pub trace: Option<AbortAnswer>,
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 impl QuorumRequest for PrepareSwap {
@@ -101,8 +101,7 @@ pub(crate) struct AcceptSwap {
 impl QuorumRequest for AcceptSwap {
     const ID: u8 = 43;
     const SAVES: bool = true;
-    /// The seal.
-    type Answer = u64;
+    type Answer = Seal;
 
     fn yields_to_a_closed_watermark(&self) -> bool {
         true
@@ -251,7 +250,7 @@ async fn accept(
     table: Arc<Table>,
     from: NodeId,
     At(partition_epoch, call): At<AcceptSwap>,
-) -> Result<Voted<u64>, Refusal> {
+) -> Result<Voted<Seal>, Refusal> {
     let key = partition_epoch.key(call.name.clone());
     table.admit_swap(&key, &call.entry, call.needs_room).await?;
     let (_, lineage) = side_keys(&key)?;

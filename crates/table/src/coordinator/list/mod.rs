@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_model::{
-    Key, PartitionId, Stamp, Watermark,
+    Key, PartitionId, Seal, Stamp, Watermark,
     mutation::{Limit, reached, rule},
 };
 use cobble_peers::Result;
@@ -69,7 +69,7 @@ pub struct ListQuery {
     pub limit: usize,
     /// The number of an attempt to delete the bucket. Each replica that answers stores it first, so every write is
     /// either shown by this listing or learns of the attempt.
-    pub seal: Option<u64>,
+    pub seal: Option<Seal>,
     /// Of a common prefix's, only those before its first live name in their shard.
     pub shows_tombstones: bool,
     /// Whether the shards will never change again.
@@ -98,7 +98,7 @@ pub struct Listing {
     /// Where the next page starts, if there is more.
     pub next: Option<Bytes>,
     /// The latest attempt to delete the bucket that one of the replicas has seen, or 0.
-    pub seal: u64,
+    pub seal: Seal,
     /// The highest that an answer rests on.
     pub resolved: Watermark,
     /// Roughly what each replica has sent of deleted names, in bytes. The page's limit does not bound them.

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cobble_model::{
-    Content, Entry, Key, PartitionId, Watermark,
+    Content, Entry, Key, PartitionId, Seal, Watermark,
     mutation::{Limit, reached, rule},
     verdict::{Holding, Verdict, Version, verdict},
     versions::is_delete_marker,
@@ -115,7 +115,7 @@ impl Table {
         let settle = |row: MergedRow| async move {
             let key = Key { partition: shard, name: row.name };
             let found = match row.agreed {
-                Some(entry) => Found { entry, seal: 0, resolved: Watermark::default() },
+                Some(entry) => Found { entry, seal: Seal::NONE, resolved: Watermark::default() },
                 None if is_final => self.read_final(&key).await?,
                 None => self.read(&key).await?,
             };
@@ -126,7 +126,9 @@ impl Table {
         let pages = votes.answers().map(|page| (page.seal, page.resolved));
         let (seal, resolved) = pages
             .chain(settled.iter().map(|(.., found)| (found.seal, found.resolved)))
-            .fold((0, Watermark::default()), |(seal, resolved), next| (seal.max(next.0), resolved.max(next.1)));
+            .fold((Seal::NONE, Watermark::default()), |(seal, resolved), next| {
+                (seal.max(next.0), resolved.max(next.1))
+            });
 
         let after_last = settled.last().map(|(key, ..)| &key.name).max(skipped_to.as_ref()).map(|last| successor(last));
         let (mut items, mut passed_over) = (Vec::<Listed>::new(), 0);

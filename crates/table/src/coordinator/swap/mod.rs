@@ -48,7 +48,7 @@ pub struct Swap<'a> {
     pub keeps_blocks: bool,
     /// Whether a full disk takes it too, as it does any remade entry whose body has not grown.
     pub frees_room: bool,
-    /// Whether it knows of its bucket's versions. Otherwise a [fence](cobble_model::shard_move::SWAPS_ONLY) turns it away.
+    /// Whether it knows of its bucket's versions. Otherwise a [fence](cobble_model::Seal::is_fence) turns it away.
     pub passes_fence: bool,
     /// What its stamp must pass.
     pub least: Watermark,

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Ballot, Content, Entry, Key, Kind, NodeId, Stamp, UploadId, Watermark,
+    Ballot, Content, Entry, Key, Kind, NodeId, Seal, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
-    shard_move::{self, Access, refuses_plain_writes, refuses_writes, turns_writes_away},
+    shard_move::Access,
     swap::{Fate, FirstAttempt, Lineage, needs_a_second_look},
     verdict::Holding,
 };
@@ -59,7 +59,7 @@ pub(super) struct Proposer<'a> {
     /// Its swaps that are known to have failed. A busy key's lineage may not reach back to them for long.
     ruled_out: Vec<Stamp>,
     /// The highest that the accepting replicas had.
-    seal: u64,
+    seal: Seal,
 }
 
 /// An entry to be accepted, and what that will mean for the request.
@@ -181,7 +181,7 @@ impl Proposer<'_> {
                 Some(Swapped::Refused)
             }
             Fate::NotMade => {
-                let is_stale = self.swap.latest_step.is_some_and(|step| shard_move::number(base.seal) > step);
+                let is_stale = self.swap.latest_step.is_some_and(|step| base.seal.step() > step);
                 (!(self.swap.test)(base.live()) || is_stale).then_some(Swapped::Refused)
             }
         }
@@ -239,7 +239,7 @@ impl Proposer<'_> {
 
     /// A move waits for all three replicas of an old shard to be equal, and cannot wait for repair. So each that may lack
     /// this swap pulls it from one that may have it.
-    fn spread(&self, stamp: Stamp, accepted: &Votes<u64>) {
+    fn spread(&self, stamp: Stamp, accepted: &Votes<Seal>) {
         let (peers, partition_epoch) = (&self.table.peers, accepted.partition_epoch());
         let sure = accepted.votes.first().map(|vote| vote.node);
         let may_lack = |node: &NodeId| accepted.votes.iter().all(|vote| vote.node != *node) && !peers.is_away(*node);
@@ -290,13 +290,13 @@ impl Decision for Proposer<'_> {
             && votes.is_quorum_of(|vote| vote.answer.outbid_by.is_none())
             && base.stamp().is_none_or(|stamp| stamp.time < time);
         if self.progress.shard == ShardIs::Current {
-            if turns_writes_away(base.seal) && rule("swap_heeds_the_move") {
+            if base.seal.turns_writes_away() && rule("swap_heeds_the_move") {
                 return Err(Stop::Done(self.progress.moved()));
             }
             self.progress.shard = ShardIs::Owner;
         }
         let outcome = self.outcome(&base);
-        self.progress.has_met_fence |= !self.swap.passes_fence && refuses_plain_writes(base.seal, key.kind());
+        self.progress.has_met_fence |= !self.swap.passes_fence && base.seal.refuses_plain_writes(key.kind());
         let outcome = outcome.or((self.progress.has_met_fence || self.progress.is_leaving).then_some(Swapped::Refused));
         let is_sure = match self.progress.purpose == Purpose::Explain {
             true => base.sure_lineage == base.lineage,
@@ -317,13 +317,13 @@ impl Decision for Proposer<'_> {
                 });
             }
             Some(_) if is_final => return Err(self.outbid(&votes)),
-            _ if is_final || refuses_writes(base.seal) => return Err(Stop::Done(self.progress.moved())),
+            _ if is_final || base.seal.refuses_writes() => return Err(Stop::Done(self.progress.moved())),
             _ if !has_promises => {
                 reached("swap_loses_a_ballot");
                 self.progress.is_outbid = true;
                 return Err(self.outbid(&votes));
             }
-            None if turns_writes_away(base.seal)
+            None if base.seal.turns_writes_away()
                 && base.may_be_closed(self.progress.open_until)
                 && rule("swap_heeds_a_closed_key") =>
             {
@@ -382,15 +382,15 @@ impl Decision for Proposer<'_> {
         self.ticket.use_turn();
         let mut seals = self.table.no_votes(self.key.partition)?;
         let accepted = self.table.complete_quorum(&mut seals, Fanout::All, &[], |_| accept()).await;
-        if Access::of(base.seal) != Access::Open && rule("swap_in_a_move_reaches_every_replica") {
+        if base.seal.access() != Access::Open && rule("swap_in_a_move_reaches_every_replica") {
             self.spread(entry.stamp, &seals);
         }
-        let hides_the_move = || !seals.is_quorum_of(|vote| turns_writes_away(vote.answer));
+        let hides_the_move = || !seals.is_quorum_of(|vote| vote.answer.turns_writes_away());
         match accepted {
             Ok(()) if matches!(self.progress.purpose, Purpose::Close(_)) && hides_the_move() => {
                 return Err(Stop::Outbid(ballot));
             }
-            Ok(()) => self.seal = seals.answers().copied().fold(base.seal, u64::max),
+            Ok(()) => self.seal = seals.answers().copied().fold(base.seal, Seal::max),
             // The next prepare shows why.
             Err(Error::Undecided | Error::Expired) => {
                 reached("swap_loses_a_ballot");

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cobble_model::{
-    Content, Entry, Stamp, Watermark,
+    Content, Entry, Seal, Stamp, Watermark,
     fast_write::{AbortAnswer, AbortOutcome, after_abort},
     mutation::rule,
     swap::{Fate, FirstAttempt, Lineage},
@@ -30,7 +30,7 @@ pub(super) struct Survey {
     /// Whether a reader could return it.
     pub is_chosen: bool,
     pub resolved: Watermark,
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 /// A move's learners may not have the history yet. The old replicas are a quorum without them.
@@ -95,7 +95,7 @@ impl Survey {
             is_chosen: votes.is_saved_by(|vote| holds(&vote.answer) && vote.answer.is_readable)
                 || !rule("refusal_needs_a_chosen_base"),
             resolved,
-            seal: votes.answers().map(|answer| answer.seal).max().unwrap_or(0),
+            seal: votes.answers().map(|answer| answer.seal).max().unwrap_or_default(),
         })
     }
 

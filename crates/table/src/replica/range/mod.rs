@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cobble_host::{DiskError, disk::Leap};
 use cobble_model::{
-    Entry, Key, NodeId, Stamp, Watermark,
+    Entry, Key, NodeId, Seal, Stamp, Watermark,
     mutation::{Limit, rule},
 };
 use cobble_peers::rpc::{Refusal, Router};
@@ -19,7 +19,7 @@ use super::{
     Replica, SyncPriority, Txn,
     calls::{At, Page, PageRow, Range, Voted, ends_its_group},
     rows::{self, Head},
-    serve::attempt,
+    serve::seal_in,
     swap::promised,
 };
 use crate::Table;
@@ -77,10 +77,10 @@ async fn range(
     At(partition_epoch, range): At<Range>,
 ) -> Result<Voted<Page>, Refusal> {
     let prefix = partition_epoch.key(range.prefix.clone());
-    if let (Some(attempt), Some(key)) = (range.seal, prefix.seal())
+    if let (Some(seal), Some(key)) = (range.seal, prefix.seal())
         && rule("seal_before_listing")
     {
-        let seal = Entry::seal(attempt);
+        let seal = Entry::seal(seal);
         let keys = vec![key.clone()];
         let change = move |txn: &mut Txn| {
             txn.merge(&key, &seal);
@@ -108,7 +108,7 @@ async fn page(
     let limit = range.rows();
     let longest_step = if range.delimiter.is_some() { GROUPED_SCAN_ROWS.get() } else { limit + 1 };
     let (mut step, mut read, leap) = (longest_step.min(limit + 1), 0, range.leap());
-    let mut page = Page { rows: Vec::new(), cut: None, resolved, seal: 0 };
+    let mut page = Page { rows: Vec::new(), cut: None, resolved, seal: Seal::NONE };
     let mut from = range.from.clone();
     // The page ends where a damaged range begins, and the gateway asks other replicas for what follows.
     let names = rows::names_with(&range.prefix, &from);
@@ -150,7 +150,7 @@ async fn page(
         range.drop_known(&mut page.rows, folders);
     }
     if let Some(seal) = prefix.seal() {
-        page.seal = attempt(rows::get(store, rows::head_key(&seal), rows::HEAD).await?.as_ref());
+        page.seal = seal_in(rows::get(store, rows::head_key(&seal), rows::HEAD).await?.as_ref());
     }
     Ok(page)
 }

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_host::DiskError;
 use cobble_model::{
-    Key, NodeId, Watermark,
+    Key, NodeId, Seal, Watermark,
     mutation::{Limit, rule},
     record,
     versions::is_delete_marker,
@@ -63,7 +63,7 @@ pub(crate) struct Sketch {
 pub(crate) struct Sketched {
     pub items: Vec<Sent>,
     pub resolved: Watermark,
-    pub seal: u64,
+    pub seal: Seal,
 }
 
 /// Names are without the range's prefix.
@@ -186,7 +186,7 @@ async fn walk(
     asked: &Sketch,
     folders: &Folders,
     resolved: Watermark,
-) -> Result<(Vec<Item>, u64), DiskError> {
+) -> Result<(Vec<Item>, Seal), DiskError> {
     let (mut range, mut items, mut hasher) = (asked.range.clone(), Vec::new(), Box::new(salted(asked.salt)));
     let (mut rows, mut skip) = (Budget::of(range.rows()), Budget::of(MOST_SKIPPED.get().min(asked.skip as usize)));
     let (mut skipped, mut longest_run) = (0, FIRST_RUN.get() as u32);
