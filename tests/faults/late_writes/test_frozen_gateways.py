@@ -6,10 +6,12 @@ import signal
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from itertools import count
 
-from support.harness import finish, known_issue, slow, with_control
-from support.steps import EVENLY_APART, put
+import pytest
+from support.harness import Node, eventually, finish, known_issue, need, slow, with_control
+from support.steps import EVENLY_APART, cut_off, outcome, put
 
 
 def put_across_a_freeze(lyon, seconds):
@@ -76,3 +78,30 @@ def test_a_load_of_new_keys_survives_long_freezes_of_its_gateway(new_cluster):
         is_over = True
     failed = sum(clients, Counter())
     assert not failed, f"the writes got {dict(failed)}"
+
+
+@slow
+@pytest.mark.parametrize("case", ["fault", "control_no_cut", "control_default_delay"])
+def test_an_upload_that_has_expired_blames_no_site(new_cluster, case):
+    """Lyon stands still amid an upload until the others have freed its blocks, and wakes while porto is cut off."""
+    tuning = "" if case == "control_default_delay" else 'collection_delay = "2s"'
+    cluster = new_cluster(tuning=tuning)
+    porto = cluster.nodes[2]
+    gateway = Node(cluster, "graz")
+    need(gateway.init("--capacity", "100GB", "--join", cluster.invite()), "`init` to work")
+    with (gateway.dir / "cobble.toml").open("a") as settings:
+        print(f"\n[tuning]\n{tuning}", file=settings)
+    gateway.start()
+    need(eventually(lambda: gateway.s3("PUT", "/photos/first", b"x").status == 200, 60), "a gateway")
+    body = os.urandom(3_000_000)
+    upload = gateway.begin("PUT", "/photos/film", len(body))
+    upload.sock.settimeout(60)
+    upload.send(body[:-1])
+    time.sleep(1)
+    gateway.process.send_signal(signal.SIGSTOP)
+    time.sleep(45)
+    with cut_off(porto) if case != "control_no_cut" else nullcontext():
+        gateway.process.send_signal(signal.SIGCONT)
+        answer = outcome(finish(upload, body[-1:]))
+        need(gateway.s3("PUT", "/photos/next", body).status == 200, "a quorum")
+    assert "no quorum" not in str(answer), f"it got: {answer}"

@@ -264,11 +264,14 @@ impl UploadClaims {
                 ledger.relocated.insert(from, to);
             }
         };
+        let has_lapsed = !self.ending_before(self.blocks.peers.now().micros()).is_empty();
         match self.blocks.adopt(blocks, &claim, home, &mut note).await {
             Err(Error::MissingBlock) => {
                 self.is_spent.store(true, SeqCst);
                 Err(Error::Expired)
             }
+            // The holders in reach may have freed a block, so that only one which is away could still have it.
+            Err(Error::NoQuorum { .. }) if has_lapsed => Err(Error::Expired),
             renewed => renewed,
         }
     }

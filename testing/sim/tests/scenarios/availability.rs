@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cobble_cluster::{Error, Staged};
 use cobble_model::NodeId;
-use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
+use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
 
 use crate::staging::{
     SEVERAL_COLLECTIONS, collecting, outsider, place, set_round_trip, stop_anti_entropy, stop_pulls, write_only_to,
@@ -77,6 +77,39 @@ fn a_cut_off_site_refuses_within_five_seconds_then_at_once_and_serves_as_soon_as
         w.wait(600).await;
         w.heal().await;
         assert_eq!(w.get(node, "k").await.unwrap(), Some(value));
+    });
+}
+
+/// How long a write waits for its error at a node that is cut off this many seconds after its start.
+fn refusal_after_a_start(uptime: u64) -> Duration {
+    Setup { sites: 4, fast_writes: true, ..Setup::default() }.run(async |w| {
+        let node = w.site(0)[0];
+        w.wait(30).await;
+        w.crash(node);
+        w.restart(node).await;
+        w.wait(uptime).await;
+        w.put(node, "before").await.unwrap();
+        w.isolate(&[node]);
+        let (written, time) = timed(w, w.put(node, "k")).await;
+        written.map(drop).map_or(time, |()| panic!("a write succeeded without a quorum"))
+    })
+}
+
+#[test]
+fn a_node_that_is_cut_off_after_its_start_holds_an_error_only_until_it_has_run_for_one_term() {
+    // The stamp clock's term is 8 s in four sites, and the first heartbeats take up to 3 s.
+    for uptime in 1..12 {
+        let limit = Duration::from_secs((11 - uptime).max(5));
+        assert!(refusal_after_a_start(uptime) < limit, "{uptime} s after the start");
+    }
+}
+
+/// Known issue 1006.
+#[test]
+fn a_node_that_is_cut_off_just_after_its_start_refuses_a_write_within_five_seconds() {
+    known_issue(Shows::Always, "the refusal took", || {
+        let time = (1..4).map(refusal_after_a_start).max().unwrap();
+        assert!(time < Duration::from_secs(5), "the refusal took {time:?}");
     });
 }
 

@@ -75,6 +75,12 @@ impl Running {
         let span = self.at.elapsed();
         self.time + (span - span / LOSS)
     }
+
+    /// For a time that witnesses have shown, which all their followers pass within one `term`: how long it takes until
+    /// those have passed `time`, which is covered.
+    fn wait_for_followers(self, time: Date, term: Duration) -> Duration {
+        (time + MARGIN).since(self.now()).max(term.saturating_sub(self.at.elapsed())).min(term)
+    }
 }
 
 struct Witness {
@@ -319,8 +325,7 @@ impl StampClock {
     /// hold of `at_least`.
     pub fn note_sent(&self, time: Date, at_least: Duration) {
         let state = self.0.read();
-        let known_to_all = state.witnessed.front().filter(|oldest| oldest.at.elapsed() >= state.term);
-        let hold = known_to_all.map_or(state.term, |known| (time + MARGIN).since(known.now()).min(state.term));
+        let hold = state.witnessed.front().map_or(state.term, |oldest| oldest.wait_for_followers(time, state.term));
         let _ = HELD_UNTIL.try_with(|until| until.set(until.get().max(Some(Instant::now() + hold.max(at_least)))));
     }
 }

@@ -150,7 +150,7 @@ impl StampClock {
     pub fn wait_for_followers_of(&self, node: NodeId, time: Date) -> Duration {
         let state = self.0.read();
         let whole_term = state.whole_term();
-        let settled = state.nodes.known.get(&node).and_then(|it| it.settled(whole_term));
-        settled.map_or(whole_term, |settled| (time + MARGIN).since(settled.now()).min(whole_term))
+        let oldest = state.nodes.known.get(&node).map(|it| it.settled(whole_term).unwrap_or(it.settling));
+        oldest.map_or(whole_term, |oldest| oldest.wait_for_followers(time, whole_term))
     }
 }
