@@ -257,6 +257,18 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn under_a_flood_work_waits_for_seconds_unless_a_long_queue_refuses() {
+        let longest_wait = async || {
+            let mut rig = Rig::new();
+            rig.run(30, &[500]).await;
+            rig.served[1000..].iter().map(|&(_, waited)| waited).max().unwrap()
+        };
+        assert!(longest_wait().await < Duration::from_secs(1));
+        let _without = cobble_model::mutation::without("long_queue_refuses");
+        assert!(longest_wait().await > Duration::from_secs(2));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_stall_at_nine_tenths_of_the_capacity_refuses_nothing_even_soon_after_an_overload() {
         let mut rig = Rig::new();
         rig.run(10, &[500]).await;

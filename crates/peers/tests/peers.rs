@@ -142,8 +142,13 @@ impl Decision for Distant<'_> {
 async fn a_far_proposer_gets_its_turn_where_acceptors_keep_none() {
     let (peers, promised) = (Rig::new().machine(NODES[0], Generation::default()).1, &Default::default());
     let propose = |trip| peers.propose(Distant { promised, trip: Duration::from_millis(trip) }, Ballot::default());
-    tokio::select! {
-        far = propose(300) => far.unwrap(),
-        () = async { loop { propose(10).await.unwrap() } } => {}
-    }
+    let far_beside_near = async || {
+        tokio::select! {
+            far = propose(300) => far,
+            () = async { loop { propose(10).await.unwrap() } } => unreachable!(),
+        }
+    };
+    far_beside_near().await.unwrap();
+    let _without = cobble_model::mutation::without("oldest_proposer_goes_first");
+    assert!(matches!(far_beside_near().await, Err(Error::Overloaded)));
 }

@@ -162,4 +162,6 @@ async fn a_spent_budget_holds_back_no_hedge_once_a_site_is_silent_or_another_nod
     assert_eq!([busy, idle].map(hedges_to), [4, 1000]);
     tokio::time::advance(late_after - usual).await;
     assert_eq!(hedges_to(busy), 1000);
+    let _without = cobble_model::mutation::without("hedge_for_a_silent_site_is_free");
+    assert_eq!(hedges_to(busy), 0);
 }
