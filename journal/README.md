@@ -37,6 +37,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [bulk-work.md](decisions/bulk-work.md): moves, expiry and erasure in bundles, and hints for the sweep
 - [objects.md](decisions/objects.md): buckets and objects in terms of entries
 - [conditional-writes.md](decisions/conditional-writes.md): compare-and-set from absence, in two trips, among plain writes
+- [one-commit.md](decisions/one-commit.md): one loop for every change of an entry, with outcomes that say by their type whether it may be sent again
 - [rivals.md](decisions/rivals.md): rivals for a key or a register meet at its replicas
 - [edits.md](decisions/edits.md): changing tags, and expiring an object, without a wrong answer
 - [deleting-the-edit.md](decisions/deleting-the-edit.md): permits, a completion in four trips, and what goes with format 7

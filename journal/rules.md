@@ -34,7 +34,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A jump outlasts the absence of a site that made it | `absence_undoes_no_jump` | `clocks_that_were_set_right_do_not_go_back_when_one_of_them_leaves`, `nor_does_a_clock_that_was_left_ahead_then_expire_objects_early` |
 | Nothing is removed on one clock's word against another's | `removal_waits_for_most_clocks` | `not_even_when_it_has_restarted_and_forgotten_the_clock_that_left` |
 | An upload in parts is known by its date while stamps lead | `upload_notes_the_lead_of_stamps` | `an_upload_in_parts_is_known_by_its_date_while_stamps_are_ahead` |
-| An empty bucket gets versioning with a site away | `fence_may_mean_a_fresh_start`, `upload_fails_a_fresh_start`, `dropped_set_answers_nothing` | `an_empty_bucket_gets_versioning_without_the_replica_that_holds_a_failed_write`, `a_fresh_start_loses_no_write_that_races_it` |
+| A fresh start by a node of 0.5 misleads no gateway | `fence_may_mean_a_fresh_start`, `upload_fails_a_fresh_start`, `dropped_set_answers_nothing` | `a_gateway_follows_a_fresh_start_that_it_has_not_heard_of`, `a_fresh_start_loses_no_write_that_races_it` |
 | One clock dates nothing back | `date_heeds_the_later_clock`, `doubtful_stamp_is_no_date` | `one_of_the_two_clocks_that_return_from_a_blackout_dates_nothing_back`, `nor_does_a_clock_that_has_crept_back_while_a_site_is_away` |
 | Not even after the other has restarted | `restart_takes_back_no_date` | `not_even_if_the_only_other_node_then_restarts_and_takes_its_time`, `nor_if_the_node_whose_clock_has_crept_restarts_after_that` |
 | Nor does it stamp anything in the past | `time_heeds_the_calendar` | `a_node_that_starts_with_a_slow_clock_while_a_site_is_away_stamps_nothing_in_the_past` |
@@ -307,6 +307,8 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A read turns to a free disk at any attempt | `any_attempt_turns_to_a_free_disk` | `so_does_one_through_a_gateway_that_remembers_an_older_version` |
 | A read is refused only when no replica has time | `third_disk_is_tried` | `a_read_succeeds_while_any_one_disk_has_time` |
 | Also if two refuse before the third has answered | `third_disk_is_tried_unheard` | `a_read_succeeds_although_two_disks_refuse_it_before_the_third_replica_has_answered` |
+| A long queue refuses work | `long_queue_refuses` | `under_a_flood_work_waits_for_seconds_unless_a_long_queue_refuses` |
+| A spent budget holds back no hedge around a silent site | `hedge_for_a_silent_site_is_free` | `a_spent_budget_holds_back_no_hedge_once_a_site_is_silent_or_another_node_has_time` |
 | Overloaded disks do no work twice, and refuse within a second | `extra_calls_have_a_budget` | `overloaded_disks_refuse_a_read_within_a_second_over_any_links` |
 | The replicas of a burst keep the same writes | `queues_go_by_priority` | `a_burst_through_all_three_replicas_at_once_does_not_waste_what_their_disks_take` |
 | Too little CPU leaves no request waiting for long | `work_queues_for_the_cpu` | `twice_what_the_processors_carry_keeps_them_at_useful_work_and_the_rest_is_refused_at_once` |
@@ -494,7 +496,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A key has one null version | `null_version_replaces_the_last` | `while_versioning_is_suspended_a_key_has_one_null_version` |
 | LIST shows no marker | `listing_hides_delete_markers` | `a_delete_marker_hides_its_key_and_its_folder_but_keeps_its_bucket` |
 | Versions move | `move_copies_old_versions` | `versions_move_with_their_bucket` |
-| No site starves | `oldest_request_takes_the_next_step` | `a_far_writer_gets_its_turn_beside_a_near_one_that_never_stops` |
+| No site starves | `oldest_request_takes_the_next_step` | `a_far_writer_gets_its_turn_beside_a_near_one_that_never_stops`, `a_put_and_the_deletion_of_the_only_version_do_not_undo_each_others_steps` |
 | No plain write replaces a version | `fenced_shard_refuses_plain_writes` | `a_gateway_that_has_not_heard_of_versioning_keeps_versions`, `a_plain_write_that_stalled_before_versioning_replaces_no_version` |
 | | `fence_follows_the_bucket` | `a_gateway_that_has_heard_neither_of_versioning_nor_of_a_move_keeps_versions` |
 | | `learner_takes_the_fence` | `a_new_replica_that_has_pulled_nothing_yet_takes_no_plain_write` |

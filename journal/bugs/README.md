@@ -280,7 +280,9 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-951-955-refusals-that-remain.md](bug-951-955-refusals-that-remain.md): open: four refusals amid an upgrade, behind a proxy, and of rclone's copies
 - [bug-960-961-after-the-order-of-a-join.md](bug-960-961-after-the-order-of-a-join.md): a join did not end on a line that kept dropping, and hidden versions can surface after a loss (open)
 - [bug-851-961-one-replicas-versions.md](bug-851-961-one-replicas-versions.md): every replica keeps displaced versions, and the heir of a loss reconciles each head with its archive
-- [bug-970-put-beside-a-last-deletion.md](bug-970-put-beside-a-last-deletion.md): open: a PUT and the deletion of an object from before versioning keep undoing each other's steps
+- [bug-970-put-beside-a-last-deletion.md](bug-970-put-beside-a-last-deletion.md): a PUT and the deletion of an object from before versioning kept undoing each other's steps
+- [bug-955-957-known-past.md](bug-955-957-known-past.md): behind a proxy, any change of a bucket counted as a write of each key
+- [bug-1004-1006-misleading-and-slow-refusals.md](bug-1004-1006-misleading-and-slow-refusals.md): partly open: an expired upload blamed a site, and a refusal just after a start came late
 - [bug-956-share-of-a-bad-folder.md](bug-956-share-of-a-bad-folder.md): a share did not return with a disk that also held the node's folder
 - [bug-774-830-copies-on-a-full-disk.md](bug-774-830-copies-on-a-full-disk.md): a copied folder did not start on a full disk, and a later copy still may not
 - [bug-831-forgotten-share.md](bug-831-forgotten-share.md): a new `meta/` made a node forget its share

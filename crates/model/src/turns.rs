@@ -73,8 +73,11 @@ impl<T: Copy + Ord, I: Copy + Ord> Turns<T, I> {
     }
 
     /// An accept ends its ballot's turn, whatever comes of it. If the request asks again, its ticket is as old as before.
-    pub fn end_turn(&mut self, ballot: u64, is_sender: impl Fn(T) -> bool) {
-        self.0.retain(|&ticket, place| place.ballot != ballot || !is_sender(ticket));
+    /// A request with a further step keeps its place instead, which then lapses at `kept_until`.
+    pub fn end_turn(&mut self, ballot: u64, is_sender: impl Fn(T) -> bool, kept_until: Option<I>) {
+        self.0.retain(|&ticket, place| {
+            place.ballot != ballot || !is_sender(ticket) || kept_until.inspect(|&it| place.lapses_at = it).is_some()
+        });
         self.0.values_mut().for_each(|place| place.is_informed = Some(false));
     }
 

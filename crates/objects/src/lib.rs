@@ -86,6 +86,9 @@ pub const SCHEMA: cobble_cluster::Schema = cobble_cluster::Schema {
     moving_sets: upkeep::moving::sets_in_a_move,
 };
 
+/// How long a request goes on while others keep coming first. It is less than clients wait.
+const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+
 /// One node's view of everything that members store.
 pub struct Objects {
     cluster: Arc<Cluster>,
@@ -175,21 +178,6 @@ impl Objects {
     /// Whether this node has been stopped, paused or cut off since then, and so may have missed a change of rights.
     pub fn was_away_since(&self, time: tokio::time::Instant) -> bool {
         self.cluster.was_away_since(time)
-    }
-
-    /// How far back the entries under this bucket's name surely tell of each write, by this node's copy of its record. A move
-    /// leaves the keys' past behind, and so does making the bucket again.
-    pub fn known_past_of(&self, name: &str) -> Duration {
-        match self.known_bucket(name).filter(|bucket| bucket.has_never_moved()) {
-            Some(bucket) if bucket.is_first_of_its_name => Duration::MAX,
-            _ => self.since_change_of(name),
-        }
-    }
-
-    /// The age of this node's copy of a bucket's record.
-    fn since_change_of(&self, name: &str) -> Duration {
-        let version = self.cluster.gossip().version(&<Bucket as record::Registered>::register(name));
-        self.now().since(Date::from_micros(version))
     }
 
     /// Refuses a feature whose records some node may be unable to read.

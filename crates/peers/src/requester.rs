@@ -68,7 +68,7 @@ tokio::task_local! {
 
 /// That of the present task.
 pub fn current() -> Option<Arc<dyn Requester>> {
-    REQUESTER.try_with(Clone::clone).ok().flatten()
+    REQUESTER.try_with(Clone::clone).ok().flatten().filter(|_| rule("last_look"))
 }
 
 /// Runs a request, each of whose writes, swaps, edits and changes of a register takes a last look.
@@ -118,7 +118,7 @@ pub async fn last_look(unchanged_for: Duration) -> Result<()> {
 }
 
 pub async fn last_look_of(requester: Option<&dyn Requester>, unchanged_for: Duration) -> Result<()> {
-    match requester.filter(|_| rule("last_look")) {
+    match requester {
         Some(requester) => requester.look(unchanged_for).await,
         None => Ok(()),
     }

@@ -2,7 +2,8 @@
 //!
 //! Turns only delay and refuse prepares, and the models of swaps and registers allow both. This one is about progress:
 //! the older request has its promises within three ballots, however the younger bids. Its accept can still lose, if that
-//! reaches one replica two trips before the next.
+//! reaches one replica two trips before the next. If it keeps its turn for a further step, no later ballot of the younger
+//! gets promises meanwhile.
 
 use std::collections::BTreeSet;
 
@@ -15,6 +16,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 const OLDER: usize = 0;
 /// The first may meet an earlier promise. The second may, at the replica that the first did not hear.
 const BALLOTS: u8 = 3;
+const NOT_OVERTAKEN: &str = "the younger does not come between two steps of the older";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Replica {
@@ -46,6 +48,7 @@ struct State {
     replicas: [Replica; 3],
     proposers: [Proposer; 2],
     under_way: BTreeSet<Message>,
+    older_keeps_its_turn: bool,
 }
 
 impl State {
@@ -62,7 +65,7 @@ impl State {
     fn vote(&mut self, Message { from, to, ballot, is_accept }: Message) -> Option<bool> {
         let Replica { promised, turns } = &mut self.replicas[to];
         let agrees = if is_accept {
-            turns.end_turn(ballot, |ticket| ticket == from);
+            turns.end_turn(ballot, |ticket| ticket == from, (from == OLDER && self.older_keeps_its_turn).then_some(()));
             ballot >= *promised
         } else {
             turns.enter(from, ballot, ());
@@ -97,6 +100,8 @@ impl State {
 
 struct Contest {
     without: Option<&'static str>,
+    /// If the older has a further step, whether it keeps its turn. The model then goes on beyond its accept.
+    keeps_turn: Option<bool>,
 }
 
 impl Model for Contest {
@@ -104,13 +109,15 @@ impl Model for Contest {
     type Action = Message;
 
     fn init_states(&self) -> Vec<State> {
-        let mut state = State::default();
+        let mut state = State { older_keeps_its_turn: self.keeps_turn == Some(true), ..State::default() };
         (0..2).for_each(|from| state.begin_phase(from, false));
         vec![state]
     }
 
     fn actions(&self, state: &State, messages: &mut Vec<Message>) {
-        messages.extend(state.under_way.iter().filter(|_| !state.proposers[OLDER].is_accepting));
+        messages.extend(
+            state.under_way.iter().filter(|_| self.keeps_turn.is_some() || !state.proposers[OLDER].is_accepting),
+        );
     }
 
     fn next_state(&self, before: &State, message: Message) -> Option<State> {
@@ -120,6 +127,11 @@ impl Model for Contest {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.keeps_turn.is_some() {
+            return vec![Property::always(NOT_OVERTAKEN, |_, State { proposers: [older, younger], .. }: &State| {
+                !(older.has_won && younger.is_accepting && younger.ballot > older.ballot)
+            })];
+        }
         vec![
             Property::always("the older is not starved", |_, state: &State| state.proposers[OLDER].losses < BALLOTS),
             Property::always("the older is not stuck", |contest: &Self, state: &State| {
@@ -136,9 +148,26 @@ impl Model for Contest {
 
 #[test]
 fn the_older_of_two_rivals_has_its_promises_within_three_ballots() {
-    let check = |without| Contest { without }.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let check = |without| {
+        Contest { without, keeps_turn: None }.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join()
+    };
     let sound = check(None);
     println!("{} states", sound.unique_state_count());
     sound.assert_properties();
     assert!(check(Some("oldest_ticket_goes_first")).discovery("the older is not starved").is_some());
+}
+
+#[test]
+fn no_younger_rival_comes_between_the_steps_of_a_request_that_keeps_its_turn() {
+    let check = |keeps| {
+        Contest { without: None, keeps_turn: Some(keeps) }
+            .checker()
+            .finish_when(HasDiscoveries::AnyFailures)
+            .spawn_bfs()
+            .join()
+    };
+    let sound = check(true);
+    println!("{} states", sound.unique_state_count());
+    sound.assert_properties();
+    assert!(check(false).discovery(NOT_OVERTAKEN).is_some());
 }

@@ -8,7 +8,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.harness import each, eventually, known_issue, need, slow, with_control
+from support.harness import each, eventually, need, slow, with_control
 from support.steps import done, enable_versioning, outcome, put, set_versioning
 
 TAG = "<Tag><Key>%s</Key><Value>%s</Value></Tag>"
@@ -70,7 +70,6 @@ def test_one_rival_does_not_hold_up_a_busy_key_for_good(new_cluster, rival):
 
 
 @slow
-@known_issue(930, "could not confirm")
 @with_control
 def test_a_client_that_waits_through_many_lost_turns_is_not_taken_for_gone(new_cluster, control):
     """porto is far, and its clients delete a `null` version that the other sites keep replacing. In the control they are boto3,

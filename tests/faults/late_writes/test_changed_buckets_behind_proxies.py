@@ -7,10 +7,10 @@ from contextlib import closing
 
 import pytest
 from support.cuts import new_key
-from support.harness import known_issue, slow
+from support.harness import eventually, known_issue, need, slow
 from support.proxies import proxy_to
 from support.raw_requests import connect, status_of, wire
-from support.steps import MB, done, move, run
+from support.steps import MB, done, move, run, stage
 
 
 def limit_line_to(port):
@@ -28,15 +28,19 @@ def limit_line_to(port):
 @pytest.mark.parametrize(
     "case",
     [
-        *(pytest.param(it, marks=known_issue(957, "it got .503")) for it in ("grant", "move")),
+        "grant",
+        "grant_after_a_move",
+        pytest.param("move", marks=known_issue(957, "it got .503")),
         "control_no_change",
         "control_no_proxy",
     ],
 )
 def test_a_new_key_is_stored_although_its_bucket_changes_meanwhile(new_cluster, case):
-    """The bucket has the name of a deleted one, or moves."""
+    """The bucket has the name of a deleted one, or has moved, or moves."""
     lyon = new_cluster(delays_ms=(20,) * 3).nodes[0]
-    if case != "move":
+    if case == "grant_after_a_move":
+        need(move(lyon, 4) and eventually(lambda: stage(lyon) is None, 120), "a move to end")
+    elif case != "move":
         done(lyon.s3("DELETE", "/photos"))
         done(lyon.s3("PUT", "/photos"))
     guest = new_key(lyon, "guest")

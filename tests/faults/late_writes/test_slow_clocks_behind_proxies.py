@@ -6,7 +6,7 @@ import time
 import botocore.auth
 import botocore.session
 from botocore.config import Config
-from support.harness import known_issue, need, slow, with_control
+from support.harness import need, slow, with_control
 from support.memory_limits import answer
 from support.proxies import proxy_to
 
@@ -40,7 +40,6 @@ def test_a_client_whose_clock_is_behind_fills_its_new_bucket_through_a_proxy(lyo
 
 
 @slow
-@known_issue(657, "a new bucket got")
 @with_control
 def test_it_fills_a_bucket_that_it_has_made_again(lyon, monkeypatch, control):
     fill_a_new_bucket(lyon, monkeypatch, control, is_made_again=True)

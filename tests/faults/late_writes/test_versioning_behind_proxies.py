@@ -3,7 +3,7 @@
 import time
 from contextlib import closing
 
-from support.harness import known_issue, slow, with_control
+from support.harness import slow, with_control
 from support.proxies import proxy_to
 from support.raw_requests import connect, status_of, wire
 from support.steps import cut_off, done
@@ -19,7 +19,6 @@ def status_through(new_connection, request):
 
 
 @slow
-@known_issue(955, "it got 503")
 @with_control
 def test_a_bucket_under_a_used_name_gets_versioning(new_cluster, control):
     lyon, gent, _ = new_cluster(delays_ms=(150,) * 3).nodes

@@ -10,7 +10,7 @@ use std::{
 };
 
 use cobble_model::{
-    BucketId, PartitionId, Site, Watermark,
+    BucketId, Format, PartitionId, Site, Watermark,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
@@ -20,7 +20,7 @@ use crate::{
     Error, Import, Objects, Result, Spender, Standing,
     record::Registered,
     schema::{
-        bucket::{Bucket, BucketSettings, Rights},
+        bucket::{Bucket, BucketSettings, KnownPast, Rights},
         bucket_state::State,
         shards::ShardSet,
         versioning::Fence,
@@ -142,7 +142,7 @@ impl Objects {
             held_bytes: 0,
             // Nobody can know of it without knowing of its versioning, so its shards need no seal.
             fence: new.settings.versioning.map(|_| Fence { set: id, floor: Watermark::default() }),
-            is_first_of_its_name: true,
+            past: KnownPast::Whole,
             import: None,
             settings: new.settings,
             standing: Standing::InService,
@@ -158,15 +158,15 @@ impl Objects {
             times.fetch_add(1, Relaxed);
             // No later import may take a new bucket of this name for one that has yet to be filled.
             let import = held.as_ref().and_then(Bucket::import_stage).map(|_| Import::inherited());
-            let (found, is_free) = (held.as_ref().map(|held| held.id), held.is_none_or(|held| !held.exists()));
+            let (found, is_free) = (held.as_ref().map(|held| held.id), held.as_ref().is_none_or(|held| !held.exists()));
             let is_first = *first_found.get_or_init(|| found) == found || !rule("bucket_id_lives_once");
             // A register keeps the record of a deleted bucket for good.
-            let is_first_of_its_name = bucket.is_first_of_its_name && found.is_none();
-            (is_free && is_first && found != Some(bucket.id)).then(|| Bucket {
-                is_first_of_its_name,
-                import,
-                ..bucket.clone()
-            })
+            let past = match held.map(|held| held.state) {
+                None => KnownPast::Whole,
+                Some(State::Deleted { at }) if self.cluster.has_format(Format::RELEASE_0_6) => KnownPast::Since(at),
+                Some(_) => KnownPast::Unsaid,
+            };
+            (is_free && is_first && found != Some(bucket.id)).then(|| Bucket { past, import, ..bucket.clone() })
         };
         let change = async {
             if needs_most_sites { self.change_rights(name, make).await } else { self.change(name, make).await }

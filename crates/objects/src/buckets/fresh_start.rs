@@ -1,55 +1,43 @@
-//! A **fresh start**: an empty bucket gets versioning with a replica away, by dropping its first set of shards. Whoever knows
-//! of the second set knows of the versioning too, so that needs no [fence](crate::buckets::versioning).
+//! A **fresh start** gives an empty bucket versioning with a replica away, by dropping its first set of shards. Only nodes of
+//! release 0.5 begin one. The others must not be misled by it, until [`Format::OLDEST`](cobble_model::Format::OLDEST) is 10.
 //!
 //! Invariant: nothing is dropped that has been acknowledged or read. It goes as an attempt at
 //! [deletion](crate::upkeep::deletion) does, except that an upload in parts makes it fail too.
 
-use cobble_model::{Watermark, mutation::reached};
-use futures::future::try_join_all;
+use cobble_model::Key;
 
-use crate::{
-    Bucket, Objects, Result,
-    schema::{
-        bucket_state::State,
-        names::KINDS,
-        versioning::{Fence, Versioning},
-    },
-};
+use crate::{Bucket, Error, Objects, Result};
 
 impl Objects {
-    /// Returns the record in force afterwards, if that has versioning.
-    pub(crate) async fn start_afresh(&self, bucket: &Bucket, versioning: Versioning) -> Result<Option<Bucket>> {
-        let is_new = |it: &Bucket| it.shards.prefix == it.id && it.moving.is_none() && it.versioning().is_none();
-        if !is_new(bucket) || !self.is_empty(bucket, None).await? {
-            return Ok(None);
-        }
-        let begin = |held: &mut Bucket| {
-            if is_new(held) {
-                // It joins no attempt, since uploads may have passed that one.
+    /// The record with which to start again, if this is the `outcome` because the set of `key` has been dropped.
+    pub(crate) fn after_fresh_start<T>(&self, bucket: &Bucket, key: &Key, outcome: &Result<T>) -> Option<Bucket> {
+        let later = matches!(outcome, Err(Error::BucketReplaced)).then(|| self.known_later(bucket))?;
+        later.filter(|later| later.has_dropped(key.bucket()))
+    }
+}
+
+cobble_model::mutant! {
+    impl Objects {
+        /// Does what a node of release 0.5 does, for the simulator. The bucket must be new.
+        pub async fn start_afresh(&self, bucket: &Bucket) -> Result<()> {
+            use crate::schema::{bucket_state::State, names::KINDS, versioning::{Fence, Versioning}};
+            let begin = |held: &mut Bucket| {
                 held.state.force_step();
                 held.state.begin();
-                held.fence = Some(Fence { set: held.fresh_prefix(), floor: Watermark::default() });
-            }
-        };
-        let mut record = self.change_bucket(bucket, begin).await?;
-        if let (true, State::Deleting { attempt }) = (is_new(&record), record.state) {
-            let is_empty = self.is_empty(&record, Some(attempt)).await?;
+                held.fence = Some(Fence { set: held.fresh_prefix(), floor: Default::default() });
+            };
+            let record = &self.change_bucket(bucket, begin).await?;
+            let attempt = record.state.step();
+            let first = |kind| async move { self.scan_bucket(record, kind, b"").sealing(Some(attempt)).take(1).await };
+            let is_empty = futures::future::try_join_all(KINDS.map(first)).await?.iter().all(Vec::is_empty);
             let end = |held: &mut Bucket| {
                 if is_empty && held.state == (State::Deleting { attempt }) {
-                    reached("bucket_started_afresh");
-                    (held.shards.prefix, held.settings.versioning) = (held.fresh_prefix(), Some(versioning));
-                    // Gateways tell a later record by its step.
+                    (held.shards.prefix, held.settings.versioning) = (held.fresh_prefix(), Some(Versioning::Enabled));
                     held.state.force_step();
                 }
                 held.state.fail(attempt);
             };
-            record = self.change_bucket(bucket, end).await?;
+            self.change_bucket(bucket, end).await.map(drop)
         }
-        Ok(Some(record).filter(|it| it.versioning().is_some()))
-    }
-
-    async fn is_empty(&self, bucket: &Bucket, seal: Option<u64>) -> Result<bool> {
-        let first = |kind| async move { self.scan_bucket(bucket, kind, b"").sealing(seal).take(1).await };
-        Ok(try_join_all(KINDS.map(first)).await?.iter().all(Vec::is_empty))
     }
 }

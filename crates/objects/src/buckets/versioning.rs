@@ -38,7 +38,7 @@ impl Objects {
     /// `bucket` is the record in force.
     pub async fn set_versioning(&self, bucket: &Bucket, versioning: Versioning) -> Result<Arc<Bucket>> {
         let fenced = match bucket.versioning() {
-            None => Some(self.shut_out_plain_writes(bucket, versioning).await?),
+            None => Some(self.shut_out_plain_writes(bucket).await?),
             Some(_) => None,
         };
         let is_locked = |it: &Bucket| {
@@ -71,18 +71,14 @@ impl Objects {
         Ok(Arc::new(changed))
     }
 
-    /// A fresh start is the second choice, since it makes every gateway's record useless.
-    async fn shut_out_plain_writes(&self, bucket: &Bucket, versioning: Versioning) -> Result<Bucket> {
+    async fn shut_out_plain_writes(&self, bucket: &Bucket) -> Result<Bucket> {
         if self.can_move(bucket) {
             match self.raise_fence(bucket).await {
                 Err(Error::VersioningNeedsAllReplicas | Error::StillMoving) => {}
                 fenced => return fenced,
             }
         }
-        match self.start_afresh(bucket, versioning).await? {
-            Some(started) => Ok(started),
-            None => Box::pin(self.fence_by_quorum(bucket)).await,
-        }
+        Box::pin(self.fence_by_quorum(bucket)).await
     }
 
     /// Puts the fence into the record, where it stays for good. So a floor that an earlier attempt has found still holds.

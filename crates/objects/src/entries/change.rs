@@ -14,6 +14,8 @@ pub(crate) struct Change<'a> {
     pub least: Watermark,
     /// No [provisional](super::notes) object is put to the test but that of this permit.
     pub sighted: Option<UploadId>,
+    /// Whether its request has a further step, for which it keeps its turn among rivals.
+    pub keeps_turn: bool,
     /// How a plain write begins.
     pub start: Start,
 }
@@ -39,7 +41,15 @@ impl New<'_> {
 
 impl<'a> Change<'a> {
     pub(crate) fn of(new: New<'a>, claims: Claims<'a>) -> Self {
-        Self { new, claims, test: None, least: Watermark::default(), sighted: None, start: Start::Fast }
+        Self {
+            new,
+            claims,
+            test: None,
+            least: Watermark::default(),
+            sighted: None,
+            keeps_turn: false,
+            start: Start::Fast,
+        }
     }
 
     pub(crate) fn put(content: Content) -> Self {
@@ -48,11 +58,6 @@ impl<'a> Change<'a> {
 
     pub(crate) fn delete() -> Self {
         Self::of(New::Delete, Claims::None)
-    }
-
-    /// A swap that changes nothing.
-    pub(crate) fn idle() -> Self {
-        Self::delete().only_if(&|_| false)
     }
 
     /// For content that names blocks, which `upload` has brought.

@@ -107,7 +107,7 @@ impl Objects {
         bucket: &'a Bucket,
         key: &Key,
     ) -> Result<(Cow<'a, Bucket>, u64, Key, Option<Entry>)> {
-        let (mut bucket, mut sighted, mut first_met) = (Cow::Borrowed(bucket), None, None);
+        let (mut bucket, mut sighted) = (Cow::Borrowed(bucket), None);
         loop {
             let key = bucket.current_place(key);
             let read = match bucket.overlay() {
@@ -123,7 +123,7 @@ impl Objects {
                 bucket = Cow::Owned(Box::pin(self.record_after_freezing(&bucket, &key)).await?);
                 continue;
             }
-            let (mut key, mut entry, signs) = read?;
+            let (key, entry, signs) = read?;
             if let Some(newer) = self.superseding(&bucket, signs).await? {
                 bucket = Cow::Owned(*newer);
                 continue;
@@ -131,19 +131,12 @@ impl Objects {
             let provisional = entry.as_ref().and_then(|entry| Provisional::of(&key, entry.head()?));
             if let Some(it) = provisional.filter(|it| sighted != Some(it.permit) && rule("read_records_a_sighting")) {
                 reached("read_met_a_provisional_object");
-                // While uploads keep being completed, every read would meet another.
-                let (first, place, found) = &*first_met.get_or_insert_with(|| (it.clone(), key.clone(), entry.clone()));
-                let is_replaced = first.permit != it.permit && rule("read_does_not_chase_completions");
-                if is_replaced && Box::pin(self.has_its_receipt(&bucket, place, first)).await? {
-                    (key, entry) = (place.clone(), found.clone());
-                } else {
-                    // Mostly its own gateway has recorded one, and readers who all write that key get in each other's way.
-                    if Box::pin(self.sighting(&bucket, it.permit)).await?.is_none() {
-                        Box::pin(self.record_sighting(&bucket, &key, &it)).await?;
-                    }
-                    sighted = Some(it.permit);
-                    continue;
+                // Mostly its own gateway has recorded one, and readers who all write that key get in each other's way.
+                if Box::pin(self.sighting(&bucket, it.permit)).await?.is_none() {
+                    Box::pin(self.record_sighting(&bucket, &key, &it)).await?;
                 }
+                sighted = Some(it.permit);
+                continue;
             }
             let is_live = entry.as_ref().is_some_and(|entry| entry.content.is_some());
             let confirmed = self.confirm(&bucket, signs.step(), Shows::of(&key, is_live)).await;
@@ -273,7 +266,7 @@ impl Objects {
     }
 
     /// This node's copy of the record, if a step has been taken since `bucket`.
-    fn known_later(&self, bucket: &Bucket) -> Option<Bucket> {
+    pub(crate) fn known_later(&self, bucket: &Bucket) -> Option<Bucket> {
         let known = self.cached::<Bucket>(&bucket.name)?;
         (known.id == bucket.id && known.exists() && known.state.step() > bucket.state.step()).then_some(known)
     }
@@ -289,12 +282,6 @@ impl Objects {
     pub(crate) fn latest<'a>(&self, bucket: &'a Bucket) -> Cow<'a, Bucket> {
         let later = rule("write_takes_the_latest_record").then(|| self.known_later(bucket)).flatten();
         later.map_or(Cow::Borrowed(bucket), Cow::Owned)
-    }
-
-    /// The record with which to start again, if this is the `outcome` because the set of `key` has been dropped.
-    pub(crate) fn after_fresh_start<T>(&self, bucket: &Bucket, key: &Key, outcome: &Result<T>) -> Option<Bucket> {
-        let later = matches!(outcome, Err(Error::BucketReplaced)).then(|| self.known_later(bucket))?;
-        later.filter(|later| later.has_dropped(key.bucket()))
     }
 
     pub(crate) fn note_request(&self, bucket: &Bucket) {

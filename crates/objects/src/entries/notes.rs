@@ -5,7 +5,7 @@
 //! object gone looks for the sighting afterwards. One of the two sees what the other has done.
 //!
 //! Invariant: nothing is answered or stored on account of a provisional object, unless its sighting had been recorded
-//! before it was read, or its upload has ended with its receipt. Reads, listings and swaps each see to that in one place.
+//! before it was read. Reads, listings and swaps each see to that in one place.
 
 use bytes::Bytes;
 use cobble_model::{Content, Key, UploadId};
@@ -40,11 +40,6 @@ impl Objects {
     pub(crate) async fn read_receipt(&self, bucket: &Bucket, key: &str, id: MultipartId) -> Result<Option<Receipt>> {
         let entry = self.cluster.read(&bucket.receipt_key(key, id, self.cluster.partitions())).await?.entry;
         Ok(entry.and_then(|entry| entry.content).map(|content| RECEIPT.decode(&content.head)).transpose()?)
-    }
-
-    /// Whether its upload has ended with this very object, which then counts as made whatever has replaced it since.
-    pub(crate) async fn has_its_receipt(&self, bucket: &Bucket, key: &Key, it: &Provisional) -> Result<bool> {
-        Ok(self.read_receipt(bucket, &names::parse_object(&key.name)?, it.upload).await?.as_ref() == Some(&it.receipt))
     }
 
     /// The answer that goes with a permit's object, if that has been sighted.

@@ -1,13 +1,18 @@
 //! A bucket's register, and what a request does when a shard's seal is newer than its record of the bucket. The rules are
 //! those of [deletion](crate::upkeep::deletion).
 
-use std::{future::poll_fn, pin::pin, task::Poll};
+use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
 use cobble_cluster::requester::regardless;
-use cobble_model::{BucketId, Key, Kind, mutation::rule};
+use cobble_model::{BucketId, Date, Format, Key, Kind, mutation::rule};
 use tokio::time::interval;
 
-use crate::{Bucket, Error, Objects, Result, entries::GLANCE, schema::names::MULTIPART};
+use crate::{
+    Bucket, Error, Objects, Result,
+    entries::GLANCE,
+    record::Registered,
+    schema::{bucket::KnownPast, names::MULTIPART},
+};
 
 /// What an answer is about to tell the client.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -104,14 +109,6 @@ impl Objects {
     }
 }
 
-fn on_same(bucket: &Bucket, edit: impl Fn(&mut Bucket)) -> impl Fn(Option<Bucket>) -> Option<Bucket> {
-    move |held| {
-        let mut held = held.filter(|held| held.id == bucket.id && held.exists())?;
-        edit(&mut held);
-        Some(held)
-    }
-}
-
 /// The record `found` under the name of `bucket`, unless the name has since gone to another bucket.
 pub(crate) fn same_bucket(bucket: &Bucket, found: Option<Bucket>) -> Result<Bucket> {
     match found {
@@ -128,7 +125,7 @@ impl Objects {
         bucket: &Bucket,
         edit: impl Fn(&mut Bucket) + Send + Sync,
     ) -> Result<Bucket> {
-        same_bucket(bucket, self.change(&bucket.name, on_same(bucket, edit)).await?)
+        same_bucket(bucket, self.change(&bucket.name, self.on_same(bucket, edit)).await?)
     }
 
     /// The same for an edit that may [take a right away](Self::change_rights).
@@ -137,6 +134,44 @@ impl Objects {
         bucket: &Bucket,
         edit: impl Fn(&mut Bucket) + Send + Sync,
     ) -> Result<Bucket> {
-        same_bucket(bucket, self.change_rights(&bucket.name, on_same(bucket, edit)).await?)
+        same_bucket(bucket, self.change_rights(&bucket.name, self.on_same(bucket, edit)).await?)
+    }
+
+    fn on_same(&self, bucket: &Bucket, edit: impl Fn(&mut Bucket)) -> impl Fn(Option<Bucket>) -> Option<Bucket> {
+        move |held| {
+            let mut held = held.filter(|held| held.id == bucket.id && held.exists())?;
+            let before = held.encode();
+            edit(&mut held);
+            if held.encode() != before && held.known_past() == KnownPast::Unsaid {
+                held.past = self.past_to_record(&held);
+            }
+            Some(held)
+        }
+    }
+
+    /// For a record that is being changed, and does not say how far back its shards know the past.
+    fn past_to_record(&self, held: &Bucket) -> KnownPast {
+        if !self.cluster.has_format(Format::RELEASE_0_6) {
+            return held.past;
+        } else if held.moving.is_some() {
+            return KnownPast::Unsaid;
+        }
+        let has_rested =
+            self.cached::<Bucket>(&held.name).is_some_and(|it| it.shards == held.shards && it.moving.is_none());
+        KnownPast::Since(if has_rested { self.last_change_of(&held.name) } else { self.now() })
+    }
+
+    /// How far back the entries under this bucket's name surely tell of each write, by this node's copy of its record.
+    pub fn known_past_of(&self, name: &str) -> Duration {
+        match self.known_bucket(name).map(|bucket| bucket.known_past()).unwrap_or_default() {
+            KnownPast::Whole => Duration::MAX,
+            KnownPast::Since(date) => self.now().since(date),
+            KnownPast::Unsaid => self.now().since(self.last_change_of(name)),
+        }
+    }
+
+    /// The date of this node's copy of a bucket's record.
+    fn last_change_of(&self, name: &str) -> Date {
+        Date::from_micros(self.cluster.gossip().version(&Bucket::register(name)))
     }
 }

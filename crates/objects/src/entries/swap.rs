@@ -133,6 +133,7 @@ impl Commit<'_> {
             least: self.change.least.max(claims.bounds().map(|it| it.above).unwrap_or_default()),
             latest_step: (adds_or_removes_a_version && rule("step_heeds_a_later_seal"))
                 .then(|| self.made_by.state.step()),
+            keeps_turn: self.change.keeps_turn,
             requester: self.requester,
             ..Swap::new(self.change.new.content(), &test_if_sighted)
         };
@@ -248,7 +249,7 @@ impl Objects {
 
     /// Where the key's entry lies, and the versions that led to it.
     pub(crate) async fn lineage(&self, bucket: &Bucket, key: &Key) -> Result<(Key, Lineage)> {
-        let mut inquiry = Commit::new(self, bucket, key, Change::idle(), None);
+        let mut inquiry = Commit::new(self, bucket, key, Change::delete().only_if(&|_| false), None);
         inquiry.progress = SwapProgress::of_inquiry();
         Box::pin(inquiry.run()).await?;
         Ok((inquiry.place, inquiry.swapping.lineage.ok_or(Error::Contended)?))

@@ -88,7 +88,7 @@ impl Objects {
             let holds = |_, it: &Object, history: &History, _: &[_]| {
                 history.current == top && is_it.check(Some(&it.summary)).is_ok()
             };
-            match self.remove_versions_with(bucket, key, &[(copy.version, Authority::Bypass)], 0, holds).await?[..] {
+            match self.remove_versions(bucket, key, &[(copy.version, Authority::Bypass)], 0, holds).await?[..] {
                 [Removal::Locked(locked)] => Err(Error::Locked(locked)),
                 [Removal::Removed { .. }] => Ok(()),
                 _ => Err(Error::PreconditionFailed),

@@ -42,12 +42,23 @@ pub struct Bucket {
     /// From the first attempt to give it versioning.
     #[serde(skip)]
     pub(crate) fence: Option<Fence>,
-    /// Whether it is known that no bucket has had its name before.
     #[serde(skip)]
-    pub(crate) is_first_of_its_name: bool,
+    pub(crate) past: KnownPast,
     /// From the first import into it, or into an earlier bucket of its name.
     #[serde(skip)]
     pub import: Option<Import>,
+}
+
+/// How far back the entries in a bucket's shards tell of each write under its name. A move leaves the keys' past behind, and
+/// so does making the bucket again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum KnownPast {
+    /// The record does not say, so it is as far back as its last change. That is so amid a move.
+    #[default]
+    Unsaid,
+    /// No bucket has had its name before. It holds only for its first set of shards.
+    Whole,
+    Since(Date),
 }
 
 /// Everything about a bucket that can change.
@@ -124,9 +135,9 @@ impl Bucket {
         !matches!(self.state, State::Deleted { .. })
     }
 
-    /// Whether its keys lie where they have always lain, and so have kept their stamps and tombstones.
-    pub(crate) fn has_never_moved(&self) -> bool {
-        self.shards.prefix == self.id && self.moving.is_none()
+    pub(crate) fn known_past(&self) -> KnownPast {
+        let has_moved = self.past == KnownPast::Whole && self.shards.prefix != self.id;
+        if has_moved || self.moving.is_some() { KnownPast::Unsaid } else { self.past }
     }
 
     /// Keys the hashes of its blocks, so that one member's blocks are never shared with another's.
@@ -148,7 +159,7 @@ impl Bucket {
             state: State::default(),
             held_bytes: 0,
             fence: None,
-            is_first_of_its_name: false,
+            past: KnownPast::Unsaid,
             import: None,
             settings: BucketSettings::default(),
             standing: Standing::InService,

@@ -3,10 +3,14 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cobble_model::lock::BucketLock;
+use cobble_model::{Date, lock::BucketLock};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Import, Result, Standing, VersionRule, Versioning, record::Registered, schema::versioning::Fence};
+use crate::{
+    Bucket, Import, Result, Standing, VersionRule, Versioning,
+    record::Registered,
+    schema::{bucket::KnownPast, versioning::Fence},
+};
 
 #[derive(Serialize, Deserialize)]
 enum Stored {
@@ -16,6 +20,8 @@ enum Stored {
     V3(Bucket, Additions, BucketLock),
     /// The first bucket of its name, since [`Format::RELEASE_0_5`](cobble_model::Format::RELEASE_0_5).
     V4(Bucket, Additions, Option<BucketLock>),
+    /// With the date from which its shards know the past, since [`Format::RELEASE_0_6`](cobble_model::Format::RELEASE_0_6).
+    V5(Bucket, Additions, Option<BucketLock>, Date),
 }
 
 /// The fields that [`Bucket`] leaves out of its own bytes.
@@ -50,11 +56,12 @@ impl Registered for Bucket {
     fn encode(&self) -> Bytes {
         let (mut bucket, mut additions) = (self.clone(), Additions::default());
         additions.exchange_with(&mut bucket);
-        let stored = match self.settings.lock {
-            lock if self.is_first_of_its_name => Stored::V4(bucket, additions, lock),
-            Some(lock) => Stored::V3(bucket, additions, lock),
-            None if additions == Additions::default() => Stored::V1(bucket),
-            None => Stored::V2(bucket, additions),
+        let stored = match (self.past, self.settings.lock) {
+            (KnownPast::Since(date), lock) => Stored::V5(bucket, additions, lock, date),
+            (KnownPast::Whole, lock) => Stored::V4(bucket, additions, lock),
+            (_, Some(lock)) => Stored::V3(bucket, additions, lock),
+            _ if additions == Additions::default() => Stored::V1(bucket),
+            _ => Stored::V2(bucket, additions),
         };
         BUCKET.encode_with_tail(&stored, &self.import.as_ref().map(|it| IMPORT.encode(it)).unwrap_or_default())
     }
@@ -67,7 +74,10 @@ impl Registered for Bucket {
             Stored::V1(bucket) => return Ok(Bucket { import, ..bucket }),
             Stored::V2(bucket, additions) => (bucket, additions, None),
             Stored::V3(bucket, additions, lock) => (bucket, additions, Some(lock)),
-            Stored::V4(bucket, additions, lock) => (Bucket { is_first_of_its_name: true, ..bucket }, additions, lock),
+            Stored::V4(bucket, additions, lock) => (Bucket { past: KnownPast::Whole, ..bucket }, additions, lock),
+            Stored::V5(bucket, additions, lock, date) => {
+                (Bucket { past: KnownPast::Since(date), ..bucket }, additions, lock)
+            }
         };
         additions.exchange_with(&mut bucket);
         (bucket.settings.lock, bucket.import) = (lock, import);

@@ -8,16 +8,13 @@
 //! answer to the write reports the number. A gateway that is told of an attempt whose end it has not seen consults the
 //! register, where it and the attempt race to decide, and exactly one of them wins.
 
-use std::time::Duration;
-
 use cobble_cluster::requester::regardless;
 use cobble_model::{Kind, mutation::rule};
 use tokio::time::Instant;
 
-use crate::{Bucket, Error, Objects, Result, schema::bucket_state::State};
+use crate::{Bucket, CONTENTION_TIMEOUT, Error, Objects, Result, schema::bucket_state::State};
 
-/// How long a request goes on that finds the bucket empty each time, and in how many attempts at least. Clients wait longer.
-const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
+/// How often at least a request tries that finds the bucket empty each time.
 const MIN_ATTEMPTS: usize = 3;
 
 impl Objects {
@@ -41,8 +38,9 @@ impl Objects {
         let begun = self.change_bucket(bucket, |held| held.state.begin()).await?;
         let State::Deleting { attempt } = begun.state else { return Err(Error::NoSuchBucket) };
         let is_empty = !self.holds_objects(&begun, Some(attempt)).await?;
-        let outcome = if is_empty { State::Deleted { at: self.now() } } else { State::Alive { steps: attempt } };
         let ended = self.change_bucket(bucket, |held| {
+            // The next bucket of this name takes the date for that of the last write under it.
+            let outcome = if is_empty { State::Deleted { at: self.now() } } else { State::Alive { steps: attempt } };
             held.state.end(attempt, outcome);
             if !held.exists() {
                 held.settings = Default::default();

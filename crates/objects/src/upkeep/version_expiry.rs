@@ -21,6 +21,7 @@ use crate::{
         pace::{Feed, size_of_entry},
         scan::Row,
     },
+    lock::Authority,
     schema::{names, note::Target, object::Head, versioning::History},
     upkeep::notice::concerns_one_key,
     versions::archive::Seen,
@@ -160,7 +161,7 @@ impl Objects {
             let is_still_old = history.promotions == listed.promotions || !rule("expiry_spares_a_restored_version");
             is_as_listed && is_still_old && is_due(&object.summary, rank, Some(&object.attributes.tags))
         };
-        let ids: Vec<_> = old.iter().map(|(version, _)| version.summary.version).collect();
+        let ids: Vec<_> = old.iter().map(|(version, _)| (version.summary.version, Authority::None)).collect();
         let kept = bucket.settings.version_rules.iter().map(|it| it.keep_newest as usize).max().unwrap_or(0);
         let origins = Vec::from_iter(old.iter().map(|(version, _)| version.summary.origin));
         self.tracing_expiry(bucket, key, &origins, self.remove_versions(bucket, key, &ids, kept, is_still_due)).await?;
@@ -182,7 +183,7 @@ impl Objects {
                 bucket,
                 key,
                 &[summary.origin],
-                self.remove_versions(bucket, key, &[summary.version], 0, is_alone),
+                self.remove_versions(bucket, key, &[(summary.version, Authority::None)], 0, is_alone),
             )
             .await?;
         }

@@ -8,12 +8,12 @@ use cobble_model::{Key, PartitionId, mutation::rule};
 use tokio::time::Instant;
 
 use crate::{
-    Bucket, Error, Multipart, MultipartId, Object, Objects, Receipt, Result,
+    Bucket, CONTENTION_TIMEOUT, Error, Multipart, MultipartId, Object, Objects, Receipt, Result,
     schema::{
         names::{self, MULTIPART},
         upload::{Progress, is_half_completed},
     },
-    uploads::review::{CONTENTION_TIMEOUT, MIN_TURNS, Outcome, or_next_turn},
+    uploads::review::{MIN_TURNS, Outcome, or_next_turn},
 };
 
 impl Objects {

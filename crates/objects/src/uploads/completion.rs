@@ -20,7 +20,8 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Attributes, Condition, Error, Etag, Multipart, Object, Objects, Part, Receipt, Result, Segment, Summary,
+    Attributes, CONTENTION_TIMEOUT, Condition, Error, Etag, Multipart, Object, Objects, Part, Receipt, Result, Segment,
+    Summary,
     entries::change::{Bounds, Change},
     schema::{
         object::{Began, Data, Head, Manifest, Provisional},
@@ -29,7 +30,7 @@ use crate::{
     },
     uploads::{
         parts::PARTS_AT_ONCE,
-        review::{CONTENTION_TIMEOUT, MAX_LEAD, MIN_TURNS, Outcome, or_next_turn},
+        review::{MAX_LEAD, MIN_TURNS, Outcome, or_next_turn},
     },
     versions::archive::Seen,
     writes::draft::following_moves,

@@ -23,8 +23,6 @@ use crate::{
     versions::archive::Seen,
 };
 
-/// How long a request goes on while others keep coming first. It is less than clients wait.
-pub(super) const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// It takes this many turns even so, which is what it may need without any rival.
 pub(super) const MIN_TURNS: u32 = 4;
 /// How far a permit may run ahead of the clock. Other writers take a stamp that is 2 s ahead for a wrong clock's.

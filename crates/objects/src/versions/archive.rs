@@ -64,6 +64,12 @@ impl Version {
         Content { head: self.head.clone().encode(), body: self.body.clone() }
     }
 
+    /// The change that makes it its key's head.
+    pub(crate) fn as_head<'a>(&self, history: History, claims: Claims<'a>) -> Change<'a> {
+        let head = Head { history: Some(history.into()), ..self.head.clone() }.encode();
+        Change::of(New::Put(Content { head, body: self.body.clone() }), claims)
+    }
+
     pub(crate) fn summary(&self, number: Number, history: &History) -> Summary {
         Summary { version: VersionId::of(number, history), ..self.head.summary(Stamp::default()) }
     }
@@ -267,25 +273,9 @@ impl Objects {
         Ok(self.cluster.store_copy(&key, entry, &blocks, rank).await?.done().map(drop)?)
     }
 
-    /// Replaces the head, if it is still the one `seen`, and says whether it did.
-    pub(crate) async fn step(
-        &self,
-        seen: &Seen<'_>,
-        next: Option<(&Version, History)>,
-        claims: Claims<'_>,
-    ) -> Result<bool> {
-        let new = next.map_or(New::Delete, |(Version { head, body, .. }, history)| {
-            New::Put(Content {
-                head: Head { history: Some(history.into()), ..head.clone() }.encode(),
-                body: body.clone(),
-            })
-        });
-        self.replace_head(seen, new, claims).await
-    }
-
-    /// For a step that changes nothing which a member can see, so that it does not matter what became of it.
-    async fn try_step(&self, seen: &Seen<'_>, next: (&Version, History)) -> Result<()> {
-        match self.step(seen, Some(next), Claims::Kept).await {
+    /// A step before a request's last one. It changes nothing that a member can see, so what became of it does not matter.
+    async fn try_step(&self, seen: &Seen<'_>, (current, history): (&Version, History)) -> Result<()> {
+        match self.step(seen, Change { keeps_turn: true, ..current.as_head(history, Claims::Kept) }).await {
             Ok(_) | Err(Error::Contended) => Ok(()),
             Err(error) => Err(error),
         }
@@ -293,15 +283,13 @@ impl Objects {
 
     /// Stores the head again under a new stamp, if it is still the one `seen`. That buries every write which has failed so far.
     pub(crate) async fn store_again(&self, seen: &Seen<'_>) -> Result<bool> {
-        match seen.head.clone().zip(seen.current.as_ref()) {
-            Some((head, (version, _))) => {
-                self.replace_head(seen, New::Put(Content { head, body: version.body.clone() }), Claims::Kept).await
-            }
-            None => self.replace_head(seen, New::Delete, Claims::None).await,
-        }
+        let current = seen.head.clone().zip(seen.current.as_ref());
+        let content = current.map(|(head, (version, _))| Content { head, body: version.body.clone() });
+        self.step(seen, content.map_or(Change::delete(), |it| Change::of(New::Put(it), Claims::Kept))).await
     }
 
-    pub(crate) async fn replace_head(&self, seen: &Seen<'_>, new: New<'_>, claims: Claims<'_>) -> Result<bool> {
+    /// Replaces the head, if it is still the one `seen`, and says whether it did.
+    pub(crate) async fn step(&self, seen: &Seen<'_>, change: Change<'_>) -> Result<bool> {
         let is_seen = |held: Option<(Stamp, &Bytes)>| {
             let held = held.map(|(stamp, head)| dated_head(head, stamp)).transpose();
             held.is_ok_and(|held| held == seen.head) || !rule("step_follows_the_head_that_it_read")
@@ -309,11 +297,11 @@ impl Objects {
         // Others may know already that the bucket has versioning.
         let may_have_versions =
             seen.bucket.versioning().is_some() || (seen.bucket.fence.is_some() && rule("fence_ends_the_upload_too"));
-        if may_have_versions && !claims.are_kept() && rule("step_ends_the_upload_first") {
+        if may_have_versions && !change.claims.are_kept() && rule("step_ends_the_upload_first") {
             Box::pin(self.finish_upload_of(seen)).await?;
         }
         let key = seen.bucket.object_key(seen.key);
-        match self.commit(&seen.bucket, &key, Change::of(new, claims).only_if(&is_seen), requester::current()).await {
+        match self.commit(&seen.bucket, &key, change.only_if(&is_seen), requester::current()).await {
             Err(Error::Conflict) => Ok(false),
             committed => Ok(committed?.is_made()),
         }

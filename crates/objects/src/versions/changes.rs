@@ -1,11 +1,7 @@
 //! Adding and deleting versions. Each request reads the key's head, [updates its archive](Objects::update_archive), and takes
 //! effect at one [step](Objects::step). If another request's step comes first, it begins again.
 
-use std::{
-    pin::pin,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-    time::Duration,
-};
+use std::{pin::pin, time::Duration};
 
 use cobble_cluster::{Upload, requester::note_progress};
 use cobble_model::{
@@ -22,7 +18,8 @@ use tokio::{
 };
 
 use crate::{
-    Attributes, Bucket, Error, Etag, Object, Objects, Origin, Result, SourceId, Summary, VersionId, Versioning,
+    Attributes, Bucket, CONTENTION_TIMEOUT, Error, Etag, Object, Objects, Origin, Result, SourceId, Summary, VersionId,
+    Versioning,
     entries::change::{Change, Claims, New},
     schema::{body, object::Head, versioning::History},
     versions::archive::{Seen, Version},
@@ -30,8 +27,6 @@ use crate::{
 
 /// How many versions one step deletes. The head lists them until the next step.
 const REMOVALS_IN_STEP: Limit = Limit::new(64, 2);
-/// How long a request goes on while others' steps keep coming first. It is less than clients wait.
-const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// It makes this many attempts even so, since one on a large object may take longer than that.
 const MIN_ATTEMPTS: u32 = 3;
 /// How long a new version keeps others waiting while its blocks are short of copies: more than the longest trip.
@@ -191,7 +186,7 @@ impl Objects {
         } else if is_plain {
             let plain = Some(&new).filter(|new| !new.head.is_marker);
             let is_made =
-                self.replace_head(seen, plain.map_or(New::Delete, |it| New::Put(it.content())), claims).await?;
+                self.step(seen, Change::of(plain.map_or(New::Delete, |it| New::Put(it.content())), claims)).await?;
             return Ok(Attempt::done_if(is_made, (plain.map(|new| new.head.summary(Stamp::default())), false)));
         }
         let (token, random) = (self.token_after(seen), self.cluster.random());
@@ -210,7 +205,7 @@ impl Objects {
         // A null version that was never archived leaves nothing behind that would take room.
         let frees_room = history.removed.iter().any(|&it| Some(it) != seen.history().map(|it| it.current));
         let outcome = (Some(new.summary(history.current, &history)), frees_room);
-        Ok(Attempt::done_if(self.step(seen, Some((&new, history)), claims).await?, outcome))
+        Ok(Attempt::done_if(self.step(seen, new.as_head(history, claims)).await?, outcome))
     }
 
     /// For a request that is answered as if it had stored this object, which the key holds already. Afterwards no write
@@ -244,20 +239,8 @@ impl Objects {
 
     /// Deletes versions of one key for good, each if `condition` holds for its index and itself. The outcomes are in
     /// the order of `ids`. The condition is also shown the numbers of the key's `count` newest old versions.
+    /// Each id comes with the authority to override some locks.
     pub(crate) async fn remove_versions(
-        &self,
-        bucket: &Bucket,
-        key: &str,
-        ids: &[VersionId],
-        count: usize,
-        condition: impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync,
-    ) -> Result<Vec<Removal>> {
-        let ids: Vec<_> = ids.iter().map(|&id| (id, Authority::None)).collect();
-        self.remove_versions_with(bucket, key, &ids, count, condition).await
-    }
-
-    /// The same, with the authority to override some locks.
-    pub(crate) async fn remove_versions_with(
         &self,
         bucket: &Bucket,
         key: &str,
@@ -272,8 +255,7 @@ impl Objects {
         let outcomes = &Mutex::new(vec![None; ids.len()]);
         for some in order.chunks(REMOVALS_IN_STEP.get()) {
             let left = || Vec::from_iter(some.iter().copied().filter(|(index, _)| outcomes.lock()[*index].is_none()));
-            let (doubted, has_stepped) = (&Mutex::default(), &AtomicBool::new(false));
-            let (authorities, condition) = (&authorities, &condition);
+            let (doubted, authorities, condition) = (&Mutex::default(), &authorities, &condition);
             let attempt = |seen| async move {
                 let ids = left();
                 let Attempt::Done(removals) =
@@ -283,14 +265,7 @@ impl Objects {
                 };
                 ids.iter().zip(removals).for_each(|((index, _), removal)| outcomes.lock()[*index] = removal);
                 doubted.lock().clear();
-                if left().is_empty() {
-                    return Ok(Attempt::Done(()));
-                }
-                // A key's last version goes in two steps, and a new null version has come between them once already.
-                if has_stepped.swap(true, Relaxed) {
-                    Box::pin(self.queue_again(bucket, key)).await?;
-                }
-                Ok(Attempt::Again)
+                Ok(Attempt::done_if(left().is_empty(), ()))
             };
             self.change_versions(bucket, key, attempt).await?;
         }
@@ -301,11 +276,6 @@ impl Objects {
             self.follow_up(bucket, key).await;
         }
         Ok(outcomes)
-    }
-
-    /// Takes up the place among rivals that the request's last step has ended, by a swap that is refused.
-    async fn queue_again(&self, bucket: &Bucket, key: &str) -> Result<()> {
-        self.commit(bucket, &bucket.object_key(key), Change::idle(), None).await.map(drop)
     }
 
     /// A version without an outcome needs another attempt. `doubted` are those that an earlier step may have removed.
@@ -362,16 +332,18 @@ impl Objects {
             return Ok(Attempt::Again);
         }
         let token = self.token_after(seen);
+        let without = || current.as_head(history.without(token, &numbers), Claims::Kept);
         let (stepped, outcomes) = if !numbers.contains(&history.current) {
-            (self.step(seen, Some((current, history.without(token, &numbers))), Claims::Kept).await, outcomes)
+            (self.step(seen, without()).await, outcomes)
         } else if let Some(next) = self.newest_old(seen, 1, &numbers).await?.pop() {
             (self.promote(seen, history.promoted(token, &numbers, next)).await, outcomes)
         } else if history.may_end(&numbers) {
-            (self.step(seen, None, Claims::None).await, outcomes)
+            (self.step(seen, Change::delete()).await, outcomes)
         } else {
             let is_old = |version: Option<(Number, _)>| version.is_none_or(|(number, _)| number != history.current);
             let of_old = judged.iter().map(|&(outcome, version)| is_old(version).then_some(outcome)).collect();
-            (self.step(seen, Some((current, history.without(token, &numbers))), Claims::Kept).await, of_old)
+            // A key's last version goes in two steps.
+            (self.step(seen, Change { keeps_turn: true, ..without() }).await, of_old)
         };
         match stepped {
             // The step has been made or never will be, and the next head shows whether the versions are gone.
@@ -410,7 +382,7 @@ impl Objects {
                 Ok(false)
             }
             Err(error) => Err(error),
-            Ok(upload) => self.step(seen, Some((&version, history)), Claims::Promoted(&upload)).await,
+            Ok(upload) => self.step(seen, version.as_head(history, Claims::Promoted(&upload))).await,
         }
     }
 }

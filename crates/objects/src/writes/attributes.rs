@@ -3,7 +3,7 @@
 //! Invariant: a change takes effect at most once, and no write that had failed before it began undoes it. So it is a swap,
 //! which gives the object a stamp above any such write.
 
-use std::{ops::ControlFlow, sync::Arc, time::Duration};
+use std::{ops::ControlFlow, sync::Arc};
 
 use bytes::Bytes;
 use cobble_cluster::requester;
@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
-    Attributes, Bucket, Error, Object, Objects, Result, Summary, Tag, Usage, VersionId,
+    Attributes, Bucket, CONTENTION_TIMEOUT, Error, Object, Objects, Result, Summary, Tag, Usage, VersionId,
     entries::change::{Change, Claims, Committed, New},
     schema::{
         body,
@@ -24,9 +24,6 @@ use crate::{
         changes::Attempt,
     },
 };
-
-/// How long a request waits for competing swaps. It is less than clients wait.
-const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Why a change was not made to what a key holds.
 enum Obstacle {
@@ -186,12 +183,11 @@ impl Objects {
                 return Ok(Attempt::Again);
             }
             let (token, is_old) = (self.token_after(&seen), number != history.current);
-            let next = if is_old {
-                (current, history.amending(token, number, to))
-            } else {
-                (&amended, history.settled(token))
+            let next = match is_old {
+                true => current.as_head(history.amending(token, number, to), Claims::Amended),
+                false => amended.as_head(history.settled(token), Claims::Amended),
             };
-            let is_made = room.spend(self.step(&seen, Some(next), Claims::Amended)).await?;
+            let is_made = room.spend(self.step(&seen, next)).await?;
             Ok(Attempt::done_if(is_made, Some((version.summary(number, history).id(), is_old))))
         };
         let absent = if id.is_some() { Error::NoSuchVersion } else { Error::NoSuchKey };

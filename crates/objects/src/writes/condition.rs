@@ -202,7 +202,7 @@ impl Objects {
         let ids: Vec<_> = versions.iter().map(|&(id, _, authority)| (id, authority)).collect();
         let holds =
             |index: usize, object: &Object, _: &_, _: &[_]| versions[index].1.check(Some(&object.summary)).is_ok();
-        self.admit(Box::pin(self.remove_versions_with(bucket, key, &ids, 0, holds))).await
+        self.admit(Box::pin(self.remove_versions(bucket, key, &ids, 0, holds))).await
     }
 
     /// Puts or deletes the key's object, with or without versions. `change` has no test but the `condition`.

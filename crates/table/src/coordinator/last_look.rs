@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use cobble_model::mutation::rule;
 use cobble_peers::{Result, requester::Requester};
 
 use super::Obstacle;
@@ -25,9 +24,7 @@ pub enum Record {
 
 impl LastLook<'_> {
     pub(super) fn passes_at_once(self) -> bool {
-        !rule("last_look")
-            || (self.requester.is_none_or(Requester::passes_at_once)
-                && self.record.is_none_or(|it| it() == Record::Allows))
+        self.requester.is_none_or(Requester::passes_at_once) && self.record.is_none_or(|it| it() == Record::Allows)
     }
 
     /// Takes the look if that needs a trip to the client and none between sites. Says whether it has passed.
@@ -37,7 +34,7 @@ impl LastLook<'_> {
 
     /// `unchanged_for` is the age of what the write would replace.
     pub(super) async fn take(self, unchanged_for: Duration) -> Result<Option<Obstacle>> {
-        if let Some(requester) = self.requester.filter(|_| rule("last_look")) {
+        if let Some(requester) = self.requester {
             // It judges the client's rights again, and so refreshes the record.
             requester.look_before_plain_write(unchanged_for).await?;
         }

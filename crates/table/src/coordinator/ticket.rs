@@ -63,7 +63,7 @@ impl Ticket {
         self.leave(former.filter(|former| former != key));
     }
 
-    /// Comes before each accept, which ends the turn.
+    /// Comes before an accept that ends the turn.
     pub(super) fn use_turn(&self) {
         self.waits_for.lock().take();
     }

@@ -118,6 +118,6 @@ async fn accept(
         Ok(promised(txn, &keys))
     };
     let voted = table.vote_writing(from, (partition_epoch, SyncPriority::Now), used, change).await;
-    table.replica.contests.end_turn(&register, from, call.ballot.round);
+    table.replica.contests.end_turn(&register, from, call.ballot.round, false);
     voted
 }

@@ -125,9 +125,13 @@ impl Contests {
         }
     }
 
-    pub(super) fn end_turn(&self, key: &Key, gateway: NodeId, ballot: u64) {
+    pub(super) fn end_turn(&self, key: &Key, gateway: NodeId, ballot: u64, keeps_it: bool) {
         self.change(key, |contest| {
-            contest.turns.end_turn(ballot, |(_, sender)| sender == gateway);
+            contest.turns.end_turn(
+                ballot,
+                |(_, sender)| sender == gateway,
+                keeps_it.then(|| Instant::now() + LONGEST_TURN),
+            );
             contest.vain_turns = 0;
         });
     }

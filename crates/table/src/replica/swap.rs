@@ -108,6 +108,20 @@ impl QuorumRequest for AcceptSwap {
     }
 }
 
+/// An [`AcceptSwap`] after which its request keeps its turn. Since [`RELEASE_0_6`](cobble_model::Format::RELEASE_0_6).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AcceptAndStay(pub AcceptSwap);
+
+impl QuorumRequest for AcceptAndStay {
+    const ID: u8 = 228;
+    const SAVES: bool = true;
+    type Answer = Seal;
+
+    fn yields_to_a_closed_watermark(&self) -> bool {
+        true
+    }
+}
+
 /// Has a replica pull the entry from another, unless it holds that swap or something later. Even a frozen one does.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PullSwap {
@@ -127,7 +141,10 @@ pub(super) fn routes(router: &mut Router<Table>) {
     router.on(|table, from, At(partition_epoch, InsistOnPromise(call, rank))| {
         prepare(table, from, At(partition_epoch, call), rank)
     });
-    router.on(accept);
+    router.on(|table, from, call| accept(table, from, call, false));
+    router.on(|table, from, At(partition_epoch, AcceptAndStay(call))| {
+        accept(table, from, At(partition_epoch, call), true)
+    });
     router.on(|table, _, PullSwap { partition_epoch, name, stamp, holder }| async move {
         let key = partition_epoch.key(name);
         if rows::heads(&*table.replica.store, [&key]).await?.pop().flatten().is_none_or(|held| held.stamp < stamp) {
@@ -250,6 +267,7 @@ async fn accept(
     table: Arc<Table>,
     from: NodeId,
     At(partition_epoch, call): At<AcceptSwap>,
+    keeps_turn: bool,
 ) -> Result<Voted<Seal>, Refusal> {
     let key = partition_epoch.key(call.name.clone());
     table.admit_swap(&key, &call.entry, call.needs_room).await?;
@@ -269,7 +287,7 @@ async fn accept(
     };
     let voted = table.vote_writing(from, (partition_epoch, SyncPriority::Now), keys, change).await;
     let contests = &table.replica.contests;
-    contests.end_turn(&own_key, from, stamp.time);
+    contests.end_turn(&own_key, from, stamp.time, keeps_turn);
     voted.inspect(|voted| contests.note_vote(&own_key, || (stamp, partition_epoch.since, voted.incarnations.clone())))
 }
 

@@ -54,6 +54,8 @@ pub struct Swap<'a> {
     pub least: Watermark,
     /// The step of the bucket's record by whose settings it was made. A later seal refuses it, as a failed test does.
     pub latest_step: Option<u64>,
+    /// Whether its request has a further step, for which it [keeps its place](Table::keeping_its_place) among rivals.
+    pub keeps_turn: bool,
     /// It gets a [last look](cobble_peers::requester) before each attempt.
     pub requester: Option<&'a dyn Requester>,
     pub references: Option<&'a dyn References>,
@@ -61,8 +63,8 @@ pub struct Swap<'a> {
 
 impl<'a> Swap<'a> {
     pub fn new(content: Option<Content>, test: Test<'a>) -> Self {
-        let (remake, base, keeps_blocks, frees_room, passes_fence, least, latest_step, requester, references) =
-            Default::default();
+        let (remake, base, keeps_blocks, frees_room, passes_fence, least, latest_step) = Default::default();
+        let (keeps_turn, requester, references) = Default::default();
         Self {
             content,
             test,
@@ -73,6 +75,7 @@ impl<'a> Swap<'a> {
             passes_fence,
             least,
             latest_step,
+            keeps_turn,
             requester,
             references,
         }

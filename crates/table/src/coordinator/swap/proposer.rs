@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use cobble_model::{
-    Ballot, Content, Entry, Key, Kind, NodeId, Seal, Stamp, UploadId, Watermark,
+    Ballot, Content, Entry, Format, Key, Kind, NodeId, Seal, Stamp, UploadId, Watermark,
     mutation::{reached, rule},
     shard_move::Access,
     swap::{Fate, FirstAttempt, Lineage, needs_a_second_look},
@@ -30,7 +30,7 @@ use crate::{
     replica::{
         Rank,
         calls::{At, FAR_AHEAD},
-        swap::{AcceptSwap, InsistOnPromise, LONGEST_REQUEST, PrepareSwap, Prepared, PullSwap},
+        swap::{AcceptAndStay, AcceptSwap, InsistOnPromise, LONGEST_REQUEST, PrepareSwap, Prepared, PullSwap},
     },
 };
 
@@ -379,9 +379,13 @@ impl Decision for Proposer<'_> {
             lineage: lineage.clone(),
             needs_room,
         };
-        self.ticket.use_turn();
         let mut seals = self.table.no_votes(self.key.partition)?;
-        let accepted = self.table.complete_quorum(&mut seals, Fanout::All, &[], |_| accept()).await;
+        let accepted = if self.swap.keeps_turn && self.table.peers.formats.state().format >= Format::RELEASE_0_6 {
+            self.table.complete_quorum(&mut seals, Fanout::All, &[], |_| AcceptAndStay(accept())).boxed().await
+        } else {
+            self.ticket.use_turn();
+            self.table.complete_quorum(&mut seals, Fanout::All, &[], |_| accept()).await
+        };
         if base.seal.access() != Access::Open && rule("swap_in_a_move_reaches_every_replica") {
             self.spread(entry.stamp, &seals);
         }

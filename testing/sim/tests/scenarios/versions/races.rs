@@ -2,13 +2,23 @@
 
 use std::time::Duration;
 
+use cobble_model::mutation;
 use cobble_objects::{ListRequest, VersionId, Versioning};
 use cobble_sim::{Calls, Shows, fake::Trap, known_issue_among, needs_rule};
+use tokio::time::sleep;
 
-use super::{Scene, calm, scene, scene_in};
+use super::{Scene, calm, scene, scene_in, unversioned};
 use crate::staging::SEVERAL_COLLECTIONS;
 
 impl Scene<'_> {
+    fn set_round_trips(&self, among_replicas_ms: u64, of_far_ms: u64) {
+        let w = self.w;
+        for (a, b) in w.nodes().into_iter().flat_map(|a| w.nodes_except(&[a]).into_iter().map(move |b| (a, b))) {
+            let millis = if a == self.far || b == self.far { of_far_ms } else { among_replicas_ms };
+            w.net().set_round_trip(&w.site_of(a), &w.site_of(b), Duration::from_millis(millis));
+        }
+    }
+
     /// A PUT dies with its copy of the current version on the way.
     async fn late_copy(&self) -> Trap {
         let held = self.w.net().hold(Calls::named("Store").from(self.far));
@@ -282,15 +292,40 @@ fn writers_at_every_site_each_get_a_version_and_none_is_lost() {
     })
 }
 
+/// The PUT must first renew the head, and the deletion must first list the version as removed. Each undoes the other's step.
+fn put_beside_the_last_deletion((near_ms, far_ms): (u64, u64)) {
+    unversioned(calm(), async |s| {
+        let keys: Vec<_> = (0..16).map(|number| number.to_string()).collect();
+        for key in &keys {
+            s.w.put_version(s.near, &s.bucket, key).await.unwrap();
+        }
+        let bucket = s.set(Versioning::Enabled).await;
+        s.set_round_trips(near_ms, far_ms);
+        s.w.wait(10).await;
+        for (number, key) in (0..).zip(&keys) {
+            let [putter, deleter] = if number % 2 == 0 { [s.near, s.far] } else { [s.far, s.near] };
+            let (renewed_before, put) = (mutation::times("head_renewed"), s.w.put_version(putter, &bucket, key));
+            sleep(Duration::from_millis(number / 2 * far_ms / 2)).await;
+            s.w.delete_versions(deleter, &bucket, key, &[VersionId::Null]).await.unwrap();
+            let put = put.await.unwrap();
+            assert_eq!(s.w.get_version(s.near, &bucket, key, None).await.unwrap(), Some(put));
+            assert!(mutation::times("head_renewed") - renewed_before <= 2, "key {key}, at {near_ms} and {far_ms} ms");
+        }
+    });
+}
+
+#[test]
+fn a_put_and_the_deletion_of_the_only_version_do_not_undo_each_others_steps() {
+    needs_rule("oldest_request_takes_the_next_step", || {
+        [(40, 40), (40, 80), (100, 150), (10, 250)].into_iter().for_each(put_beside_the_last_deletion)
+    });
+}
+
 #[test]
 fn a_far_writer_gets_its_turn_beside_a_near_one_that_never_stops() {
     let scenario = |(near_ms, far_ms)| {
         scene_in(calm(), async |s| {
-            for (a, b) in s.w.nodes().into_iter().flat_map(|a| s.w.nodes_except(&[a]).into_iter().map(move |b| (a, b)))
-            {
-                let round_trip = Duration::from_millis(if a == s.far || b == s.far { far_ms } else { near_ms });
-                s.w.net().set_round_trip(&s.w.site_of(a), &s.w.site_of(b), round_trip);
-            }
+            s.set_round_trips(near_ms, far_ms);
             let near = async {
                 loop {
                     s.w.put_version(s.near, &s.bucket, "k").await.unwrap();
