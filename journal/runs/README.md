@@ -25,3 +25,4 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [security-review.md](security-review.md): the transport and the signatures, read as an attacker would
 - [advisories.md](advisories.md): the locked libraries against published advisories
 - [cost-of-the-fixes-of-0.5.md](cost-of-the-fixes-of-0.5.md): what the fixes cost small requests
+- [attempts-to-break-0.6.md](attempts-to-break-0.6.md): copied folders, accepted losses and second imports, each beside other faults on real nodes
