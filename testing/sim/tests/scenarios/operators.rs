@@ -65,9 +65,10 @@ fn a_rotation_that_loses_its_first_round_still_ends_the_links() {
             let sign_in = rival.add_key(&id, Manager::Operator, sign_in).await.unwrap().id;
             let bucket = rival.create_bucket("photos", &id, Default::default()).await.unwrap();
             rival.share(&sign_in, &bucket, "", HOUR).await.unwrap();
-            for key in [&id, &sign_in] {
-                rival.delete_key(key, Manager::Operator).await.unwrap();
-            }
+            // Only a sign-in that signs itself out leaves its links.
+            rival.delete_key(&sign_in, Manager::Member(&sign_in)).await.unwrap();
+            rival.delete_key(&id, Manager::Operator).await.unwrap();
+            assert_eq!(rival.current_account(&id).await.unwrap().web.links.len(), 1);
 
             let (delayed, account) = (w.net().hold(Calls::named("Accept").from(node)), id.clone());
             let rotation = w.as_member(node, |it| async move { it.rotate_account(&account, Duration::ZERO).await });
