@@ -31,6 +31,7 @@ The code of 0.5.0 broke the model in 22 of the first 64 seeds. Each row is mende
 | A read of a log failed twice in a row at a start, or its sync failed once | All keys were listed as lost, or a commit was shown that was not durable | `start_waits_for_an_error_to_pass`, `replay_syncs_first` |
 
 Two of some 6,000 further seeds showed one more: a failed `stat` made one start overlook a log that had only its second name, and the next start found its failed commit. That has an ordinary test.
+One of 9,000 showed a silent loss after five faults. A start met a gap and overwrote the lost commit's receipt, a power cut undid the mark's time, and a restored backup then passed (`time_replaces_a_lost_commits_receipt`).
 
 **The cost.** A start has about four more syncs, and always writes one receipt. A commit that follows a failed one is preceded by an empty commit. A usual commit is unchanged.
 A start with a bad sector in a log waits 2 s for each such log.
@@ -47,6 +48,7 @@ A start with a bad sector in a log waits 2 s for each such log.
 
 - **A commit that was never acknowledged,** which a start has shown after failed calls, can be taken away in silence by damage or a restore until the next acknowledgement. That is three faults in a row, and the model allows exactly it.
   Closing it means that a node which cannot write its marks serves no reads, and a full disk on btrfs is such a node.
+- **A backup from before the first acknowledged commit** may hold no claim, and then looks like a new store. The simulation makes none. One seed made one after a start had shown an unacknowledged commit, and failed.
 - **Three syncs have no rule.** Later ones cover those of a spare log and of a new `values` folder. The third follows a clean-up by another program, which the model does not have.
 - **The packs are not simulated.** Their index has a log of its own and other promises, and they use holes, `SEEK_DATA` and anchors. That takes a second fake index and a second model. Do it before their syncs change.
 - **Logs are still named `*.log`.** 0.5 must be able to read a folder until the switch to format 10, so `second_names.rs` can go only in a later release.

@@ -293,6 +293,14 @@ impl Marks {
         self.write_owed_receipt()
     }
 
+    /// Call it before [`Self::catch_up`] overwrites the receipt of a lost commit. Only the mark's time then shows that a
+    /// backup is old.
+    pub fn save_a_new_time(&self) -> io::Result<()> {
+        let mark = &self.marks[*self.next.lock() as usize % 2];
+        let file = mark.receipt.get(mark.fs())?;
+        file.touch().and_then(|()| file.sync_all())
+    }
+
     fn write_owed_receipt(&self) -> io::Result<()> {
         let Some(last) = *self.owed.lock() else { return Ok(()) };
         let mark = &self.marks[*self.next.lock() as usize % 2];

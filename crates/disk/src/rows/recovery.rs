@@ -141,6 +141,9 @@ impl<I: Index> Engine<I> {
         } else if let Err(error) = engine.index.flush() {
             tracing::warn!("cannot write to the index in {}: {error}", dir.display());
         }
+        if has_gap && rule("time_replaces_a_lost_commits_receipt") {
+            engine.marks.save_a_new_time().map_err(file_error)?;
+        }
         // This comes after the losses have been saved, since it may overwrite the receipt that showed them.
         if let Err(error) = engine.marks.catch_up(checkpoint) {
             tracing::warn!("cannot write to {}: {error}", dir.display());

@@ -260,8 +260,8 @@ impl Life {
             let weather: Weather = faults.weather(&mut self.dice.lock());
             self.fs.state().weather = weather;
         }
-        // Rows without a commit hold no claim.
-        if faults.restores && self.chance(0.2) && !self.world.lock().model.is_empty() {
+        // A backup from before the first acknowledgement need hold no claim.
+        if faults.restores && self.chance(0.2) && self.world.lock().model.has_acknowledged {
             self.tell("a backup is made");
             let backup = (self.fs.state().image.clone(), self.index.after_a_crash(&mut self.dice.lock()));
             self.world.lock().backup = Some(backup.into());

@@ -122,14 +122,14 @@ mod silent_loss_without {
     );
 }
 
-/// Without any of these, a sound disk loses rows or counts as put back.
-mod needless_loss_without {
+/// Without any of these the store fails in some way, mostly by losing rows or counting as put back on a sound disk.
+mod violation_without {
     needs_rules!(true:
         active_log_is_not_compacted 0,
         claim_names_every_unsynced_time 0,
         failed_commit_is_displaced 1,
         index_is_flushed_before_a_file_goes 0,
-        log_of_a_failed_commit_is_kept 359,
+        log_of_a_failed_commit_is_kept 473,
         name_of_a_mark_is_synced 0,
         name_of_a_new_file_is_synced 0,
         new_store_has_both_receipts 0,
@@ -144,6 +144,7 @@ mod needless_loss_without {
         start_syncs_the_names 247,
         start_waits_for_an_error_to_pass 16,
         time_of_a_mark_is_synced 0,
+        time_replaces_a_lost_commits_receipt 601_031,
         torn_commit_is_dropped 0,
         unread_value_keeps_its_file 212
     );

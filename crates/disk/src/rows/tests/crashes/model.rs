@@ -46,6 +46,7 @@ pub struct Model {
     /// Whether a call has failed since the last acknowledgement.
     pub has_met_failure: bool,
     pub commits: u32,
+    pub has_acknowledged: bool,
     /// Whether anything has happened that may cost data, as long as the store says so.
     pub is_harmed: bool,
     /// A start has said that the rows were put back. The node then trusts none until they have been mended.
@@ -108,11 +109,8 @@ impl Model {
     /// The commit has succeeded, so none that failed before it may ever show.
     pub fn acknowledge(&mut self) {
         self.rows = std::mem::take(&mut self.in_doubt).pop().unwrap();
+        self.has_acknowledged = true;
         (self.passed_over, self.has_met_failure) = (Vec::new(), false);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.rows.is_empty()
     }
 
     /// Judges what the store shows. After a start that may be a commit in doubt, which then has to stay.
