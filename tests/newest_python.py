@@ -26,12 +26,13 @@ def with_crt(bucket: str, folder: Path) -> None:
         path, sent, got = f"/{bucket}/{size}", folder / f"sent-{size}", folder / f"got-{size}"
         sent.write_bytes(os.urandom(size))
         put = http.HttpRequest("PUT", path, http.HttpHeaders([host, ("Content-Length", str(size))]))
-        # A request that is let go while it runs can crash the library.
-        upload = client.make_request(type=s3.S3RequestType.PUT_OBJECT, request=put, send_filepath=str(sent))
-        upload.finished_future.result()
+        client.make_request(
+            type=s3.S3RequestType.PUT_OBJECT, request=put, send_filepath=str(sent)
+        ).finished_future.result()
         get = http.HttpRequest("GET", path, http.HttpHeaders([host]))
-        download = client.make_request(type=s3.S3RequestType.GET_OBJECT, request=get, recv_filepath=str(got))
-        download.finished_future.result()
+        client.make_request(
+            type=s3.S3RequestType.GET_OBJECT, request=get, recv_filepath=str(got)
+        ).finished_future.result()
         assert got.read_bytes() == sent.read_bytes(), size
 
 
