@@ -58,10 +58,16 @@ pub(crate) fn is_moving(name: &[u8], value: &bytes::Bytes) -> bool {
         && Bucket::from_value(value).is_ok_and(|it| it.exists() && it.moving.is_some())
 }
 
-/// The prefixes of both sets of shards, if this is the record of a bucket on the move.
+/// The sets of this bucket in which a key's archive may lie without its head: the new one until it has all copies, and the
+/// old one once it may be erased.
 pub(crate) fn sets_in_a_move(record: &bytes::Bytes) -> Vec<BucketId> {
-    let bucket = Bucket::from_value(record).ok().filter(|it| it.moving.is_some());
-    bucket.iter().flat_map(Bucket::sets).map(|set| set.prefix).collect()
+    let Ok(bucket) = Bucket::from_value(record) else { return Vec::new() };
+    let Some(Move { stage, .. }) = bucket.moving else { return Vec::new() };
+    let is_partial = |set: &&ShardSet| match bucket.new_set() == Some(set) {
+        true => stage < Stage::Clearing,
+        false => stage >= Stage::Copying || !rule("old_set_is_whole_until_it_is_copied"),
+    };
+    bucket.sets().filter(is_partial).map(|set| set.prefix).collect()
 }
 
 impl Objects {

@@ -254,6 +254,25 @@ fn a_loss_amid_a_move_takes_no_old_version_for_the_current_one() {
     });
 }
 
+/// The move has begun while the survivor was off, and waits for it.
+#[test]
+fn versions_from_before_a_move_are_listed_after_a_loss_although_they_have_no_head() {
+    needs_rule("old_set_is_whole_until_it_is_copied", || {
+        scene_in(calm(), async |s| {
+            s.w.wait(10).await;
+            let behind = s.missing_heads();
+            let [first, second, _] = [s.add().await, s.add().await, s.add().await];
+            s.w.wait(2).await;
+            s.w.crash(s.survivor());
+            s.w.wait(10).await;
+            s.w.move_bucket(s.far, &s.bucket, 1).await.unwrap();
+            s.lose_two(behind).await;
+            s.w.buckets_have_moved().await;
+            s.assert_has(&[second, first]).await;
+        })
+    });
+}
+
 /// Known issue 961. The archive lies in the new set of shards, and the head in the old one.
 #[test]
 fn versions_above_the_survivors_head_are_listed_after_a_loss_amid_a_move() {
