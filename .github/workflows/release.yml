@@ -55,7 +55,7 @@ jobs:
         run: |
           printenv GH_TOKEN | buildah login --username "$GITHUB_ACTOR" --password-stdin ghcr.io
           buildah manifest create both
-          for archive in cobble-*-image-*.tar.gz; do buildah manifest add both "docker-archive:$archive"; done
+          for archive in cobble-*-image-*.tar; do buildah manifest add both "docker-archive:$archive"; done
           for tag in "${GITHUB_REF_NAME#v}" latest; do
             buildah manifest push --all both "docker://ghcr.io/${GITHUB_REPOSITORY,,}:$tag"
           done

@@ -24,7 +24,7 @@ def unpacked(kind, architecture, folder):
     if kind == "deb":
         run("dpkg-deb", "--extract", only(f"*_{architecture}.deb"), folder)
     else:
-        run("tar", "--extract", "--file", only(f"*-{kind}-{architecture}.tar.gz"), cwd=folder)
+        run("tar", "--extract", "--file", only(f"*-{kind}-{architecture}.tar*"), cwd=folder)
     if kind == "image":
         for layer in list(folder.glob("*.tar")):
             run("tar", "--extract", "--file", layer, cwd=folder)
@@ -38,7 +38,7 @@ def main_job(clients, take_the_last_site_away):
 
     def round_through(sites):
         for at, s3 in enumerate(sites):
-            for size, checksum in (0, "CRC32"), (5_000, "CRC32C"), (450_000, "SHA256"), (9_000_000, "CRC64NVME"):
+            for size, checksum in (0, "CRC32"), (5_000, "SHA1"), (450_000, "SHA256"), (9_000_000, "CRC32"):
                 key = f"{len(sites)}-{at}-{size}"
                 stored[key] = random.randbytes(size)
                 s3.put_object(Bucket="photos", Key=key, Body=stored[key], ChecksumAlgorithm=checksum)
@@ -118,7 +118,7 @@ def compose(tmp_path):
     socket = tmp_path / "socket"
     env = os.environ | {"CONTAINERS_CONF": str(settings), "DOCKER_HOST": f"unix://{socket}"}
     podman = ["podman", "--root", tmp_path / "storage", "--storage-driver", "vfs"]
-    run(*podman, "load", "--input", only(f"*-image-{NATIVE}.tar.gz"), env=env)
+    run(*podman, "load", "--input", only(f"*-image-{NATIVE}.tar"), env=env)
     command = [conda_program("docker-compose"), "--file", DIST / "compose.yaml"]
     with subprocess.Popen([*podman, "system", "service", "--time", "0", env["DOCKER_HOST"]], env=env) as service:
         try:

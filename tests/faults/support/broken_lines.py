@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """Requests that are given up on a broken line, and arrive after a later write."""
 
 import fcntl

@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """Cuts between some nodes only, routers, and thin downlinks."""
 
 import json

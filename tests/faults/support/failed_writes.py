@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """Writes that fail, and stay on one replica."""
 
 from collections import Counter

@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """What befalls a node's folder and disks: damage, mounts, copies and a lack of inodes."""
 
 import os

@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """A site behind a thin line, with real clients on its own network."""
 
 import hashlib

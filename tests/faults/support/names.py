@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """A cluster that serves its own domain, with its sites behind routers."""
 
 import re

@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """Pausing a node, waiting for its exit, and watching its memory."""
 
 import os

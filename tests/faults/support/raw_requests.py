@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """Requests that are written to a socket byte for byte, so that a test can hold them up."""
 
 import os

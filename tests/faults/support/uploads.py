@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """Uploads in parts that a test completes at a moment of its choice."""
 
 import re

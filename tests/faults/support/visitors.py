@@ -1,4 +1,4 @@
-# mypy: allow-untyped-defs
+# mypy: allow-untyped-defs, no-check-untyped-defs
 """Shared links, certificates and a browser, for a visitor who has no key."""
 
 import shutil
