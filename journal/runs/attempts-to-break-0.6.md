@@ -8,8 +8,8 @@ The scripts were not kept, except as the tests named here. Each case ran once un
 | | How | Seen | Since |
 |---|---|---|---|
 | 1100 | A node's disk is rolled back, and its cache folder is read-only at the next start. The note there was not read | 27 of 50 deleted objects came back. 0.5.0 fails too | mended, and the same steps pass |
-| 1101 | A sign-in is switched off, and the account later forgets it: its typed key is switched off and on, or it runs out and the account makes its twentieth key | its shared link worked again | mended |
-| 961 | The survivor misses versions, and only then does the bucket begin to move. The move waits for that node, so this window lasts as long as its outage | 17 versions were hidden, and 14 of them came back after a DELETE by id | see [its record](../bugs/bug-851-961-one-replicas-versions.md) |
+| 1101 | A sign-in is switched off, and the account later forgets it: its typed key is switched off and on, or it runs out and the account makes its twentieth key | its shared link worked again | mended, and the same steps pass |
+| 961 | The survivor misses versions, and only then does the bucket begin to move. The move waits for that node, so this window lasts as long as its outage | 17 versions were hidden, and 14 of them came back after a DELETE by id | [mended](../bugs/bug-851-961-one-replicas-versions.md), and the same steps pass |
 
 The first two came from reading: each is a place where a missing piece of evidence counts as permission. The third came from doubting the wording of a known issue.
 
@@ -31,7 +31,9 @@ Afterwards no version that all three had may be gone, each listed one must read 
 - **0.5.0 fails,** with 64 versions uncovered and 18 lost after a repair, and 37 and 15 after a join.
 - **Thirteen cases held:** a repair; a join; suspended versioning; versioning turned on while the survivor was off; a bucket that had moved; two nodes in the survivor's site; a survivor killed while it catches up, or during `accept-loss`;
   a second loss within seconds; a lost disk that is found again; and data of 0.5.0, with the survivor upgraded after the loss, before it, or beside two nodes of 0.5.0.
-- **Amid a bucket's move,** 12 and 13 versions were hidden, which is what stays of 961.
+- **On `73e19496`** those held again with new seeds, and so did a cluster of four sites.
+- **Amid a bucket's move,** three runs hid 12, 13 and 17 versions. On `87af36e9` five runs hid none, with the loss in the stages up to copying.
+  They did not stage what stays of 961, which is a write after the copying has begun.
 - **With bodies in blocks,** 19 listed versions got 503. The survivor had been off when they were written, so their bytes were on the lost disks alone. `status` said so.
 
 ## A second import
@@ -44,6 +46,12 @@ From a real MinIO, on `02091d76` and a build from just before it. Tombstones las
 - **Rules and settings.** What a lifecycle rule had deleted stayed deleted, also once the source retagged it. So did a policy. Members' holds and retentions stayed, and so did a hold that one had lifted.
 - **Full disks.** Deletions succeed although each leaves a trace. A run on a full cluster exits with 1 at once, and the next brings the rest.
 - **Also:** versioning turned on for an emptied bucket with a node dead, a source that was deleted and made again, and a new layout during a run.
+
+Thirteen of these ran again on `87af36e9`, and held.
+
+**After an accepted loss** (three runs on `73e19496`), a second run made every key's current version right, and left members' keys alone. It cannot put a lost version beneath one that survived:
+it lists each, and exits with 1 from then on. In the run with suspended versioning, 37 versions also showed under other ids than the source's.
+They are probably `null` versions that came back under a number, which was not checked.
 
 Another Cobble as the source, and objects in many parts, were not tried here.
 
