@@ -68,7 +68,7 @@ The 220 s of the last fix were not seen again here. The test on real nodes fails
 - **A loss amid a bucket's move** (known issue 961). The archive may lie in the new set and the head in the old one, on other nodes. No replica can tell that from a lost head, so such keys are left alone.
   At first that went for both sets throughout a move. A tester then hid 17 versions on real nodes, beside a move that was only waiting for the survivor. The old set is now reconciled until copying begins.
 - **A loss amid a join can bring back a purged version** that the backup held as its head. The same loss would have brought it back before the join.
-- **A joiner whose reserve is used up** still drops an entry whose successor did not fit, since nothing else gives it room. A returning node still prunes before it votes, which takes the loss of all three other holders to matter.
+- **A joiner whose reserve is used up** still drops an entry whose successor did not fit, since nothing else gives it room (known issue 851). That is from reading the code: three stagings, with a backup whose archived version had been promoted, all kept the version. A returning node still prunes before it votes, which takes the loss of all three other holders to matter.
 - A `null` version whose head was lost comes back under a number.
 
 ## Wrong guesses

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use cobble_cluster::Staged;
 use cobble_model::{NodeId, PartitionId};
-use cobble_sim::{Calls, Setup, World, needs_rule};
+use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
+use futures::future::join_all;
+use tokio::time::sleep;
 
 use crate::damage::lose_entry;
 use crate::staging::{
@@ -271,4 +273,34 @@ fn a_removal_that_is_staged_after_the_survey_is_left_for_the_next_change() {
             assert!(!w.cluster(c).is_wanted(&layout, c));
         })
     });
+}
+
+/// An empty replica refuses each request, and so seems away whenever its last heartbeat is 4 s old.
+fn accept_while_an_empty_replica_seems_away() {
+    Setup { sites: 4, nodes_per_site: 2, ..one_partition() }.run(async |w| {
+        let [a, b, c] = w.replicas("k");
+        let value = w.put(a, "k").await.unwrap();
+        w.converge().await;
+        [a, b].into_iter().for_each(|node| w.wipe(node));
+        w.heal().await;
+        w.wait(30).await;
+        // In some clusters the gaps between heartbeats are long enough by themselves.
+        let (gap, mut reads) = (w.net().lose(Calls::named("Heartbeat").from(c).to(a)), Vec::new());
+        while w.cluster(c).is_up(a) {
+            assert!(reads.len() < 1000, "it always seems to be up");
+            reads.push(w.get(c, "k"));
+            sleep(Duration::from_millis(50)).await;
+        }
+        drop(gap);
+        assert_eq!(accept_loss(w, c, true).await.unwrap(), [PartitionId(0)], "the survey finds no loss");
+        join_all(reads).await;
+        w.wait(60).await;
+        assert_eq!(w.get(a, "k").await.unwrap(), Some(value));
+    })
+}
+
+/// Known issue 1102.
+#[test]
+fn a_loss_is_accepted_although_an_empty_replica_seems_away() {
+    known_issue(Shows::Always, "the survey finds no loss", accept_while_an_empty_replica_seems_away);
 }
