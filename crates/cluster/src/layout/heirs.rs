@@ -105,7 +105,7 @@ impl Cluster {
     /// Those of `nodes` that do not answer.
     pub(super) async fn unable_to_hand_down(self: &Arc<Self>, mut nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let nothing = AskRemains { epoch: Epoch::default(), partitions: BTreeSet::new() };
-        for (node, _) in self.poll_all(Vec::from_iter(nodes.clone()), &nothing).await {
+        for (node, _) in self.poll(nodes.clone(), &nothing).await {
             nodes.remove(&node);
         }
         nodes
