@@ -18,6 +18,8 @@ MACHINES = {
     "arm64": ("qemu-system-aarch64 -machine virt -cpu cortex-a53", "ttyAMA0"),
 }
 MODULES = "virtio_ring virtio virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci failover net_failover virtio_net"
+# These processors make no random numbers, for which the kernel would wait for minutes.
+MODULES += " rng-core virtio-rng"
 # Each line that the test sends is a command. The address is the one that QEMU's own network expects.
 INIT = f"""#!/bin/busybox sh
 /bin/busybox --install -s /bin
@@ -81,7 +83,7 @@ def booted(architecture: str, program: Path, ports: list[int], folder: Path) -> 
     network = "user,model=virtio-net-pci,restrict=on" + "".join(f",hostfwd=tcp:127.0.0.1:{it}-:{it}" for it in ports)
     boot = ["-kernel", str(next(system.glob("boot/vmlinuz*"))), "-initrd", str(folder / "initrd")]
     command = [*machine.split(), *"-m 3G -smp 4 -display none -serial stdio -no-reboot".split(), *boot]
-    command += ["-nic", network, "-append", f"console={serial} quiet panic=-1"]
+    command += ["-device", "virtio-rng-pci", "-nic", network, "-append", f"console={serial} quiet panic=-1"]
     with console.open("w") as output, subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output) as process:
         try:
             wait_for("the guest to boot", lambda: "booted" in console.read_text(), 300)

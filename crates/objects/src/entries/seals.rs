@@ -163,7 +163,7 @@ impl Objects {
 
     /// How far back the entries under this bucket's name surely tell of each write, by this node's copy of its record.
     pub fn known_past_of(&self, name: &str) -> Duration {
-        match self.known_bucket(name).map(|bucket| bucket.known_past()).unwrap_or_default() {
+        match self.cached(name).filter(Bucket::exists).map(|bucket| bucket.known_past()).unwrap_or_default() {
             KnownPast::Whole => Duration::MAX,
             KnownPast::Since(date) => self.now().since(date),
             KnownPast::Unsaid => self.now().since(self.last_change_of(name)),
