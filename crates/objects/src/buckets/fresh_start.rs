@@ -4,23 +4,11 @@
 //! Invariant: nothing is dropped that has been acknowledged or read. It goes as an attempt at
 //! [deletion](crate::upkeep::deletion) does, except that an upload in parts makes it fail too.
 
-use cobble_model::Key;
-
-use crate::{Bucket, Error, Objects, Result};
-
-impl Objects {
-    /// The record with which to start again, if this is the `outcome` because the set of `key` has been dropped.
-    pub(crate) fn after_fresh_start<T>(&self, bucket: &Bucket, key: &Key, outcome: &Result<T>) -> Option<Bucket> {
-        let later = matches!(outcome, Err(Error::BucketReplaced)).then(|| self.known_later(bucket))?;
-        later.filter(|later| later.has_dropped(key.bucket()))
-    }
-}
-
 cobble_model::mutant! {
-    impl Objects {
+    impl crate::Objects {
         /// Does what a node of release 0.5 does, for the simulator. The bucket must be new.
-        pub async fn start_afresh(&self, bucket: &Bucket) -> Result<()> {
-            use crate::schema::{bucket_state::State, names::KINDS, versioning::{Fence, Versioning}};
+        pub async fn start_afresh(&self, bucket: &crate::Bucket) -> crate::Result<()> {
+            use crate::{Bucket, schema::{bucket_state::State, names::KINDS, versioning::{Fence, Versioning}}};
             let begin = |held: &mut Bucket| {
                 held.state.force_step();
                 held.state.begin();

@@ -161,6 +161,12 @@ impl Objects {
         KnownPast::Since(if has_rested { self.last_change_of(&held.name) } else { self.now() })
     }
 
+    /// The record with which to start again, if this is the `outcome` because a fresh start has dropped the set of `key`.
+    pub(crate) fn after_fresh_start<T>(&self, bucket: &Bucket, key: &Key, outcome: &Result<T>) -> Option<Bucket> {
+        let later = matches!(outcome, Err(Error::BucketReplaced)).then(|| self.known_later(bucket))?;
+        later.filter(|later| later.has_dropped(key.bucket()))
+    }
+
     /// How far back the entries under this bucket's name surely tell of each write, by this node's copy of its record.
     pub fn known_past_of(&self, name: &str) -> Duration {
         match self.cached(name).filter(Bucket::exists).map(|bucket| bucket.known_past()).unwrap_or_default() {
