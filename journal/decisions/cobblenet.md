@@ -11,7 +11,7 @@
 |---|---|---|
 | A small store never misses: the caches could not go under 16 and 32 MiB | A store of full size, which is 95 GB for six nodes. Less memory, which starves the index first. Settings | `value_cache` and `gateway_cache`. The sizes of 3, 5 and 8 MiB were fitted to a simulation of a full node's cache, so their match with the large run is no independent proof |
 | A small store sorts its log every 8 MiB, so new keys miss | | `least_file_size` |
-| The page cache holds every body | Empty it every second, which also starts the write-back of dirty pages and so changes the counts. Empty it once | Once, before the load. Nodes drop what they read from a slow disk, and `disks.txt` shows the page cache in case one stops doing so |
+| The page cache holds every body | Empty it every second, which also starts the write-back of dirty pages and so changes the counts. Empty it once | Once, before the load. Nodes drop what they read from a slow disk, and over 450 s about four misses in five kept reaching the disk. `disks.txt` shows both, in case a release stops doing so |
 | The thinnest sites had not finished a fill after 6 minutes | | Lines have their rates only during the phases |
 | No figure said what the disk's operations were for | Counters in the product, which miss the journal and which every change must keep up. Tracing in the kernel. Asking ext4 where each file lies | FIEMAP, every second. It needs no knowledge of the store, so a new file gets a row by itself |
 | Misses could not be told from repair's reads | | `cobble_cache_misses` |
