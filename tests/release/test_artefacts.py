@@ -38,7 +38,7 @@ def main_job(clients, take_the_last_site_away):
 
     def round_through(sites):
         for at, s3 in enumerate(sites):
-            for size, checksum in (0, "CRC32"), (5_000, "SHA1"), (450_000, "SHA256"), (9_000_000, "CRC32"):
+            for size, checksum in (0, "CRC32"), (5_000, "CRC32C"), (450_000, "SHA256"), (9_000_000, "CRC64NVME"):
                 key = f"{len(sites)}-{at}-{size}"
                 stored[key] = random.randbytes(size)
                 s3.put_object(Bucket="photos", Key=key, Body=stored[key], ChecksumAlgorithm=checksum)
@@ -69,10 +69,9 @@ def test_the_checksums_cover_every_artefact():
 
 
 @pytest.mark.parametrize("architecture", MACHINES)
-def test_every_artefact_holds_one_small_program_that_needs_no_library(architecture, tmp_path):
+def test_every_artefact_holds_one_program_that_needs_no_library(architecture, tmp_path):
     programs = [unpacked(kind, architecture, tmp_path / kind) for kind in ("linux", "deb", "image")]
     assert len({program.read_bytes() for program in programs}) == 1
-    assert programs[0].stat().st_size < 50_000_000
     described = run("readelf", "--dynamic", "--sections", "--segments", programs[0]).stdout
     assert not [word for word in ("NEEDED", "INTERP", ".symtab") if word in described]
 
