@@ -43,6 +43,15 @@ A wrong guess: that turning the panic into an error would do. A node that cannot
 
 So that program is untuned, and the tests boot a whole emulated machine. Building on an arm64 machine tunes that program and not the other.
 
+| arm64, `opt-level = "s"` | Size | The last step |
+|---|---|---|
+| Thin LTO | 55.7 MB | 24 minutes of CPU, on all cores |
+| **Fat LTO** | **42.4 MB** | over 20 minutes of one core, and 11 GB |
+
+What `"s"` costs in CPU is not measured, since we have no arm64 machine. x86-64 still misses the bar. Next to try: fat LTO with the counts, and then `"s"` for the crates that no request runs.
+
+An emulated Core 2 has no RDRAND, so its kernel made the nodes wait four minutes for random numbers. The test gives it `virtio-rng`.
+
 ## Containers
 
 | Option | Why not, or why |

@@ -98,7 +98,7 @@ impl dyn FileSystem {
         self.with_tries(TRIES, read)
     }
 
-    /// As [`Self::patiently`], with ten tries a second.
+    /// As `patiently`, with ten tries a second.
     pub fn with_tries<T>(&self, tries: usize, mut read: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         use io::ErrorKind::{NotFound, UnexpectedEof};
         for _ in 1..tries {
