@@ -2,10 +2,11 @@
 
 import os
 import time
+from contextlib import suppress
 
 import pytest
 from support.harness import Node, each, eventually, slow
-from support.steps import kill, run
+from support.steps import kill
 
 
 @pytest.mark.parametrize("end", ["stop", "power_cut", pytest.param("control", marks=slow)])
@@ -15,7 +16,10 @@ def test_a_cluster_whose_files_got_their_owner_again_starts_without_a_command(ne
     lyon = cluster.nodes[0]
     objects = lyon.store("note", 20, 1000)
     for node in cluster.nodes if end != "control" else []:
-        run("chown", "-R", str(os.getuid()), node.dir)
+        # As `chown -R`, which would fail if the node renamed a file meanwhile.
+        for path in [node.dir, *node.dir.rglob("*")]:
+            with suppress(FileNotFoundError):
+                os.lchown(path, os.getuid(), -1)
     time.sleep(3)
     objects |= lyon.store("later", 20, 1000)
     if end == "stop":
