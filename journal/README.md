@@ -106,6 +106,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [commits-on-an-idle-disk.md](decisions/commits-on-an-idle-disk.md): winning back most of what a commit's second sync cost
 - [crash-simulation.md](decisions/crash-simulation.md): the row log on a fake disk that is crashed at every step, and what that found
 - [spinning-disks.md](decisions/spinning-disks.md): a log of our own for small bodies, against RocksDB used well
+- [saved-cache.md](decisions/saved-cache.md): a cache that survives a restart, and what it evicts
 - [old-desktops.md](decisions/old-desktops.md): dividing the keys between the replicas' caches, keeping the index in memory, and what old desktops then carry
 - [block-files.md](decisions/block-files.md): one file for each block, or packs
 - [cpu.md](decisions/cpu.md): where the CPU goes

@@ -17,7 +17,7 @@ redb 3,400. Its price is half a CPU-hour of C++ in the first build.
 | At most 96 MiB of log | RocksDB's default, four times its write buffers | It bounds the start after a crash. |
 | A damaged log opens at the last whole commit | refusing to open | The node's position shows the disk to be old, and it refills by itself. |
 
-**Measured** with `crates/disk/examples/rows.rs`, ten million entries with empty bodies, on a machine busy with other work:
+**Measured** with an earlier `crates/disk/examples/rows.rs`, ten million entries with empty bodies, on a machine busy with other work:
 
 | | |
 |---|---|

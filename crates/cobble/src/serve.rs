@@ -177,6 +177,7 @@ impl Serve {
 
         let (release, site) = (env!("CARGO_PKG_VERSION"), settings.site);
         tracing::info!(release, node = ?key.id(), site, s3 = %settings.s3_listen, "serving");
+        machine.rows().keep_warm();
         let mut outcome = Ok(());
         tokio::select! {
             () = until_another_trust_list(folder, trust_list) => outcome = Err(Restart::TrustList.into()),

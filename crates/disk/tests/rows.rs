@@ -160,6 +160,28 @@ async fn a_full_disk_refuses_commits_loses_nothing_and_resumes() {
     assert_eq!(value(&store, "a").await.unwrap(), "after");
 }
 
+#[tokio::test]
+async fn the_saved_cache_gives_way_on_a_disk_that_is_nearly_full() {
+    let dir = tempfile::tempdir().unwrap();
+    let Some(_disk) = SmallDisk::mount(dir.path()) else {
+        return eprintln!("skipped: mounting a small file system needs root");
+    };
+    let (rows, saved) = (dir.path().join("rows"), dir.path().join("rows/saved-cache"));
+    RocksStore::open(&rows).unwrap().commit(put(&[("v", "kept")])).await.unwrap();
+    assert!(fs::write(&saved, vec![1; 100 << 20]).is_err());
+    let store = RocksStore::open(&rows).unwrap();
+    assert!(!saved.exists() && value(&store, "v").await.unwrap() == "kept");
+
+    fs::write(&saved, "as if the disk had filled since").unwrap();
+    store.keep_warm();
+    let gone = async {
+        while saved.exists() {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), gone).await.unwrap();
+}
+
 /// Fills the disk until this much is free.
 fn leave_free(dir: &Path, bytes: u64) {
     let stats = rustix::fs::statvfs(dir).unwrap();

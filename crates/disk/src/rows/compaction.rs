@@ -153,12 +153,16 @@ pub fn compact(
         let sorted = engine.files.add(Kind::Sorted, None).map_err(file_error)?;
         write(engine, &sorted, &values, go_on).inspect_err(|_| engine.files.delete(&sorted)).map_err(file_error)?;
         let mut offset = 0;
-        let mut moved = |(key, from, _): (Bytes, Place, Bytes)| {
+        let mut moved = |(key, from, _): &(Bytes, Place, Bytes)| {
             offset += from.len;
-            (key, from, Place { file: sorted.number, offset: offset - from.len, ..from })
+            (key.clone(), *from, Place { file: sorted.number, offset: offset - from.len, ..*from })
         };
-        let moves: Vec<_> = values.into_iter().map(&mut moved).collect();
+        let moves: Vec<_> = values.iter().map(&mut moved).collect();
         moves.chunks(KEYS_PER_STEP.get()).try_for_each(|moves| switch(engine, moves))?;
+        if engine.disk.is_contended() {
+            let lasting = moves.iter().zip(values).filter(|((key, ..), _)| key[0] == LARGE_TABLE);
+            lasting.for_each(|((.., to), (.., value))| engine.values.offer(*to, &value));
+        }
     }
     if rule("index_is_flushed_before_a_file_goes") {
         engine.index.flush()?;

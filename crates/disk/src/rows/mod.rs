@@ -10,6 +10,7 @@
 
 mod cache;
 mod clean_ups;
+mod clock;
 mod compaction;
 mod engine;
 mod files;
@@ -31,6 +32,7 @@ mod record;
 mod recovery;
 mod rocks;
 mod salvage;
+mod saved_cache;
 mod second_names;
 mod sound_blocks;
 mod tasks;
@@ -40,13 +42,14 @@ mod tight;
 mod upkeep;
 mod vanished;
 mod view;
+mod warmer;
 
 use std::{
     fs::{self, DirBuilder, File},
     io::{self, Write},
     os::unix::fs::DirBuilderExt,
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -58,7 +61,7 @@ use cobble_host::{
 use futures::FutureExt;
 use rust_rocksdb::ErrorKind;
 
-use self::{engine::Engine, index::Index, upkeep::Upkeep, view::View};
+use self::{engine::Engine, index::Index, upkeep::Upkeep, view::View, warmer::Warmer};
 use crate::{Probe, Reserve, quota::is_full, vfs::REAL};
 
 const FORMAT_FILE: &str = "FORMAT";
@@ -83,6 +86,7 @@ pub struct Sizes {
 }
 
 pub struct RocksStore {
+    warmer: OnceLock<Warmer>,
     upkeep: Upkeep,
     engine: Arc<Engine>,
     view: View,
@@ -97,6 +101,7 @@ impl RocksStore {
     /// The store at once begins to read as much of its index into memory as its caches allow.
     pub fn open_with(dir: &Path, sizes: Sizes) -> Result<Self, DiskError> {
         check_format(dir)?;
+        saved_cache::give_way(REAL, dir, &Reserve::unmeasured(dir));
         let (ask, tasks) = tasks::channel();
         let engine = Arc::new(match Engine::open(dir, ask.clone()) {
             // The replay has met damage, and asked for a salvage.
@@ -107,7 +112,13 @@ impl RocksStore {
         engine.set_cache_size(sizes.caches);
         engine.files.least_target.store(sizes.least_file, Relaxed);
         let upkeep = Upkeep::start(engine.clone(), ask, tasks).map_err(file_error)?;
-        Ok(Self { upkeep, view: View::live(engine.clone()), engine })
+        Ok(Self { warmer: OnceLock::new(), upkeep, view: View::live(engine.clone()), engine })
+    }
+
+    /// Begins to bring back what the caches held in the last run, and to save them for the next. That takes most of a
+    /// spinning disk for some seconds, so call it once the node has started.
+    pub fn keep_warm(&self) {
+        self.warmer.get_or_init(|| Warmer::start(self.engine.clone()));
     }
 
     /// Whether the rows may be in an earlier state than they have had, or were found in other files. The first commit

@@ -10,10 +10,12 @@ use std::{
     fs::File,
     io,
     os::unix::fs::FileExt,
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
 use crc_fast::{CrcAlgorithm, Digest};
+use rust_rocksdb::LiveFile;
 use rustix::fs::{Advice, fadvise};
 
 use super::{
@@ -31,6 +33,33 @@ const ROUNDS_PER_TURN: usize = 90;
 /// What is read at once in looking for gaps. It can have four.
 const PROBE: usize = 32 << 10;
 
+struct Table {
+    name: String,
+    path: PathBuf,
+    size: u64,
+    /// Whether it is kept in the page cache.
+    is_resident: bool,
+}
+
+/// What members' requests use most comes first: the newest rows, then the heads.
+fn tables(engine: &Engine) -> Vec<Table> {
+    let mut files = engine.index.db.live_files().unwrap_or_default();
+    files.sort_by(|a, b| (a.level, &a.start_key).cmp(&(b.level, &b.start_key)));
+    // The caches take about half of the memory, and leave as much to the page cache.
+    let mut room = engine.cache_size();
+    let table = |LiveFile { name, size, .. }| {
+        let (path, size) = (engine.index.folder.join(name.trim_start_matches('/')), size as u64);
+        let is_resident = size <= room;
+        room -= if is_resident { size } else { 0 };
+        Table { name, path, size, is_resident }
+    };
+    files.into_iter().map(table).collect()
+}
+
+pub fn resident_tables(engine: &Engine) -> Vec<PathBuf> {
+    tables(engine).into_iter().filter(|table| table.is_resident).map(|table| table.path).collect()
+}
+
 #[derive(Default)]
 pub struct Patrol {
     /// `None` until the first round.
@@ -47,23 +76,19 @@ impl Patrol {
         if self.next.is_some_and(|next| Instant::now() < next) {
             return;
         }
-        let mut tables = engine.index.db.live_files().unwrap_or_default();
-        // What members' requests use most comes first: the newest rows, then the heads.
-        tables.sort_by(|a, b| (a.level, &a.start_key).cmp(&(b.level, &b.start_key)));
+        let tables = tables(engine);
         self.checksums.retain(|name, _| tables.iter().any(|table| table.name == *name));
         let has_turn = self.rounds > 0 && (!engine.disk.is_contended() || self.rounds.is_multiple_of(ROUNDS_PER_TURN));
         self.turns += usize::from(has_turn);
         let mut total = 0;
         for (index, table) in tables.iter().enumerate() {
-            // The caches take about half of the memory, and leave as much to the page cache.
-            let fits = total + table.size as u64 <= engine.cache_size();
             let is_its_turn = has_turn && index == self.turns % tables.len();
             // Compaction may have deleted it.
-            let Ok(file) = File::open(engine.index.folder.join(table.name.trim_start_matches('/'))) else { continue };
+            let Ok(file) = File::open(&table.path) else { continue };
             if is_its_turn {
                 drop_from_page_cache(&file);
             }
-            if fits || is_its_turn {
+            if table.is_resident || is_its_turn {
                 match self.read_through(&file, self.rounds > 0 && !is_its_turn, engine, &go_on) {
                     _ if !go_on() => return,
                     Ok(sum) if *self.checksums.entry(table.name.clone()).or_insert(sum) == sum => {}
@@ -71,8 +96,8 @@ impl Patrol {
                     Err(error) => engine.index.note_damage(format_args!("{}: {error}", table.name)),
                 }
             }
-            if fits {
-                total += table.size as u64;
+            if table.is_resident {
+                total += table.size;
             } else if is_its_turn {
                 drop_from_page_cache(&file);
             }

@@ -135,7 +135,7 @@ impl View {
     /// The row, unless it would take the disk to tell.
     pub fn get_from_memory(&self, key: &[u8]) -> Option<Option<Bytes>> {
         match self.look_up(key, ReadTier::BlockCache).ok()? {
-            Some(place) if is_large(key) => self.engine().values.get(Place::decode(&place).ok()?).map(Some),
+            Some(place) if is_large(key) => self.engine().values.get(key, Place::decode(&place).ok()?).map(Some),
             other => Some(other),
         }
     }
@@ -175,13 +175,12 @@ impl View {
 
     /// For a member, through the cache.
     async fn read_value(&self, files: FileSet, key: Bytes, place: Place) -> Result<Bytes, DiskError> {
-        let cached = move |view: &Self| view.engine().values.get(place);
-        if let Some(value) = cached(self) {
+        if let Some(value) = self.engine().values.get(&key, place) {
             return Ok(value);
         }
         let read = move |view: &Self| {
             // A read that was ahead in the queue may have brought it.
-            if let Some(value) = cached(view) {
+            if let Some(value) = view.engine().values.get(&key, place) {
                 return Ok(value);
             }
             let value = view.engine().files.read(&files, &key, place);

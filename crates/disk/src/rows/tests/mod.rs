@@ -10,6 +10,7 @@ mod clean_ups;
 mod crashes;
 mod moved;
 mod receipts;
+mod saved;
 
 use super::{
     compaction::{compact, survey},
