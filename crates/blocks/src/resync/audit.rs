@@ -11,6 +11,7 @@ use cobble_host::DiskError;
 use cobble_model::{
     BlockHash, BlockRef, Key, Kind, NodeId, PartitionId,
     mutation::{self, Limit},
+    ranges::Ranges,
     reference::Reference,
 };
 use cobble_peers::rpc::Refusal;
@@ -51,6 +52,8 @@ pub(super) struct AuditFindings {
     /// Whether a missing block may have been left out since it is not wanted or not known yet.
     pub awaits_more: bool,
     pub has_open_mark: bool,
+    /// The names of lost references whose blocks it has [retained](super::retain).
+    pub retained: Option<Ranges>,
     /// A stand-in could not ask about, or has no room for, its [second copies](super::second_copies).
     pub awaits_replica: bool,
     /// When there will be more to do even if nothing else happens.
@@ -90,7 +93,7 @@ impl Blocks {
         }
         let mut held = self.disk.list(partition).await?;
         if duty.keeps_all {
-            let _ = self.refer_to_all(partition, &held, duty.resyncs).await;
+            findings.retained = self.refer_to_all(partition, &held, duty.resyncs).await.ok();
             findings.look_again_in(RETRY_PAUSE);
             return Ok(findings);
         }

@@ -243,7 +243,7 @@ impl Blocks {
         let backlog = &self.backlog;
         let mut due = backlog.due();
         due.sort_by_key(|(_, ledger)| (ledger.missing > 0, Reverse(ledger.endangered > 0), ledger.due));
-        let (mut audited, mut named) = (BTreeMap::new(), 0);
+        let (mut audited, mut named, mut retained, mut more_unseen) = (BTreeMap::new(), 0, Vec::new(), false);
         let audit = |&(partition, _): &(PartitionId, AuditState)| {
             backlog.ledger(partition, |ledger| ledger.due = None);
             // A block of which this replica has yet to hear may have its second copy on a stand-in that is leaving.
@@ -259,11 +259,13 @@ impl Blocks {
         };
         for some in due.chunks(MAX_AUDITING.get()) {
             if named >= MAX_IN_ROUND.get() {
-                return (audited, some[0].1.missing == 0);
+                more_unseen = some[0].1.missing == 0;
+                break;
             }
             for (partition, outcome) in join_all(some.iter().map(audit)).await {
                 match outcome {
-                    Ok(findings) => {
+                    Ok(mut findings) => {
+                        retained.extend(findings.retained.take().map(|lost| (partition, lost)));
                         backlog.ledger(partition, |ledger| {
                             (ledger.missing, ledger.missing_bytes) = (findings.missing, findings.missing_bytes);
                             (ledger.deferred, ledger.has_open_mark) = (findings.deferred, findings.has_open_mark);
@@ -290,7 +292,8 @@ impl Blocks {
                 }
             }
         }
-        (audited, false)
+        self.note_retained(retained).await;
+        (audited, more_unseen)
     }
 
     pub(super) async fn find_sources(self: &Arc<Self>, blocks: impl Iterator<Item = &BlockRef>) -> Vec<MissingBlock> {

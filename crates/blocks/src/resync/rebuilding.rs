@@ -28,8 +28,9 @@ use super::{
 use crate::Blocks;
 
 /// Partitions that are asked or written to at once.
-pub(super) const AT_ONCE: usize = 64;
-/// A leader's turn asks every partition twice. It then rests this many times as long.
+pub(super) const AT_ONCE: usize = 256;
+/// A leader's turn asks every partition twice. It then rests up to this many times as long, since the
+/// first turns are all that small partitions need.
 const REST_FACTOR: u32 = 4;
 
 fn order_key(partition: PartitionId) -> Key {
@@ -97,7 +98,7 @@ impl Walk {
 }
 
 pub(crate) async fn run(blocks: Arc<Blocks>) {
-    let marked = &blocks.rebuilding.marked;
+    let (marked, mut turns) = (&blocks.rebuilding.marked, 0);
     loop {
         let (mut open, partitions) = (Vec::new(), marked.next().await);
         for partition in partitions.into_iter().filter(|&partition| blocks.duty(partition).resyncs) {
@@ -115,7 +116,8 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
         {
             tracing::debug!("cannot have references rebuilt yet: {error}");
         }
-        sleep(RETRY_PAUSE.max(began.elapsed() * REST_FACTOR)).await;
+        sleep(RETRY_PAUSE.max(began.elapsed() * turns)).await;
+        turns = if expects_more || open.is_empty() { 0 } else { REST_FACTOR.min(turns + 1) };
     }
 }
 

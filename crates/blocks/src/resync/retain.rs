@@ -17,7 +17,7 @@ use std::{
 
 use cobble_model::{
     BLOCK_SIZE, BlockHash, BlockRef, Key, Kind, PartitionId, mutation,
-    ranges::only,
+    ranges::{Ranges, only},
     reference::{Claim, Reference},
 };
 use cobble_peers::{Result, rpc::Refusal};
@@ -56,14 +56,15 @@ impl Blocks {
         relieved
     }
 
-    /// Takes a lasting reference to each block. Nothing is freed in the partition until this has succeeded. A node that
-    /// is leaving it may be gone before anybody pulls from it, so it places each block as an upload does.
+    /// Takes a lasting reference to each block. Nothing is freed in the partition until this has succeeded, and
+    /// the names that it returns are [noted](Self::note_retained). A node that is leaving it may be gone before anybody pulls
+    /// from it, so it places each block as an upload does.
     pub(super) async fn refer_to_all(
         self: &Arc<Self>,
         partition: PartitionId,
         held: &[BlockHash],
         stays: bool,
-    ) -> Result<()> {
+    ) -> Result<Ranges> {
         let lost = self.table.replica.state().partition(partition).lost_references.clone();
         let names = |hash: &BlockHash| rows::all_with(Key::new(partition, Kind::REFERENCE, &[&hash.0]).name);
         let held: Vec<BlockHash> = held.iter().copied().filter(|hash| lost.overlaps(names(hash))).collect();
@@ -85,12 +86,23 @@ impl Blocks {
                 }
             }
         }
-        let done = move |txn: &mut Txn| {
-            txn.change_partition(partition, |state| {
-                state.lost_references = state.lost_references.clone().without(&lost);
-                state.lost_references.extend([only(&Key::loss_mark(partition).name)]);
-            });
+        Ok(lost)
+    }
+
+    /// Only their marks are owed from now on. The partitions share one commit, since a commit copies the state of all.
+    pub(super) async fn note_retained(&self, retained: Vec<(PartitionId, Ranges)>) {
+        if retained.is_empty() {
+            return;
+        }
+        let note = move |txn: &mut Txn| {
+            for (partition, lost) in retained {
+                txn.change_partition(partition, |state| {
+                    state.lost_references = state.lost_references.clone().without(&lost);
+                    state.lost_references.extend([only(&Key::loss_mark(partition).name)]);
+                });
+            }
         };
-        Ok(self.table.replica.update(Vec::new(), done).await?)
+        // Otherwise their next audits retain them again.
+        let _ = self.table.replica.update(Vec::new(), note).await;
     }
 }

@@ -338,12 +338,14 @@ impl Cluster {
     }
 
     /// Records that these names are reviewed, unless a further loss is being accepted.
-    pub async fn end_review(&self, partition: PartitionId, names: Ranges) -> Result<()> {
+    pub async fn end_reviews(&self, reviewed: Vec<(PartitionId, Ranges)>) -> Result<()> {
         let end = move |txn: &mut Txn| {
-            if txn.state().partition(partition).accepted_loss.is_empty() {
-                txn.change_acceptance(partition, |it| {
-                    it.unreviewed = std::mem::take(&mut it.unreviewed).without(&names)
-                });
+            for (partition, names) in reviewed {
+                if txn.state().partition(partition).accepted_loss.is_empty() {
+                    txn.change_acceptance(partition, |it| {
+                        it.unreviewed = std::mem::take(&mut it.unreviewed).without(&names)
+                    });
+                }
             }
         };
         Ok(self.table.replica.update(Vec::new(), end).await?)

@@ -26,6 +26,8 @@ use crate::{
 /// Entries that are read at a time: 4 MB, if all have their bytes inline.
 const PAGE: usize = 256;
 const PARTITIONS_AT_ONCE: usize = 8;
+/// Walks whose ends are being recorded, which takes two trips and no memory.
+const ENDS_AT_ONCE: usize = 256;
 const CLAIMS_AT_ONCE: usize = 8;
 /// A partition's walk goes no further while this many of its entries have to be tried again.
 const MAX_FAILED: usize = 1024;
@@ -45,8 +47,13 @@ struct Progress {
 pub(crate) async fn run(objects: Arc<Objects>) {
     let (objects, mut walks, mut pause) = (&*objects, BTreeMap::new(), RETRY_PAUSE);
     let advance = |(partition, mut progress): (PartitionId, Option<Progress>)| async move {
-        let is_over = objects.walk_on(partition, &mut progress).await.unwrap_or(false);
-        (!is_over).then_some((partition, progress))
+        (objects.walk_on(partition, &mut progress).await.is_ok(), partition, progress)
+    };
+    let end = |(has_walked, partition, progress): (bool, PartitionId, Option<Progress>)| async move {
+        if let Some(done) = progress.as_ref().filter(|it| has_walked && it.failed.is_empty()) {
+            let _ = objects.cluster.end_walk(&done.walk).await;
+        }
+        (!has_walked || progress.is_some()).then_some((partition, progress))
     };
     loop {
         tokio::select! {
@@ -55,17 +62,18 @@ pub(crate) async fn run(objects: Arc<Objects>) {
             () = sleep(pause), if !walks.is_empty() => {}
         }
         let began = Instant::now();
-        let left = stream::iter(walks).map(advance).buffer_unordered(PARTITIONS_AT_ONCE);
-        walks = left.flat_map(stream::iter).collect().await;
+        let walked = stream::iter(walks).map(advance).buffer_unordered(PARTITIONS_AT_ONCE);
+        walks = walked.map(end).buffer_unordered(ENDS_AT_ONCE).flat_map(stream::iter).collect().await;
         pause = (began.elapsed() * 4).clamp(RETRY_PAUSE, LONGEST_PAUSE);
     }
 }
 
 impl Objects {
-    /// Returns whether nothing more is asked of this replica.
-    async fn walk_on(&self, partition: PartitionId, progress: &mut Option<Progress>) -> Result<bool> {
-        let Some(walk) = self.cluster.walk_due(partition).await? else { return Ok(true) };
-        progress.take_if(|progress| progress.walk != walk);
+    /// Leaves no `progress` if nothing more is asked of this replica.
+    async fn walk_on(&self, partition: PartitionId, progress: &mut Option<Progress>) -> Result<()> {
+        let due = self.cluster.walk_due(partition).await?;
+        progress.take_if(|progress| Some(&progress.walk) != due.as_ref());
+        let Some(walk) = due else { return Ok(()) };
         let start = Some(Key::new(partition, Kind::OBJECT, &[]).name);
         let Progress { walk, from, failed } =
             progress.get_or_insert(Progress { walk, from: start, failed: Failed::new() });
@@ -81,10 +89,7 @@ impl Objects {
             let more = self.claim_all(walk, page, failed).await;
             failed.extend(more);
         }
-        if failed.is_empty() {
-            self.cluster.end_walk(walk).await?;
-        }
-        Ok(false)
+        Ok(())
     }
 
     /// Returns the entries that have to be tried again.

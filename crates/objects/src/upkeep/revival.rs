@@ -15,7 +15,7 @@ use cobble_model::{
     ranges::{Ranges, only},
     shard_move::names_of_holds,
 };
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryFutureExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
@@ -32,6 +32,8 @@ use crate::{
 /// Entries that are read at a time: 4 MB, if all have their bytes inline.
 const PAGE: Limit = Limit::new(256, 2);
 const PARTITIONS_AT_ONCE: usize = 8;
+/// Partitions share the commit that ends their reviews, since a commit copies the state of all.
+const SAVE_EVERY: Duration = Duration::from_secs(1);
 const KEYS_AT_ONCE: usize = 16;
 /// The pause between two tries. The other replicas, and those of the blocks, may still be recovering.
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
@@ -45,30 +47,46 @@ type HalfClaimed = Mutex<BTreeMap<Key, Stamp>>;
 
 pub(crate) async fn run(objects: Arc<Objects>) {
     let (objects, half_claimed) = (&*objects, &HalfClaimed::default());
-    let review = |(partition, names): (PartitionId, Ranges)| async move {
-        if let Err(error) = objects.review_revived(partition, names, half_claimed).await {
-            tracing::debug!(partition = partition.0, "cannot review what an accepted loss has left yet: {error}");
-        }
-    };
     while rule("revived_version_is_claimed") {
         let (due, began) = (objects.cluster.due_for_review().await, Instant::now());
-        stream::iter(due).for_each_concurrent(PARTITIONS_AT_ONCE, review).await;
+        let holds = &Ranges::from(names_of_holds());
+        // A partition's watermarks stand still until its holds are back. A node that is behind may not know of every move.
+        let held = due.iter().filter(|(_, names)| names.overlaps(names_of_holds()) && objects.cluster.is_caught_up());
+        let held = Vec::from_iter(held.map(|(&partition, _)| partition));
+        objects.review_each(held, |it| objects.restore_holds(it).map_ok(|()| holds.clone())).await;
+        let review = |it| objects.review_revived(it, due[&it].clone().without(holds), half_claimed);
+        objects.review_each(due.keys().copied().collect(), review).await;
         sleep(began.elapsed().clamp(RETRY_PAUSE, LONGEST_PAUSE)).await;
     }
 }
 
 impl Objects {
-    /// Goes through this replica's entries at these names. No replica can tell which of them had been replaced.
-    async fn review_revived(&self, partition: PartitionId, names: Ranges, half_claimed: &HalfClaimed) -> Result<()> {
-        // The partition's watermarks stand still until this is done. A node that is behind may not know of every move.
-        let holds = Ranges::from(names_of_holds());
-        if names.overlaps(names_of_holds())
-            && self.cluster.is_caught_up()
-            && self.restore_holds(partition).await.is_ok()
-        {
-            self.cluster.end_review(partition, holds.clone()).await?;
+    /// Saves the names that `review` returns for each partition as reviewed.
+    async fn review_each<F: Future<Output = Result<Ranges>>>(
+        &self,
+        partitions: Vec<PartitionId>,
+        review: impl Fn(PartitionId) -> F,
+    ) {
+        let note = |error: &Error| tracing::debug!("cannot review what an accepted loss has left yet: {error}");
+        let reviews = stream::iter(partitions).map(|it| review(it).map_ok(move |names| (it, names)));
+        let mut reviews = reviews.buffer_unordered(PARTITIONS_AT_ONCE).fuse();
+        while !reviews.is_done() {
+            let ended: Vec<_> = reviews.by_ref().take_until(sleep(SAVE_EVERY)).collect().await;
+            let reviewed = Vec::from_iter(ended.into_iter().filter_map(|it| it.inspect_err(note).ok()));
+            if !reviewed.is_empty() {
+                self.cluster.end_reviews(reviewed).await.unwrap_or_else(|error| note(&error.into()));
+            }
         }
-        let names = names.without(&holds);
+    }
+
+    /// Goes through this replica's entries at these names, and returns those that need no other try. No replica can tell
+    /// which of them had been replaced.
+    async fn review_revived(
+        &self,
+        partition: PartitionId,
+        names: Ranges,
+        half_claimed: &HalfClaimed,
+    ) -> Result<Ranges> {
         let fails = |key: Key| async move {
             matches!(self.claim_again(&key, half_claimed).await, Err(Error::Cluster(_))).then(|| only(&key.name))
         };
@@ -85,7 +103,7 @@ impl Objects {
                 failed = failed.shortened(MAX_FAILED_BYTES);
             }
         }
-        Ok(self.cluster.end_review(partition, names.without(&failed)).await?)
+        Ok(names.without(&failed))
     }
 
     async fn claim_again(&self, key: &Key, half_claimed: &HalfClaimed) -> Result<()> {

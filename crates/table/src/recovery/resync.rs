@@ -83,11 +83,16 @@ pub(crate) async fn run(table: Arc<Table>, layouts: Arc<impl Layouts>) {
         let is_due = |&it: &PartitionId| table.is_damaged(it) || !state.partition(it).accepted_loss.is_empty();
         due.extend(state.own_partitions().map(|(partition, _)| partition).filter(is_due));
         resyncing.unproven.lock().retain(|partition, _| due.contains(partition));
+        let accepted = Vec::from_iter(due.iter().copied().filter(|&it| !state.partition(it).accepted_loss.is_empty()));
         drop(state);
 
         let is_idle = due.is_empty();
         let tries = stream::iter(due).map(|partition| try_once(&table, &*layouts, partition)).buffer_unordered(AT_ONCE);
         let resynced_some = tries.fold(false, |any, resynced| async move { any || resynced }).await;
+        if !accepted.is_empty() {
+            let end_all = move |txn: &mut Txn| accepted.into_iter().for_each(|it| end_acceptance(txn, it));
+            let _ = table.replica.update(Vec::new(), end_all).await;
+        }
         pause = if resynced_some || is_idle { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 2) };
         if is_idle { resyncing.news.notified().await } else { tokio::time::sleep(pause).await }
     }
@@ -120,9 +125,6 @@ async fn try_once(table: &Arc<Table>, layouts: &impl Layouts, partition: Partiti
     }
     if !table.is_damaged(partition) && (rebuilds || has_changed) {
         tracing::info!(partition = partition.0, "rows are resynced");
-    }
-    if !before.partition(partition).accepted_loss.is_empty() {
-        let _ = table.replica.update(Vec::new(), move |txn| end_acceptance(txn, partition)).await;
     }
     has_changed
 }

@@ -3,7 +3,7 @@
 //! Invariant: it is on disk before the command answers, and covers no later loss. So each part ends when it is done, and
 //! the leave to ask fewer replicas also ends when the node forgets again, or loses its place.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
@@ -49,14 +49,15 @@ impl Acceptance {
 
 record!(const ACCEPTANCE: (PartitionId, Acceptance) = "acceptance of a loss");
 
-pub(super) async fn load(store: &dyn Rows) -> Result<BTreeMap<PartitionId, Acceptance>, DiskError> {
+pub(super) async fn load(store: &dyn Rows) -> Result<BTreeMap<PartitionId, Arc<Acceptance>>, DiskError> {
     let saved = rows::all_in(store, rows::all_with(Keyspace::Disk.key(&[ROWS]))).await?;
-    Ok(saved.iter().map(|(_, value)| ACCEPTANCE.decode(value)).collect::<Result<_, _>>()?)
+    let decode = |(_, value): &(Bytes, Bytes)| ACCEPTANCE.decode(value).map(|(partition, it)| (partition, it.into()));
+    Ok(saved.iter().map(decode).collect::<Result<_, _>>()?)
 }
 
 impl State {
     pub fn acceptance(&self, partition: PartitionId) -> Option<&Acceptance> {
-        self.acceptances.get(&partition)
+        self.acceptances.get(&partition).map(Arc::as_ref)
     }
 
     /// The names that are still to be reviewed, in the partitions that this replica has restored.

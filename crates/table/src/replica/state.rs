@@ -130,7 +130,7 @@ pub struct State {
     mates: Option<Arc<[NodeId]>>,
     pub(super) partitions: BTreeMap<PartitionId, Arc<PartitionState>>,
     untouched: Arc<PartitionState>,
-    pub(super) acceptances: Arc<BTreeMap<PartitionId, Acceptance>>,
+    pub(super) acceptances: Arc<BTreeMap<PartitionId, Arc<Acceptance>>>,
     pub disk: DiskState,
     /// Whether witnesses in other sites have answered since the start, without showing this disk to be old.
     pub confirmed: bool,

@@ -264,7 +264,11 @@ impl Txn {
             let (key, value) = after.row(partition);
             self.set_row(key, value);
             let all = Arc::make_mut(&mut Arc::make_mut(&mut self.state).acceptances);
-            _ = if after == Acceptance::default() { all.remove(&partition) } else { all.insert(partition, after) };
+            _ = if after == Acceptance::default() {
+                all.remove(&partition)
+            } else {
+                all.insert(partition, after.into())
+            };
         }
     }
 
