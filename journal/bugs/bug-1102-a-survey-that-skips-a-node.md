@@ -17,8 +17,13 @@ No seed lost data or gave a member a wrong answer: nothing was accepted, and req
 
 By the code, a skipped node that is also staged for removal counts as gone. If the operator then names it in `--shut-out`, its entries are not gathered, although it runs. That was not staged.
 
-## A fix that was not taken
+## The fix
 
-The survey and the check of holders can ask every node, away or not. That mends the scenario. But each of those polls then waits 5 s for a dead node,
-and `a_stopped_node_that_may_know_a_later_layout_is_waited_for` fails with "another change became version 3 first". Why was not traced.
-The root is that a refusal passes for silence. Mending that changes how replicas are ranked, and was not tried.
+The survey and the check of holders ask every node, away or not. Each of those polls then waits 5 s for a dead node.
+
+That was first reverted, since `a_stopped_node_that_may_know_a_later_layout_is_waited_for` then failed with "another change became version 3 first". It had met an older bug. Voters move the votes of dead sites after 30 s, in a version of their own,
+and the longer survey ran into that. The command then failed after it had shut its nodes out. A change now goes on past a version that leaves the nodes as they were. If the plan that an operator was shown has changed, it is still refused.
+
+Counting a refusal as an answer was not tried. It changes how replicas are ranked, and a node can seem away for other reasons, none of which should get it shut out unasked.
+
+Seeds 7000, 7075 and 7136 of `--versions --loss` at `2067e767` are the three forms of this bug.

@@ -45,8 +45,13 @@ struct WantedNodes {
 pub(super) struct Goal {
     nodes: Vec<LayoutNode>,
     fail_together: BTreeSet<SitePair>,
-    /// That of the layout which it is to follow.
-    version: u32,
+    follows: Arc<Layout>,
+}
+
+/// Whether `later` has undone or done nothing that operators ask for. The voters make versions of their own, to move votes.
+fn has_same_nodes(earlier: &Layout, later: &Layout) -> bool {
+    let is_alike = earlier.nodes == later.nodes && earlier.fail_together == later.fail_together;
+    earlier.version == later.version || (is_alike && rule("moved_votes_refuse_no_change"))
 }
 
 cobble_model::record!(const WISH: WantedNodes = "staged change");
@@ -122,7 +127,7 @@ impl Cluster {
             let latest = self.goal_after(&base);
             let goal = rescue.filter(|_| rule("loss_applies_what_was_shown")).unwrap_or(&latest);
             let plan = self.plan_from(&base, goal).await?;
-            let would_undo_another = goal.version != base.version && !plan.is_empty();
+            let would_undo_another = !has_same_nodes(&goal.follows, &base) && !plan.is_empty();
             if would_undo_another || shown.is_some_and(|shown| shown != plan.id()) {
                 return Err(Error::Refused(
                     "the plan has changed since it was shown, so nothing was applied; review it again".into(),
@@ -144,7 +149,7 @@ impl Cluster {
             if decided.version > base.version && decided.nodes == wanted.0 && decided.fail_together == wanted.1 {
                 return Ok(decided.version);
             }
-            if decided.version > base.version {
+            if !has_same_nodes(&base, &decided) {
                 return Err(Error::Refused(format!(
                     "another change became version {} first; look at `cobble layout show`, and apply again",
                     decided.version
@@ -189,12 +194,12 @@ impl Cluster {
         self.stored_bytes_per_partition().await.saturating_mul(self.partitions().into())
     }
 
-    pub(super) fn goal_after(&self, base: &Layout) -> Goal {
+    pub(super) fn goal_after(&self, base: &Arc<Layout>) -> Goal {
         // The layout may name nodes whose own records have not arrived here yet.
         let known: BTreeMap<NodeId, LayoutNode> =
             base.nodes.iter().cloned().chain(self.joined_nodes()).map(|node| (node.id, node)).collect();
         let nodes = known.into_values().filter(|node| self.is_wanted(base, node.id)).collect();
-        Goal { nodes, fail_together: self.failing_together(base), version: base.version }
+        Goal { nodes, fail_together: self.failing_together(base), follows: base.clone() }
     }
 
     pub(super) async fn plan_from(self: &Arc<Self>, base: &Layout, goal: &Goal) -> Result<Plan> {

@@ -208,7 +208,7 @@ impl Cluster {
         let holders = layout.placements.iter().flat_map(|placement| placement.holders());
         let joined = self.nodes().into_iter().map(|node| node.id).filter(|&node| self.is_wanted(&layout, node));
         let nodes: BTreeSet<NodeId> = holders.chain(layout.nodes.iter().map(|node| node.id)).chain(joined).collect();
-        let answers = BTreeMap::from_iter(self.poll(nodes.iter().copied(), &AskDamage).await);
+        let answers = BTreeMap::from_iter(self.poll_all(Vec::from_iter(nodes.clone()), &AskDamage).await);
         let missing = nodes.into_iter().filter(|node| !answers.contains_key(node));
         let (silent, gone) = missing.partition(|&node| self.is_wanted(&layout, node));
         Ok(LossSurvey { goal: self.goal_after(&layout), layout, answers, gone, silent })

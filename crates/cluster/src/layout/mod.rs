@@ -93,6 +93,14 @@ impl Cluster {
         nodes: impl IntoIterator<Item = NodeId>,
         call: &C,
     ) -> Vec<(NodeId, C::Reply)> {
+        // A node whose own replica has been refusing its requests has missed itself.
+        let is_there = |&node: &NodeId| node == self.id() || !self.peers.is_away(node);
+        self.poll_all(Vec::from_iter(nodes.into_iter().filter(is_there)), call).await
+    }
+
+    /// The same, but it also waits for those that seem away. So does a node whose replicas refuse requests because they do
+    /// not count, although it runs.
+    async fn poll_all<C: Call>(self: &Arc<Self>, mut nodes: Vec<NodeId>, call: &C) -> Vec<(NodeId, C::Reply)> {
         // A node that has only just been admitted drops calls until the news reaches it.
         let insist = move |node| async move {
             loop {
@@ -103,9 +111,9 @@ impl Cluster {
             }
         };
         let ask = |node| timeout(POLL_LIMIT, insist(node));
-        // A node whose own replica has been refusing its requests has missed itself.
-        let is_there = |&node: &NodeId| node == self.id() || !(self.peers.is_away(node) || self.is_expelled(node));
-        let nodes: Vec<NodeId> = nodes.into_iter().filter(is_there).collect();
+        let is_asked =
+            |node| !self.is_expelled(node) && (rule("loss_asks_who_seems_away") || !self.peers.is_away(node));
+        nodes.retain(|&node| node == self.id() || is_asked(node));
         let replies = join_all(nodes.iter().copied().map(ask)).await;
         nodes.into_iter().zip(replies).filter_map(|(node, reply)| Some((node, reply.ok()?.ok()?))).collect()
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use cobble_cluster::Staged;
 use cobble_model::{NodeId, PartitionId};
-use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
 
@@ -299,8 +299,7 @@ fn accept_while_an_empty_replica_seems_away() {
     })
 }
 
-/// Known issue 1102.
 #[test]
 fn a_loss_is_accepted_although_an_empty_replica_seems_away() {
-    known_issue(Shows::Always, "the survey finds no loss", accept_while_an_empty_replica_seems_away);
+    needs_rule("loss_asks_who_seems_away", accept_while_an_empty_replica_seems_away);
 }

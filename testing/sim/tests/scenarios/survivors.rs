@@ -61,8 +61,13 @@ fn the_halves_of_a_last_pair_do_not_each_decide_a_layout() {
     });
 }
 
+/// The survivors move the votes of the dead sites just as the loss is being accepted.
 #[test]
 fn a_stopped_node_that_may_know_a_later_layout_is_waited_for() {
+    needs_rule("moved_votes_refuse_no_change", wait_for_a_stopped_node);
+}
+
+fn wait_for_a_stopped_node() {
     Setup { sites: 7, partitions: 1, ..Setup::default() }.run(async |w| {
         let replicas @ [a, ..] = w.replicas("k");
         let value = w.put(a, "k").await.unwrap();
