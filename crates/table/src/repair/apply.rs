@@ -27,15 +27,14 @@ use crate::{
 pub(super) struct Untaken {
     /// In a join, the versions that were [outranked](super::pull::Surplus::outranked). In a repair, the live versions that this
     /// replica's own resolved watermark calls dead.
-    refused: Vec<(Key, Stamp)>,
-    /// Whether an entry was left out for lack of room.
-    lacks_room: bool,
+    pub refused: Vec<(Key, Stamp)>,
+    /// The entries that were left out for lack of room.
+    pub unfit: Vec<(Key, Entry)>,
 }
 
 impl Untaken {
-    /// The versions that were refused.
-    pub(super) fn unless_full(self) -> Result<Vec<(Key, Stamp)>, PullError> {
-        if self.lacks_room { Err(Refusal::DiskFull.into()) } else { Ok(self.refused) }
+    pub(super) fn unless_full(self) -> Result<(), PullError> {
+        if self.unfit.is_empty() { Ok(()) } else { Err(Refusal::DiskFull.into()) }
     }
 }
 
@@ -51,8 +50,8 @@ impl Table {
         drop(state);
         // A replica that is joining is of no use until it has everything, so only the disk itself stops it.
         let room = if matches!(mode, Mode::Merge) { self.room() } else { self.room().beyond_capacity() };
-        let lacks_room = self.drop_what_does_not_fit(room, &mut entries).await?;
-        let mut untaken = Untaken { lacks_room, ..Untaken::default() };
+        let unfit = self.drop_what_does_not_fit(room, &mut entries).await?;
+        let mut untaken = Untaken { unfit, ..Untaken::default() };
         while !entries.is_empty() {
             let some = entries.split_off(entries.len().saturating_sub(ENTRIES_PER_CHANGE.get()));
             let (keys, count) = (some.iter().map(|(key, _)| key.clone()).collect(), some.len() as u64);

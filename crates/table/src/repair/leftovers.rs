@@ -5,9 +5,10 @@
 use std::collections::BTreeSet;
 
 use cobble_model::{
-    Entry, Key, Stamp,
+    Entry, Key, Kind, Stamp,
     mutation::rule,
     tree::{Item, Span},
+    versions::archived_key,
     watermarks::join_drops,
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -19,6 +20,7 @@ use super::{
 use crate::replica::{
     State,
     index::{self, Entries},
+    rows,
 };
 
 /// What the source lacks of a span.
@@ -28,18 +30,42 @@ pub(super) struct Extras {
     pub items: Option<BTreeSet<Item>>,
 }
 
+#[derive(Default)]
+pub(super) struct Leftovers {
+    extras: Vec<Extras>,
+    /// The keys of the entries that stay, since their successors did not fit.
+    kept: BTreeSet<Key>,
+}
+
 impl Pull {
+    /// Has a joiner keep what these entries would have replaced. That includes the archive's copy of a head's own version.
+    pub(super) async fn keep_predecessors_of(&self, unfit: Vec<(Key, Entry)>) -> Result<(), PullError> {
+        if !matches!(self.mode, Mode::Join { .. }) || !rule("full_joiner_keeps_what_it_could_not_replace") {
+            return Ok(());
+        }
+        let (replica, mut keys) = (&self.table.replica, Vec::new());
+        for (key, Entry { stamp, content }) in unfit {
+            let Some(content) = content else { continue };
+            let split = (key.kind() == Kind::OBJECT).then(|| (replica.schema.split_head)(&content.head, stamp));
+            keys.extend(split.flatten().map(|(history, _)| archived_key(&key, history.current)));
+            keys.push(key);
+        }
+        let heads = rows::heads(&*replica.unguarded_snapshot().await.1, &keys).await?;
+        self.leftovers.lock().kept.extend(keys.into_iter().zip(heads).filter_map(|(key, held)| held.map(|_| key)));
+        Ok(())
+    }
+
     /// A head that the source lacks may only have a successor that is yet to come, and no version is found without one.
     pub(super) async fn drop_extras(&self, extras: Extras) -> Result<(), PullError> {
         if matches!(self.mode, Mode::Join { .. } | Mode::Mirror) && rule("joiner_drops_last") {
-            self.leftovers.lock().push(extras);
+            self.leftovers.lock().extras.push(extras);
             return Ok(());
         }
         self.drop_now(extras).await
     }
 
     pub(super) async fn drop_leftovers(&self) -> Result<(), PullError> {
-        let extras = std::mem::take(&mut *self.leftovers.lock());
+        let extras = std::mem::take(&mut self.leftovers.lock().extras);
         stream::iter(extras).map(|it| self.drop_now(it)).buffer_unordered(MAX_STEPS.get()).try_collect().await
     }
 
@@ -70,6 +96,7 @@ impl Pull {
                 && is_extra(key, entry)
                 && !may_be_lost(key)
                 && !is_edit(key, entry)
+                && !self.leftovers.lock().kept.contains(key)
         };
         let entries =
             Entries::new(terms.partition_epoch.partition, Span { last: span.last.min(resolved.time), ..span });

@@ -29,7 +29,7 @@ use super::{
         SourceView,
     },
     claims::Claim,
-    leftovers::Extras,
+    leftovers::{Extras, Leftovers},
     span_queue::{ComparedSpan, SpanQueue},
 };
 use crate::{
@@ -126,7 +126,7 @@ pub(crate) struct Pull {
     pub surplus: Mutex<Surplus>,
     /// Whether an entry was left out for lack of room. The pull then goes on, and fails at its end.
     is_incomplete: AtomicBool,
-    pub(super) leftovers: Mutex<Vec<Extras>>,
+    pub(super) leftovers: Mutex<Leftovers>,
     pub(super) mode: Mode,
     snapshot: u64,
     cleared: u64,
@@ -312,7 +312,7 @@ impl Pull {
         let (table, Terms { source, partition_epoch, .. }) = (&self.table, self.terms);
         let mut unmatched: Vec<Item> = Vec::new();
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
-        let (mut seen, mut bookmark, mut has_dropped) = (Fingerprint::default(), None, false);
+        let (mut seen, mut bookmark) = (Fingerprint::default(), None);
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
         let since = table.repair.late.since(partition_epoch.partition, table.age_of_time(span.first));
         loop {
@@ -340,13 +340,13 @@ impl Pull {
             entries.retain(|(key, _)| {
                 !self.damage.damaged_ranges.contains(&key.name) || !rule("untrusted_entries_are_not_pulled")
             });
-            match table.take_pulled(self.terms, self.mode, entries).await.and_then(Untaken::unless_full) {
+            let Untaken { refused, unfit } = table.take_pulled(self.terms, self.mode, entries).await?;
+            self.surplus.lock().outranked.extend(refused);
+            if !unfit.is_empty() {
                 // Other pages may have tombstones, which make room.
-                Err(PullError::Local(Refusal::DiskFull)) if rule("pull_goes_on_without_room") => {
-                    self.is_incomplete.store(true, Relaxed);
-                    has_dropped = true;
-                }
-                outranked => self.surplus.lock().outranked.extend(outranked?),
+                rule("pull_goes_on_without_room").then_some(()).ok_or(Refusal::DiskFull)?;
+                self.is_incomplete.store(true, Relaxed);
+                self.keep_predecessors_of(unfit).await?;
             }
 
             (bookmark, wanted_bytes) = (fetched.bookmark, PAGE_BYTES.get());
@@ -358,10 +358,6 @@ impl Pull {
             // The source has lost a row. Whether or not it hears of it, this pull must not count.
             let _ = table.peers.call(source, &ReportBadTree(partition_epoch.partition)).await;
             return Err(PullError::Inconsistent);
-        }
-        // What seems to be purged at the source may only have a successor that did not fit.
-        if has_dropped && !self.mode.is_undoing() {
-            return Ok(());
         }
         if !rule("unnamed_extras_count") {
             unmatched.truncate(MAX_NAMED.get());

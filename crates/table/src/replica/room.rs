@@ -219,7 +219,7 @@ impl Table {
         self.admit_over(store, held.as_ref(), (key, entry), share).await
     }
 
-    /// Leaves out the pulled entries that there is no `room` for, and says whether there were any. What a full node must
+    /// Leaves out the pulled entries that there is no `room` for, and returns them. What a full node must
     /// take all the same is what others wait for: the successor of a version that it holds, before they free that one's
     /// blocks, and the entries of a shard that a bucket is leaving, before the move goes on. In the shard that it goes to
     /// the watermarks are held, so only a tombstone lets the blocks of a missed copy go.
@@ -227,10 +227,10 @@ impl Table {
         &self,
         room: Room,
         entries: &mut Vec<(Key, Entry)>,
-    ) -> Result<bool, Refusal> {
+    ) -> Result<Vec<(Key, Entry)>, Refusal> {
         let store = &*self.replica.store.background();
         let doubtful: Vec<_> = entries.extract_if(.., |(key, entry)| is_rationed(room, key, entry)).collect();
-        let mut has_dropped = false;
+        let mut unfit = Vec::new();
         for (key, entry) in doubtful {
             let of_set = [key.seal(), key.bucket().map(|set| Key::new(key.partition, Kind::HOLD, &[&set.0]))];
             let mut heads = rows::heads(store, [&key].into_iter().chain(of_set.iter().flatten())).await?.into_iter();
@@ -245,10 +245,10 @@ impl Table {
             };
             match self.admit_over(store, held.as_ref(), (&key, &entry), share).await {
                 Ok(()) => entries.push((key, entry)),
-                Err(_) => has_dropped = true,
+                Err(_) => unfit.push((key, entry)),
             }
         }
-        Ok(has_dropped)
+        Ok(unfit)
     }
 
     async fn admit_over(

@@ -1,8 +1,8 @@
 //! The survivor of a loss has got later writes of a key's archive than of its head, or the other way round.
 
 use bytes::Bytes;
-use cobble_model::{ranges::only, shard_move::Stage};
-use cobble_sim::{Calls, Shows, known_issue};
+use cobble_model::ranges::only;
+use cobble_sim::Calls;
 use cobble_table::replica::rows::Keyspace;
 
 use super::*;
@@ -10,21 +10,21 @@ use crate::staging::{accept_loss, missing_writes};
 
 impl Scene<'_> {
     /// The survivor gets the writes of the archive, and none of the head.
-    fn missing_heads(&self) -> impl Sized + use<> {
+    pub(super) fn missing_heads(&self) -> impl Sized + use<> {
         let calls =
             ["AcceptSwap", "PullSwap", "Read"].map(|it| self.w.net().lose(Calls::named(it).to(self.survivor())));
         (self.w.stop_repair(), calls)
     }
 
     /// Makes a marker. The judge is not told of this and the next two, since the loss may take them.
-    async fn add(&self) -> VersionId {
+    pub(super) async fn add(&self) -> VersionId {
         let bucket = self.bucket.clone();
         let marking =
             self.w.as_member(self.near, |it| async move { it.delete_if(&bucket, "k", &Default::default()).await });
         marking.await.unwrap().unwrap().version
     }
 
-    async fn remove(&self, id: VersionId) {
+    pub(super) async fn remove(&self, id: VersionId) {
         let bucket = self.bucket.clone();
         let deleting = self.w.as_member(self.near, move |it| async move {
             it.delete_versions(&bucket, "k", &[(id, &Default::default())]).await
@@ -39,7 +39,7 @@ impl Scene<'_> {
     }
 
     /// The key has exactly these versions, also after it is written again.
-    async fn assert_has(&self, versions: &[VersionId]) {
+    pub(super) async fn assert_has(&self, versions: &[VersionId]) {
         assert_eq!(self.listed().await, versions, "the wrong versions are listed");
         let new = self.add().await;
         assert_eq!(self.listed().await, [&[new], versions].concat());
@@ -224,69 +224,6 @@ fn a_version_that_is_put_back_keeps_its_blocks_however_long_the_review_takes() {
             drop(no_review);
             s.w.wait(3 * SEVERAL_COLLECTIONS).await;
             assert_eq!(s.w.get_version(near, &s.bucket, "k", Some(old)).await.unwrap(), Some(old));
-        })
-    });
-}
-
-/// Stops a move at the stage in which heads are still swapped in the old set, and versions archived in the new one.
-async fn amid_a_move(s: Scene<'_>) -> (Scene<'_>, impl Sized) {
-    s.w.move_bucket(s.near, &s.bucket, 1).await.unwrap();
-    let is_draining =
-        async || s.w.known_record(s.near, &s.bucket).moving_to().is_some_and(|it| it.0 == Stage::Draining);
-    s.w.until("it drains", is_draining).await;
-    let stalled = s.w.net().lose(Calls::named("Count"));
-    (Scene { bucket: s.w.known_record(s.near, &s.bucket), ..s }, stalled)
-}
-
-#[test]
-fn a_loss_amid_a_move_takes_no_old_version_for_the_current_one() {
-    needs_rule("moving_key_may_have_its_head_elsewhere", || {
-        scene_in(calm(), async |s| {
-            let first = s.add().await;
-            let (s, stalled) = amid_a_move(s).await;
-            let second = s.add().await;
-            s.w.converge().await;
-            s.lose_two(()).await;
-            drop(stalled);
-            s.w.buckets_have_moved().await;
-            s.assert_has(&[second, first]).await;
-        })
-    });
-}
-
-/// The move has begun while the survivor was off, and waits for it.
-#[test]
-fn versions_from_before_a_move_are_listed_after_a_loss_although_they_have_no_head() {
-    needs_rule("old_set_is_whole_until_it_is_copied", || {
-        scene_in(calm(), async |s| {
-            s.w.wait(10).await;
-            let behind = s.missing_heads();
-            let [first, second, _] = [s.add().await, s.add().await, s.add().await];
-            s.w.wait(2).await;
-            s.w.crash(s.survivor());
-            s.w.wait(10).await;
-            s.w.move_bucket(s.far, &s.bucket, 1).await.unwrap();
-            s.lose_two(behind).await;
-            s.w.buckets_have_moved().await;
-            s.assert_has(&[second, first]).await;
-        })
-    });
-}
-
-/// Known issue 961. The archive lies in the new set of shards, and the head in the old one.
-#[test]
-fn versions_above_the_survivors_head_are_listed_after_a_loss_amid_a_move() {
-    known_issue(Shows::Always, "the wrong versions are listed", || {
-        scene_in(calm(), async |s| {
-            let first = s.add().await;
-            s.w.converge().await;
-            let (s, stalled) = amid_a_move(s).await;
-            let behind = s.missing_heads();
-            let [second, _] = [s.add().await, s.add().await];
-            s.lose_two(behind).await;
-            drop(stalled);
-            s.w.buckets_have_moved().await;
-            s.assert_has(&[second, first]).await;
         })
     });
 }

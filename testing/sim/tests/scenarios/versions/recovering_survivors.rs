@@ -264,6 +264,40 @@ fn so_does_a_joiner_with_a_full_disk() {
     join_with_little_room(true);
 }
 
+/// What is left of its reserve takes neither the head that has replaced its version, nor the one to which that was promoted.
+#[test]
+fn a_backup_that_joins_with_no_room_drops_no_entry_whose_successor_did_not_fit() {
+    for is_archived in [false, true] {
+        needs_rule("full_joiner_keeps_what_it_could_not_replace", || {
+            scene(async |s| {
+                let put = async || {
+                    let (bucket, body) =
+                        (s.bucket.clone(), Bytes::from_iter((0..15_000).map(|_| s.w.dice().within(0..=255))));
+                    s.w.as_member(s.near, |it| async move { it.put(&bucket, "k", body).await }).await.unwrap().version
+                };
+                let (old, disk) = (put().await, s.w.disk(s.survivor()));
+                let marker = if is_archived { Some(s.add().await) } else { None };
+                s.w.converge().await;
+                let backup = disk.image();
+                match marker {
+                    Some(marker) => s.remove(marker).await,
+                    None => _ = put().await,
+                }
+                s.w.wait(2 * SEVERAL_COLLECTIONS).await;
+                s.w.restore_files(s.survivor(), backup);
+                disk.leave_only(40_000, 1 << 20);
+                s.w.restart(s.survivor()).await;
+                s.w.wait(60).await;
+                assert!(!s.w.cluster(s.survivor()).not_counting().is_empty(), "everything has fitted");
+                s.w.replicas("")[..2].iter().for_each(|&node| s.w.wipe(node));
+                disk.leave_only(1 << 30, 0);
+                s.accept().await;
+                assert!(s.finds(old).await, "the old version is gone");
+            })
+        });
+    }
+}
+
 /// A backup joins, first from the nearer source. If that `is_behind`, it has only the write that takes the version away.
 fn join_from_the_nearer_source(is_archived: bool, is_behind: bool) {
     scene_in(calm(), async |s| {
