@@ -11,7 +11,7 @@ Two such backups released each other, and acknowledged objects read as absent. [
 
 **The cost.** Two folders that are moved together, or changed by `chown -R` while both nodes are stopped, need `confirm-folder`.
 
-**What stays.** A folder whose anchor nobody has touched is still vouched for, or a power cut on ZFS would need a person. There a backup from the last 5 s looks the same.
+**What stays.** A folder whose anchor nobody has touched is still vouched for, or a power cut on ZFS would need a person. There a backup from the last 5 s looks the same. The last scenario of `copies.rs` is its marked test.
 
 ## 1007 and 1003: an error was taken for no record
 
@@ -59,8 +59,9 @@ The emptied disk now refuses with `Damaged`, and one that is only starting still
 
 **The cost.** With `doubt_every_start`, a restart before a replaced disk has refilled needs `confirm-folder`, which `doctor` advises.
 
-**What stays open.** The model found that a copy whose join has begun is stuck if a source is lost before it ends. A join may drop an entry before its successor has come, so that copy is no longer known to be whole.
-Counting it anyway is what `accept-loss` does. This keeps the number 1001, and has a marked scenario in `copies.rs`.
+**Amid a join.** The model found that a copy whose join has begun was stuck if a source was lost before it ended. A join could drop an entry before its successor had come, so that copy was not known to be whole.
+It [no longer does](bug-851-961-one-replicas-versions.md#851-on-a-full-disk). So a copy now stays one, with its resolved watermark, until its join ends, and can count by the same rules at any time. It then takes a new incarnation, which ends its pulls.
+The model lost its exception. The cost is that a vouched copy asks its two peers once a second for as long as it joins.
 
 ## The failing-disk test, and a fifth bug
 

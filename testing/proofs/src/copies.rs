@@ -26,8 +26,7 @@ struct State {
     mishaps: u8,
     /// How many of them have made a replica forget.
     losses: u8,
-    /// Whether one has struck while another replica's folder was a copy whose join had begun.
-    has_struck_amid_a_join: bool,
+    /// Whether it joins as a copy that is vouched for. Its pulls only add to what it has.
     is_joining_as_copy: [bool; 3],
     /// A snapshot beside another old disk is known issue 25, and is left out.
     has_backup: bool,
@@ -59,6 +58,8 @@ enum Copies {
     Sound,
     /// Bug 1001.
     EmptiedDiskDoesNotAnswer,
+    /// The rest of bug 1001.
+    BegunJoinMustEnd,
     /// Bug 314.
     NobodyHasToVouch,
     /// Bug 850: a note from before a run on another machine.
@@ -80,7 +81,7 @@ impl State {
     }
 
     fn suffer(&mut self, replica: usize, standing: Standing, forgets: bool) {
-        self.has_struck_amid_a_join |= others(replica).iter().any(|&other| self.is_joining_as_copy[other]);
+        self.is_joining_as_copy[replica] = false;
         self.standings[replica] = standing;
         self.has_write[replica] &= !forgets;
         self.mishaps += 1;
@@ -118,6 +119,10 @@ impl Copies {
                     }
                 }
                 Standing::Joining(left) => {
+                    let lacks_a_source = !others(replica).iter().all(is_source);
+                    if lacks_a_source && state.is_joining_as_copy[replica] && self != Self::BegunJoinMustEnd {
+                        steps.push(Action::CountAsItIs(replica));
+                    }
                     let due = sources.filter(is_source).filter(|&source| left[source]);
                     steps.extend(due.map(|source| Action::Pull { puller: replica, source }));
                 }
@@ -137,7 +142,6 @@ impl Model for Copies {
             has_write: [true, true, false],
             mishaps: 0,
             losses: 0,
-            has_struck_amid_a_join: false,
             is_joining_as_copy: [false; 3],
             has_backup: false,
             has_snapshot: false,
@@ -169,7 +173,8 @@ impl Model for Copies {
             Action::Empty(replica) => state.suffer(replica, from_both(replica), true),
             Action::Repair { puller, .. } => state.has_write[puller] = true,
             Action::BeginJoin(replica) => {
-                (state.standings[replica], state.is_joining_as_copy[replica]) = (from_both(replica), true)
+                state.is_joining_as_copy[replica] = state.standings[replica] == Standing::Copy { is_vouched_for: true };
+                state.standings[replica] = from_both(replica);
             }
             Action::Pull { puller, source } => {
                 let Standing::Joining(mut left) = state.standings[puller] else { return None };
@@ -178,7 +183,9 @@ impl Model for Copies {
                 state.standings[puller] = if left.contains(&true) { Standing::Joining(left) } else { Standing::Counts };
                 state.is_joining_as_copy[puller] &= !state.counts(puller);
             }
-            Action::CountAsItIs(replica) => state.standings[replica] = Standing::Counts,
+            Action::CountAsItIs(replica) => {
+                (state.standings[replica], state.is_joining_as_copy[replica]) = (Standing::Counts, false)
+            }
         }
         Some(state)
     }
@@ -188,14 +195,9 @@ impl Model for Copies {
             Property::always(RIGHT_ANSWERS, |_, state: &State| {
                 (0..3).filter(|&replica| state.counts(replica) && !state.has_write[replica]).count() < 2
             }),
-            Property::always(HEALS, |model: &Self, state: &State| {
-                state.losses > 1 || state.has_struck_amid_a_join || !model.is_stuck(state)
-            }),
+            Property::always(HEALS, |model: &Self, state: &State| state.losses > 1 || !model.is_stuck(state)),
             Property::sometimes("two lost replicas wait for an operator", |model: &Self, state: &State| {
                 state.losses == 2 && model.is_stuck(state)
-            }),
-            Property::sometimes("so does one beside a copy that was joining, which is known issue 1001", {
-                |model: &Self, state: &State| state.losses == 1 && model.is_stuck(state)
             }),
         ]
     }
@@ -221,6 +223,7 @@ fn no_write_is_lost_in_silence_and_whole_copies_go_on() {
 fn each_broken_variant_is_caught() {
     for (model, property) in [
         (Copies::EmptiedDiskDoesNotAnswer, HEALS),
+        (Copies::BegunJoinMustEnd, HEALS),
         (Copies::NobodyHasToVouch, RIGHT_ANSWERS),
         (Copies::NoteVouchesForABackup, RIGHT_ANSWERS),
         (Copies::SnapshotTakesAnEmptiedDisksWord, RIGHT_ANSWERS),

@@ -4,7 +4,7 @@
 //! votes beside a replica that does not count only on an operator's word.
 //!
 //! The folder alone does not tell a stale copy from a current one, and the only peer that could tell may be away. So it joins
-//! each partition again, as an old disk does. Where it cannot, it votes as it is, once neither other replica remembers it at a
+//! each partition again, as an old disk does. Where it cannot begin or end that, it votes as it is, once neither other replica remembers it at a
 //! later log position, and
 //!
 //! - both count, but one is damaged, and joining would spread that. Or
@@ -94,7 +94,7 @@ pub(super) fn notice(txn: &mut Txn, lineage: u64) {
     }
 }
 
-/// The partitions whose join has not begun, each with its other replicas.
+/// The partitions that join only because the folder is a copy, each with its other replicas.
 fn waiting(state: &State) -> BTreeMap<PartitionId, Vec<NodeId>> {
     let is_waiting = |partition| state.partition(partition).joining && state.partition(partition).may_be_whole;
     let own = state.own_partitions().filter(|&(partition, _)| is_waiting(partition));
@@ -212,8 +212,13 @@ async fn release(table: &Table, ties: Ties) -> Result<usize, Refusal> {
     let release = move |txn: &mut Txn| {
         let mut due = waiting(txn.state());
         due.retain(|it, others| txn.state().is_sound() && ties.get(it).is_some_and(|tie| tie == others));
+        let id = txn.state().id;
         for &partition in due.keys() {
-            txn.change_partition(partition, |state| (state.joining, state.may_be_whole) = (false, false));
+            txn.change_partition(partition, |state| {
+                // That ends the pulls of a join under way.
+                state.hear_incarnation(id, state.incarnation(id).saturating_add(1));
+                (state.joining, state.may_be_whole) = (false, false);
+            });
         }
         due.len()
     };

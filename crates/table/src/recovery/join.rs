@@ -306,6 +306,11 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
             if has_old_entries && !keeps_them {
                 txn.erase_entries(partition);
             }
+            // A join takes from a whole copy only what it has replaced. So that can still count as it is, should a source be lost.
+            let stays_whole = txn.state().partition(partition).may_be_whole
+                && txn.state().placement(partition).is_some_and(|it| it.owners().contains(&id))
+                && txn.state().forced_sources(partition).is_none()
+                && rule("joining_copy_stays_whole");
             std::mem::take(&mut join.seals).iter().filter(|_| enters).for_each(|(key, seal)| txn.merge(key, seal));
             txn.change_partition(partition, |state| {
                 if enters {
@@ -325,8 +330,9 @@ async fn prepare(table: &Arc<Table>, mut joins: Vec<Join>) -> Result<Vec<Join>, 
                 join.forgot = state.joining;
                 if state.joining {
                     state.begin_joining(id);
+                    state.may_be_whole = stays_whole;
                     // An heir counts as it is. Any other takes over its sources' watermarks when it has their entries.
-                    if !join.sources.is_empty() {
+                    if !join.sources.is_empty() && !stays_whole {
                         state.watermarks.resolved = Default::default();
                     }
                 }
@@ -399,7 +405,7 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
             if unchanged {
                 txn.change_partition(partition, |state| {
                     state.watermarks.inherit(&join.watermarks);
-                    (state.joining, state.joined) = (false, join.partition_epoch.since);
+                    (state.joining, state.may_be_whole, state.joined) = (false, false, join.partition_epoch.since);
                 });
                 txn.open_damaged_ranges(partition, &join.damaged_ranges);
                 txn.change_acceptance(partition, |acceptance| acceptance.sources = None);

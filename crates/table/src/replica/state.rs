@@ -29,7 +29,7 @@ pub struct PartitionState {
     pub incarnations: BTreeMap<NodeId, u32>,
     /// Whether this replica may have forgotten something that it acknowledged.
     pub joining: bool,
-    /// It is joining only because its folder was copied, and the join has not begun.
+    /// It is joining only because its folder was copied.
     pub may_be_whole: bool,
     /// For a move's learner: the placements under which it has taken the closed watermark, and has finished pulling.
     pub entered: Epoch,

@@ -2,11 +2,12 @@
 
 use std::{cell::RefCell, collections::BTreeSet};
 
+use cobble_host::Class;
 use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
 use futures::{FutureExt, future::join_all};
 
-use crate::staging::{needs_rule_without, recover};
+use crate::staging::{needs_rule_without, recover, without};
 
 fn three_sites() -> Setup {
     Setup { sites: 3, partitions: 1, ..Setup::default() }
@@ -266,22 +267,73 @@ fn a_moved_folder_beside_a_replaced_disk_counts_once_an_operator_confirms_it() {
     });
 }
 
-/// Known issue 1001.
+/// Only a and b have "k". Returns once a, whose folder is a copy, has lost b amid its join: in its pull from b, or from c.
+async fn lose_a_disk_amid_a_join(w: &World, is_vouched_for: bool, pulls_from_b: bool) -> u64 {
+    let [a, b, c] = w.replicas("k");
+    let behind = w.net().lose(Calls::of_class(Class::Repair).from(c));
+    let value = without(w, c, async || w.put(a, "k").await.unwrap()).await;
+    let pulls = w.net().hold(Calls::named("Open").from(a).to(if pulls_from_b { b } else { c }));
+    w.move_folder(a);
+    w.restart(a).await;
+    if is_vouched_for {
+        vouch(w, a, false).await;
+    }
+    w.wait(10).await;
+    w.wipe(b);
+    drop((behind, pulls));
+    w.heal().await;
+    w.wait(120).await;
+    value
+}
+
 #[test]
 fn a_disk_that_is_lost_while_a_copy_joins_from_it_needs_no_command() {
-    known_issue(Shows::Always, "it waits for accept-loss", || {
-        three_sites().run(async |w| {
-            let [a, b, c] = w.replicas("k");
-            w.put(a, "k").await.unwrap();
-            w.converge().await;
-            let pulls = w.net().hold(Calls::named("Open").from(a));
-            restart_in_doubt(w, a).await;
-            w.wait(10).await;
-            w.wipe(b);
-            pulls.release();
-            w.heal().await;
-            w.wait(120).await;
-            assert!(w.get(c, "k").await.is_ok(), "it waits for accept-loss");
-        })
+    needs_rule("joining_copy_stays_whole", || {
+        for pulls_from_b in [true, false] {
+            three_sites().run(async |w| {
+                let ([a, _, c], value) = (w.replicas("k"), lose_a_disk_amid_a_join(w, true, pulls_from_b).await);
+                assert!(w.get(c, "k").await.is_ok(), "it waits for accept-loss");
+                w.recover().await;
+                w.crash(a);
+                assert_eq!(w.get(c, "k").await.unwrap(), Some(value));
+            })
+        }
     });
+}
+
+#[test]
+fn a_copy_that_may_be_a_backup_and_loses_its_source_waits_for_an_operators_word() {
+    three_sites().run(async |w| {
+        let ([a, _, c], value) = (w.replicas("k"), lose_a_disk_amid_a_join(w, false, true).await);
+        w.get(c, "k").await.unwrap_err();
+        assert_eq!(w.on(a, |cluster| async move { cluster.confirm_folder().await }).await.unwrap(), (1, 0));
+        w.recover().await;
+        assert_eq!(w.get(c, "k").await.unwrap(), Some(value));
+    })
+}
+
+/// Two backups lack a write that the third replica has missed. Their machines take them for folders that only lost power,
+/// if they are `on_zfs` and from its last seconds.
+fn restore_two_after_a_power_cut(on_zfs: bool) {
+    three_sites().run(async |w| {
+        let [a, b, c] = w.replicas("k");
+        w.converge().await;
+        w.crash(c);
+        let backups = [a, b].map(|node| (node, w.disk(node).image()));
+        w.put(a, "k").await.unwrap();
+        backups.into_iter().for_each(|(node, backup)| w.restore_files(node, backup));
+        w.heal().await;
+        for node in [a, b].into_iter().filter(|_| on_zfs) {
+            vouch(w, node, false).await;
+        }
+        w.wait(120).await;
+        assert!(!matches!(w.get(c, "k").await, Ok(None)), "the write is lost in silence");
+    })
+}
+
+/// Known issue 850.
+#[test]
+fn two_backups_from_just_before_a_power_cut_lose_no_write_in_silence() {
+    restore_two_after_a_power_cut(false);
+    known_issue(Shows::Always, "lost write: the key was absent", || restore_two_after_a_power_cut(true));
 }
