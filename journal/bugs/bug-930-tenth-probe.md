@@ -16,4 +16,4 @@ The rivals are the deeper cause, as in issue 56. boto3 takes any number of probe
 | Let a probe count for half a second, as in a batch | It widens issue 310, and these steps lie further apart |
 
 **Test.** `test_a_client_that_waits_through_many_lost_turns_is_not_taken_for_gone`, which passes since a request [keeps its turn](bug-970-put-beside-a-last-deletion.md): no deletion was refused in its four minutes.
-The tenth probe is still refused, by reading, and no test stages that now.
+The tenth probe is still refused. A marked unit test in `s3/src/presence/probe.rs` shows that, but no test makes a real request take ten steps.

@@ -4,7 +4,7 @@ import subprocess
 import time
 
 import pytest
-from support.harness import eventually, known_issue, slow, with_control
+from support.harness import eventually, known_issue, need, slow, with_control
 from support.steps import add_setting, run
 
 
@@ -47,20 +47,23 @@ def test_so_it_does_after_an_earlier_start_has_freed_its_spare_log(new_cluster):
 
 
 @slow
-@known_issue(774, "start number [2-9] failed")
+@known_issue(774, r"start number (?!1 )\d+ failed")
 @pytest.mark.parametrize("case", ["copied", "doubting", "control"])
 def test_a_folder_that_is_copied_again_starts_on_a_disk_that_stays_full(new_cluster, case):
     lyon = new_cluster(disk="200m").nodes[0]
     lyon.store("small", 1000, 15_000)
     if case == "doubting":
         add_setting(lyon, "doubt_every_start = true")
-    for start in range(1, 10):
-        fill(lyon)
-        time.sleep(3)
+    fill(lyon)
+    time.sleep(3)
+    # The fourth or fifth mostly fails. A start may also fail after it has begun to answer.
+    for start in range(1, 10 if case == "control" else 40):
         lyon.stop()
         fill(lyon)
         if case == "copied":
             run("chmod", "-R", "go-rwx", lyon.dir)
         lyon.start()
-        eventually(lambda: lyon.process.poll() is not None or lyon.status(), 20)
+        need(eventually(lambda: lyon.process.poll() is not None or lyon.status(), 120), "a start to end")
+        fill(lyon)
+        time.sleep(3)
         assert lyon.process.poll() is None, f"start number {start} failed: {lyon.log.read_text().splitlines()[-1]}"

@@ -14,16 +14,17 @@ from support.harness import Node, eventually, finish, known_issue, need, slow, w
 from support.steps import EVENLY_APART, cut_off, outcome, put
 
 
-def put_across_a_freeze(lyon, seconds):
-    """The gateway stands still in the middle of the body."""
-    (connection := lyon.begin("PUT", "/photos/new", 2)).sock.settimeout(90)
+def put_across_a_freeze(lyon, seconds, then=0):
+    """The gateway stands still in the middle of the body. With `then`, one more byte follows that much later."""
+    (connection := lyon.begin("PUT", "/photos/new", 3 if then else 2)).sock.settimeout(90)
     connection.send(b"a")
     time.sleep(1)
     lyon.process.send_signal(signal.SIGSTOP)
     connection.send(b"b")
     time.sleep(seconds)
     lyon.process.send_signal(signal.SIGCONT)
-    status = finish(connection, b"").status
+    time.sleep(then)
+    status = finish(connection, b"c" if then else b"").status
     assert status == 200, f"the PUT got {status}"
 
 
@@ -37,8 +38,8 @@ def test_a_freeze_of_its_gateway_is_not_held_against_a_body(lyon):
 @with_control
 def test_a_write_that_nobody_overtook_survives_a_freeze_of_its_gateway(new_cluster, control):
     """Tombstones are purged within seconds here, so a key without an entry may have been written. The gateway stands
-    still for 35 s, or in the control for 5."""
-    put_across_a_freeze(new_cluster(tuning='collection_delay = "5s"').nodes[0], 5 if control else 35)
+    still for 35 s, or in the control for 5. The body ends once the watermarks have risen again."""
+    put_across_a_freeze(new_cluster(tuning='collection_delay = "5s"').nodes[0], 5 if control else 35, then=20)
 
 
 @slow
@@ -46,7 +47,13 @@ def test_a_write_that_nobody_overtook_survives_a_freeze_of_its_gateway(new_clust
 @with_control
 def test_so_does_one_whose_key_was_written_just_before(lyon, control):
     """In the control that was 4 s before."""
-    put(lyon, "/photos/new", b"older")
+
+    def write_promptly():
+        began = time.monotonic()
+        put(lyon, "/photos/new", b"older")
+        return time.monotonic() - began < 0.5
+
+    need(eventually(write_promptly, 120), "a write whose stamp is still new when it is answered")
     time.sleep(4 * control)
     put_across_a_freeze(lyon, 35)
 

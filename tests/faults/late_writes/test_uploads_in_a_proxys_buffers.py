@@ -19,6 +19,8 @@ def test_an_upload_that_was_given_up_in_the_proxys_buffers_undoes_no_later_write
     In the control its line stays sound."""
     gent = lyon.cluster.nodes[1]
     run("ip", "link", "set", "lo", "mtu", 1500)
+    # Buffers that the kernel sizes by itself may hold less than the 7 s for which the upload must go on.
+    run("sysctl", "-w", f"net.ipv4.tcp_wmem=4096 {3 * MB} {4 * MB}")
     for command in (
         "qdisc add dev lo root handle 1: htb",
         "class add dev lo parent 1: classid 1:2 htb rate 10gbit quantum 1514",

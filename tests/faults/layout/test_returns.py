@@ -13,7 +13,7 @@ import pytest
 from support.absences import await_stand_ins, kill_and_await_stand_ins, row_of
 from support.harness import Node, each, eventually, finish, need, slow, with_control
 from support.losses import id_of
-from support.steps import FOUR_SITES, MB, add_setting, answered, cut_off, done, kill, run
+from support.steps import FOUR_SITES, MB, add_setting, answered, change_setting, cut_off, done, kill, run
 
 
 @contextmanager
@@ -23,10 +23,6 @@ def site_cut_off(cluster, zone):
     run("nft", f"table inet line {{ chain cut {{ {rules} }}; }}")
     yield
     run("nft", "delete table inet line")
-
-
-def change_setting(node, old, new):
-    (node.dir / "cobble.toml").write_text((node.dir / "cobble.toml").read_text().replace(old, new))
 
 
 def delete(node, bucket, keys):

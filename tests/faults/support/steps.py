@@ -167,3 +167,7 @@ def versions(node):
         if item.tag in ("Version", "DeleteMarker"):
             found.setdefault(item.findtext("Key"), []).append(item.findtext("VersionId"))
     return found
+
+
+def change_setting(node, old, new):
+    (node.dir / "cobble.toml").write_text((node.dir / "cobble.toml").read_text().replace(old, new))

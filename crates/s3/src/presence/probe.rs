@@ -345,6 +345,14 @@ mod tests {
         }
     }
 
+    /// Known issue 930.
+    #[tokio::test]
+    #[should_panic(expected = "its tenth step is refused")]
+    async fn a_client_that_has_asked_for_no_interim_response_can_be_probed_at_every_step() {
+        assert!(read_after(9, "1.1", "").await.ends_with("<9>"));
+        assert!(read_after(10, "1.1", "").await.ends_with("<10>"), "its tenth step is refused");
+    }
+
     #[tokio::test]
     async fn a_client_reads_its_answers_whole_after_any_number_of_probes() {
         let interim = str::from_utf8(INTERIM).unwrap();

@@ -125,3 +125,21 @@ fn on_zfs_a_backup_from_just_before_a_power_cut_is_noticed_and_a_crash_is_not() 
     let rig = rig.crash_and(|| fs::write(&receipt, fs::read(&receipt).unwrap()).unwrap());
     assert!(rig.engine.may_lack_last_commits && !rig.engine.was_put_back);
 }
+
+/// Known issue 1104.
+#[test]
+#[should_panic(expected = "it passes for a new store")]
+fn a_backup_from_before_the_first_commit_is_noticed() {
+    let (rig, backup) = (Rig::new(), tempfile::tempdir().unwrap());
+    let copy = |from: &std::path::Path, to: &std::path::Path| {
+        assert!(std::process::Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
+    };
+    let folder = rig.dir.path().to_owned();
+    let rig = rig.crash_and(|| copy(&folder, backup.path()));
+    rig.put([0]);
+    let rig = rig.crash_and(|| {
+        fs::remove_dir_all(&folder).unwrap();
+        copy(backup.path(), &folder);
+    });
+    assert!(rig.engine.was_put_back || rig.has_losses(), "it passes for a new store");
+}
