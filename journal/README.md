@@ -109,6 +109,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [saved-cache.md](decisions/saved-cache.md): a cache that survives a restart, and what it evicts
 - [old-desktops.md](decisions/old-desktops.md): dividing the keys between the replicas' caches, keeping the index in memory, and what old desktops then carry
 - [block-files.md](decisions/block-files.md): one file for each block, or packs
+- [commits-after-a-loss.md](decisions/commits-after-a-loss.md): why an empty cluster took a minute to be safe after `accept-loss`
 - [cpu.md](decisions/cpu.md): where the CPU goes
 - [memory.md](decisions/memory.md): a leak that was two allocators
 - [one-queue.md](decisions/one-queue.md): a priority and a time budget for each request, in place of a controller for each resource

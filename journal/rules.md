@@ -287,6 +287,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A node counts only once others have confirmed its position | `confirm_before_counting` | `no_disk_counts_before_its_peers_have_been_asked` |
 | Also those that were away at its start | `every_witness_is_heard` | `an_old_disk_is_exposed_by_a_gateway_that_was_away_when_it_started` |
 | A copied folder waits for both other replicas | `copied_folder_is_noticed` | `a_restored_folder_waits_for_its_only_witness` |
+| A copy that loses a source amid its join can still count | `joining_copy_stays_whole` | `a_disk_that_is_lost_while_a_copy_joins_from_it_needs_no_command` |
 | An emptied disk cannot vouch for what may be a snapshot | `emptied_disk_is_no_witness` | `a_snapshot_that_doubts_its_start_does_not_take_the_word_of_an_emptied_witness` |
 | Folders that only lost power do not wait for each other | `copies_do_not_wait_for_each_other` | `three_folders_that_restart_in_doubt_at_once_need_no_command` |
 | † A lost disk's vote is void | `incarnations` | `a_vote_from_before_a_disk_was_lost_completes_no_quorum` |
@@ -346,12 +347,14 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A block that nobody can read holds up no recovery | `recovery_ends_without_unreadable_blocks` | `a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery` |
 | Nobody counts before the heir has all that is left | `only_the_heir_joins_from_nobody`, `heir_gathers`, `damaged_range_is_gathered` | those of `accepted_losses.rs` |
 | A loss takes no version that was moving between head and archive | `displaced_version_is_kept`, `removed_copy_is_no_deletion`, `loss_heeds_the_end_of_a_null_version` | those of `versions/accepted_losses.rs` |
-| Nor from a survivor that does not count | `joiner_drops_last`, `joiner_drops_what_it_kept_aside`, `resync_keeps_nothing_aside`, `dropped_version_is_displaced`, `heir_gathers_displaced_versions`, `heir_adopts_nothing_dead`, `resync_takes_counterparts_first`, `damaged_heir_puts_versions_back` | those of `versions/recovering_survivors.rs` |
-| A loss hides no version, and leaves none to appear later | `loss_reconciles_heads`, `loss_removes_stray_copies`, `reconciled_token_passes_the_archive`, `moving_key_may_have_its_head_elsewhere`, `old_set_is_whole_until_it_is_copied`, `missed_head_beats_a_reconciled_one`, `promotion_needs_no_earlier_head`, `moved_copy_is_no_step`, `claims_outlast_the_review_of_a_loss` | those of `versions/reconciling.rs`, and the model `displaced/reconciling.rs` |
+| Nor from a survivor that does not count | `joiner_drops_last`, `full_joiner_keeps_what_it_could_not_replace`, `joiner_drops_what_it_kept_aside`, `resync_keeps_nothing_aside`, `dropped_version_is_displaced`, `heir_gathers_displaced_versions`, `heir_adopts_nothing_dead`, `resync_takes_counterparts_first`, `damaged_heir_puts_versions_back` | those of `versions/recovering_survivors.rs` |
+| A loss hides no version, and leaves none to appear later | `loss_reconciles_heads`, `loss_removes_stray_copies`, `reconciled_token_passes_the_archive`, `missed_head_beats_a_reconciled_one`, `promotion_needs_no_earlier_head`, `moved_copy_is_no_step`, `claims_outlast_the_review_of_a_loss` | those of `versions/reconciling.rs`, and the model `displaced/reconciling.rs` |
+| Nor amid a bucket's move | `archive_lies_with_its_head`, `loss_looks_beneath_a_new_set`, `moving_key_may_have_its_head_elsewhere` | those of `versions/losses_in_moves.rs`, and the same model |
 | Nor a record that only a stopped node has | `record_newer_than_the_loss_is_put_back` | `a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_deleted_later` |
 | A loss waits for a node that may alone know of a record | `loss_waits_for_who_may_know_more` | `a_loss_waits_for_a_stopped_node_that_may_alone_know_of_a_record` |
 | Without a quorum of voters, all survivors decide | `every_survivor_votes` | `the_halves_of_a_last_pair_do_not_each_decide_a_layout` |
 | Blocks that were held at a loss go with their objects | `rebuilt_reference_takes_over` | `blocks_that_were_held_at_a_loss_go_with_their_versions` |
+| An accepted loss asks every node, and outlasts a move of the votes | `loss_asks_who_seems_away`, `moved_votes_refuse_no_change` | `a_loss_is_accepted_although_an_empty_replica_seems_away`, `a_stopped_node_that_may_know_a_later_layout_is_waited_for` |
 | An accepted loss applies only the layout that was shown | `loss_applies_what_was_shown` | `a_removal_that_is_staged_after_the_survey_is_left_for_the_next_change` |
 | Nothing purged comes back with it | `heir_takes_nothing_dead`, `old_disk_keeps_its_resolved_watermark` | `the_older_of_two_backups_brings_back_nothing_that_the_newer_has_purged` |
 | Its order is saved, and covers no later loss | `acceptance_is_saved`, `acceptance_is_not_restored`, `acceptance_ends_with_its_place` | those of `accepted_losses.rs` |

@@ -256,7 +256,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-801-810-survivors-decide.md](bug-801-810-survivors-decide.md): who decides the layout after a loss
 - [bug-700-stopped-nodes-records.md](bug-700-stopped-nodes-records.md): partly open: a bucket that only stopped nodes knew of was replaced
 - [bug-811-812-slow-tests-and-a-null-version.md](bug-811-812-slow-tests-and-a-null-version.md): `confirm-time` too soon, and a `null` version that came back
-- [bug-850-851-losses-that-remain.md](bug-850-851-losses-that-remain.md): backups from before a run elsewhere (open), and old versions that `accept-loss` could lose (partly open)
+- [bug-850-851-losses-that-remain.md](bug-850-851-losses-that-remain.md): backups from before a run elsewhere (open), and old versions that `accept-loss` could lose
 - [bug-861-snapshots-around-going-back.md](bug-861-snapshots-around-going-back.md): a run of release 0.4 hid a rollback
 - [bug-852-859-admitted-shortfalls.md](bug-852-859-admitted-shortfalls.md): eight shortfalls that the guides admitted: the audit log, quotas in a move, `fetch` and more
 - [bug-803-slow-completions.md](bug-803-slow-completions.md): a slow completion failed other writes of its key

@@ -63,12 +63,44 @@ The 220 s of the last fix were not seen again here. The test on real nodes fails
 
 `accept-loss` reads the heads of the lost archives once more, in steps of 256, with one further scan for each key. A joiner stores a replaced inline version once more until its join ends, and reads one empty range for each partition.
 
+## 961 amid a move
+
+The first fix left out the keys of a moving bucket. Until the old set was frozen, a key's head was swapped there and its archive written in the new set, on other nodes. No replica could tell that from a lost head.
+Reading showed more than hidden versions. If only the new shard was lost, and its survivor had been off, every version that was replaced during the move was gone, however old. No disk held it any more.
+
+| Option | Verdict |
+|---|---|
+| Reconcile by ordinary steps, before `accept-loss` returns | A DELETE can still come first |
+| Give the old shard's heir the new set's archive | A promotion's tombstone in a new shard that was not lost still hides its version. The heir would have to write into a partition that is serving |
+| Reconcile each key at the operator's node, and write to the new set | The same, with a second copy of the reconciliation. Neither saves a version that no disk holds |
+| Close each key before its first step in the move | That takes seconds for each key |
+| **Write the archive in the set that has the head** | Chosen. Each set is then whole by itself until the old one is final. It also spares the first step of a move a renewal. A frozen shard refuses the write as it refuses an old token, so no path is new |
+
+Once the old set is final, a key's steps go to the new set, where the heir may have them without the copies. It then reads the old set (`table/src/recovery/underlying.rs`, two new calls). It takes the head if it has none, and treats the old head's version,
+and any that a promotion's tombstone hides, as displaced. Copying the whole old shard instead would also have made the move's copies, without their claims.
+
+The rule `old_set_is_whole_until_it_is_copied` went: a missing head is now reconciled in either set. Only a tombstone in an old set that is being copied is left alone, since the move may have erased it.
+
+**The cost.** A version that is archived while the old set drains is copied once more. `accept-loss` reads one old entry for each key of a lost new shard that has changed, or whose head is missing.
+A gateway of 0.5 still writes the archive in the new set, so the cure is whole only once all nodes are upgraded.
+
+## 851 on a full disk
+
+A joiner that had no room for an entry still dropped the one that it replaced, since nothing else gives it room. After a loss even a plain object was then absent. The only guard spared the span in which something did not fit, but spans go by time, so the older entry mostly lies in another.
+
+| Option | Verdict |
+|---|---|
+| Drop nothing in an incomplete pull | The node never gains room |
+| Keep all names of each key that did not fit | One new version would keep a whole archive of deleted ones |
+| **Keep the entry of that name, and the archive's copy of a head's version** | Chosen. It replaces the guard of spans. Only names that are held are noted, so the list is no longer than that of the drops |
+
+Earlier stagings had failed because small heads always fitted the reserve. This one has inline bodies of 15 kB.
+
 ## What is left
 
-- **A loss amid a bucket's move** (known issue 961). The archive may lie in the new set and the head in the old one, on other nodes. No replica can tell that from a lost head, so such keys are left alone.
-  At first that went for both sets throughout a move. A tester then hid 17 versions on real nodes, beside a move that was only waiting for the survivor. The old set is now reconciled until copying begins.
 - **A loss amid a join can bring back a purged version** that the backup held as its head. The same loss would have brought it back before the join.
-- **A joiner whose reserve is used up** still drops an entry whose successor did not fit, since nothing else gives it room (known issue 851). That is from reading the code: three stagings, with a backup whose archived version had been promoted, all kept the version. A returning node still prunes before it votes, which takes the loss of all three other holders to matter.
+- A returning node drops what its source lacks even when it is full, and prunes before it votes. That takes the loss of all three other holders to matter.
+- A backup from before a move has given up its old set has those entries under names that the bucket no longer uses. If it is the survivor, they are not looked for. The first random run with a move showed that, and its judge now goes by the bucket's present sets.
 - A `null` version whose head was lost comes back under a number.
 
 ## Wrong guesses
@@ -77,4 +109,4 @@ The 220 s of the last fix were not seen again here. The test on real nodes fails
 
 ## Tests
 
-The models in `testing/proofs/src/displaced/`, the scenarios `versions/reconciling.rs` and `versions/recovering_survivors.rs`, the random runs of `cobble-sim --versions --loss`, and `tests/faults/losses/test_versions_above_an_old_head.py`.
+The models in `testing/proofs/src/displaced/`, the scenarios `versions/reconciling.rs`, `versions/losses_in_moves.rs` and `versions/recovering_survivors.rs`, the random runs of `cobble-sim --versions --loss`, also with `--shards`, and `tests/faults/losses/test_versions_above_an_old_head.py`.

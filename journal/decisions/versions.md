@@ -47,7 +47,7 @@ its claim. The rule that frees blocks is unchanged.
 its common prefix, and a LIST treats it as a tombstone.
 
 **Moves** copy the archive like any other entries. A token is good only in its set: otherwise a late copy could
-land in the new set, while the tombstone that beats it stayed behind in the old.
+land in the new set, while the tombstone that beats it stayed behind in the old. Amid a move that set is [the head's](../bugs/bug-851-961-one-replicas-versions.md#961-amid-a-move).
 
 **A crash** leaves at worst an archived entry that readers ignore. The key's next step removes it, or else daily housekeeping. That leaves a
 copy of the current version alone, since a PUT may be making it.

@@ -22,7 +22,7 @@ MIXES = (
     *("--imports", "--shards --imports"),
     *("--interruptions", "--shards --interruptions"),
     *("--deaths", "--absence"),
-    *("--versions --loss", "--versions --loss --small-limits"),
+    *("--versions --loss", "--versions --loss --small-limits", "--versions --shards --loss"),
 )
 
 

@@ -12,7 +12,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Kind, Stamp, Watermark, id::short_hash, mutation::rule};
+use crate::{BucketId, Entry, Key, Kind, PartitionId, Stamp, Watermark, id::short_hash, mutation::rule};
 
 /// How far a move has come. It is in the bucket's record.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,6 +43,21 @@ impl Stage {
             Self::Freezing | Self::Copying | Self::Clearing => Access::Frozen,
         }
     }
+}
+
+/// A bucket whose requests use both sets, as the crates see it that cannot read its record.
+pub trait Overlay: Send + Sync {
+    /// The prefixes and shards of the old set, and of the new one.
+    fn sets(&self) -> [(BucketId, &[PartitionId]); 2];
+
+    /// Whether the old set will never change, but for entries that are erased once the new set has them.
+    fn is_final(&self) -> bool;
+
+    /// The place in the old set that lies under this one.
+    fn beneath(&self, key: &Key) -> Key;
+
+    /// The copy at `key` of a head or an old version, unless that is deleted.
+    fn copy(&self, key: &Key, old: Entry) -> Option<Entry>;
 }
 
 /// What a replica takes for a bucket's shard.

@@ -83,7 +83,7 @@ pub use writes::{
 pub const SCHEMA: cobble_cluster::Schema = cobble_cluster::Schema {
     split_head: schema::object::split_head,
     join_head: schema::object::join_head,
-    moving_sets: upkeep::moving::sets_in_a_move,
+    overlay: upkeep::moving::overlay_of,
 };
 
 /// How long a request goes on while others keep coming first. It is less than clients wait.

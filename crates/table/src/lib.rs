@@ -39,7 +39,7 @@ use self::{
     },
 };
 pub use self::{
-    recovery::{Layouts, gathering::Gather, reconciling::Reconcile},
+    recovery::{Layouts, gathering::Gather, reconciling::Reconcile, underlying::Underlay},
     repair::EntryBacklog,
 };
 

@@ -13,9 +13,11 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{Epoch, Layout, NodeId, PartitionId, Placement, Watermark, mutation::rule, ranges::Ranges};
+use cobble_model::{
+    BucketId, Epoch, Kind, Layout, NodeId, PartitionId, Placement, Watermark, mutation::rule, ranges::Ranges,
+};
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
-use cobble_table::{Gather, Reconcile};
+use cobble_table::{Gather, Reconcile, Underlay, replica::rows};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -105,7 +107,7 @@ impl Cluster {
     /// Those of `nodes` that do not answer.
     pub(super) async fn unable_to_hand_down(self: &Arc<Self>, mut nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
         let nothing = AskRemains { epoch: Epoch::default(), partitions: BTreeSet::new() };
-        for (node, _) in self.poll(nodes.clone(), &nothing).await {
+        for (node, _) in self.poll_all(Vec::from_iter(nodes.clone()), &nothing).await {
             nodes.remove(&node);
         }
         nodes
@@ -150,21 +152,53 @@ impl Cluster {
         successions: &BTreeMap<PartitionId, Succession>,
         names: impl Fn(PartitionId) -> (Ranges, Ranges),
     ) -> Result<()> {
-        let records = self.gossip().watched(b"");
-        let moving: BTreeSet<_> = records.iter().flat_map(self.table.replica.schema.moving_sets).collect();
-        let mut jobs = Vec::new();
-        for (&partition, succession) in successions.iter().filter(|_| rule("loss_reconciles_heads")) {
+        let overlay = |record: Bytes| Some(((self.table.replica.schema.overlay)(&record)?, record));
+        let moves = Vec::from_iter(self.gossip().watched(b"").into_iter().filter_map(overlay));
+        let being_copied =
+            BTreeSet::from_iter(moves.iter().filter(|(it, _)| it.is_final()).map(|(it, _)| it.sets()[0].0));
+        let heads_in = |set: BucketId| rows::all_with([&[Kind::OBJECT.0][..], &set.0].concat().into());
+        let in_new_sets = Ranges::from_iter(moves.iter().map(|(it, _)| heads_in(it.sets()[1].0)));
+        let takers = |partition| successions.get(&partition).into_iter().flat_map(|it| it.takers().iter().copied());
+        let reconcile = |partition: PartitionId, is_new_set: bool| {
             let (lost, unsound) = names(partition);
-            let call = Reconcile { partition, from: Bytes::new(), lost, unsound, moving: moving.clone() };
-            jobs.extend(succession.takers().iter().map(|&node| (node, call.clone())));
+            let lost = if is_new_set { lost.intersection(&in_new_sets) } else { lost.without(&in_new_sets) };
+            let call = Reconcile { partition, from: Bytes::new(), lost, unsound, being_copied: being_copied.clone() };
+            takers(partition).filter(|_| rule("loss_reconciles_heads")).map(move |node| (node, call.clone()))
+        };
+        let jobs = successions.keys().flat_map(|&it| reconcile(it, false)).collect();
+        self.step_through::<Reconcile>(jobs, |call| &mut call.from).await?;
+
+        // A move's new set comes last, since it goes by the old one.
+        let (mut jobs, mut new_shards) = (Vec::new(), BTreeSet::new());
+        for (overlay, record) in &moves {
+            let [old, new] = overlay.sets().map(|(_, shards)| shards.iter().filter(|it| successions.contains_key(it)));
+            let heirs = BTreeMap::from_iter(old.map(|&it| (it, Vec::from_iter(takers(it)))));
+            for &partition in new {
+                new_shards.insert(partition);
+                for node in takers(partition).filter(|_| rule("loss_looks_beneath_a_new_set")) {
+                    let ((lost, unsound), record, heirs) = (names(partition), record.clone(), heirs.clone());
+                    jobs.push((node, Underlay { partition, from: Bytes::new(), lost, unsound, record, heirs }));
+                }
+            }
         }
-        let reconcile = |(node, mut call): (NodeId, Reconcile)| async move {
+        self.step_through(jobs, |call| &mut call.from).await?;
+        let jobs = new_shards.into_iter().flat_map(|it| reconcile(it, true)).collect();
+        self.step_through::<Reconcile>(jobs, |call| &mut call.from).await
+    }
+
+    /// Repeats each call `from` where its reply says, until that is the last.
+    async fn step_through<C: Call<Reply = Option<Bytes>>>(
+        self: &Arc<Self>,
+        jobs: Vec<(NodeId, C)>,
+        from: fn(&mut C) -> &mut Bytes,
+    ) -> Result<()> {
+        let run = |(node, mut call): (NodeId, C)| async move {
             while let Some(next) = self.call_if_known(node, &call).await?.flatten() {
-                call.from = next;
+                *from(&mut call) = next;
             }
             Ok(())
         };
-        stream::iter(jobs).map(reconcile).buffer_unordered(AT_ONCE).try_collect().await
+        stream::iter(jobs).map(run).buffer_unordered(AT_ONCE).try_collect().await
     }
 
     pub(super) async fn call_patiently<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<C::Reply> {

@@ -10,9 +10,9 @@ use cobble_cluster::{
     Rank,
 };
 use cobble_model::{
-    BucketId, Key, PartitionId, Site,
+    BucketId, Content, Entry, Key, PartitionId, Site,
     mutation::{reached, rule},
-    shard_move::{self, Stage, is_final},
+    shard_move::{self, Overlay, Stage, is_final},
     shards::MAX_SHARDS,
 };
 use futures::future::try_join_all;
@@ -26,6 +26,7 @@ use crate::{
     schema::{
         bucket_state::State,
         names::{ARCHIVED, KINDS},
+        object::dated_head,
         shards::{Move, ShardSet},
     },
 };
@@ -58,16 +59,32 @@ pub(crate) fn is_moving(name: &[u8], value: &bytes::Bytes) -> bool {
         && Bucket::from_value(value).is_ok_and(|it| it.exists() && it.moving.is_some())
 }
 
-/// The sets of this bucket in which a key's archive may lie without its head: the new one until it has all copies, and the
-/// old one once it may be erased.
-pub(crate) fn sets_in_a_move(record: &bytes::Bytes) -> Vec<BucketId> {
-    let Ok(bucket) = Bucket::from_value(record) else { return Vec::new() };
-    let Some(Move { stage, .. }) = bucket.moving else { return Vec::new() };
-    let is_partial = |set: &&ShardSet| match bucket.new_set() == Some(set) {
-        true => stage < Stage::Clearing,
-        false => stage >= Stage::Copying || !rule("old_set_is_whole_until_it_is_copied"),
-    };
-    bucket.sets().filter(is_partial).map(|set| set.prefix).collect()
+struct Overlaid(Bucket, Move);
+
+pub(crate) fn overlay_of(record: &bytes::Bytes) -> Option<Box<dyn Overlay>> {
+    let bucket = Bucket::from_value(record).ok()?;
+    let moving = bucket.overlay()?.clone();
+    Some(Box::new(Overlaid(bucket, moving)))
+}
+
+impl Overlay for Overlaid {
+    fn sets(&self) -> [(BucketId, &[PartitionId]); 2] {
+        [&self.1.other, &self.0.shards].map(|set| (set.prefix, &set.partitions[..]))
+    }
+
+    fn is_final(&self) -> bool {
+        self.1.stage == Stage::Copying
+    }
+
+    fn beneath(&self, key: &Key) -> Key {
+        self.0.place(&self.1.other, &key.name)
+    }
+
+    fn copy(&self, key: &Key, Entry { stamp, content }: Entry) -> Option<Entry> {
+        let Content { head, body } = content?;
+        let content = Some(Content { head: dated_head(&head, stamp).ok()?, body });
+        Some(Entry { stamp: shard_move::copy_stamp(self.1.base, key), content })
+    }
 }
 
 impl Objects {

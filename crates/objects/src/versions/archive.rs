@@ -26,6 +26,7 @@ use crate::{
         body,
         names::{self, ARCHIVED},
         object::{Head, dated_head},
+        shards::ShardSet,
         versioning::{Amendment, History},
     },
 };
@@ -105,7 +106,22 @@ impl Seen<'_> {
     /// The token for the next step. `least` is a closed watermark that has been in the way.
     pub(crate) fn next_token(&self, least: Watermark, now: Date) -> Token {
         let last = self.history().map(|history| history.token).zip(self.stamp);
-        Token::after(last, self.bucket.shards.prefix, least.max(self.bucket.least_stamp()), now.micros())
+        Token::after(last, self.set_of_archive().prefix, least.max(self.bucket.least_stamp()), now.micros())
+    }
+
+    /// The set of shards in which the archive is written. Amid a move that is the head's, so that one partition has all that
+    /// a step writes. A key does not go back to the old set, where its writes would be hidden.
+    fn set_of_archive(&self) -> &ShardSet {
+        let new = &self.bucket.shards;
+        let has_left = self.place.bucket() == Some(new.prefix)
+            || self.bucket.has_frozen(&self.place)
+            || self.history().is_some_and(|it| it.token.set == new.prefix);
+        let old = self.bucket.overlay().filter(|_| !has_left && rule("archive_lies_with_its_head"));
+        old.map_or(new, |moving| &moving.other)
+    }
+
+    fn place_in_archive(&self, number: Number) -> Key {
+        self.bucket.place(self.set_of_archive(), &self.bucket.archived_key(self.key, number).name)
     }
 
     pub(crate) fn object(&self, version: &Version, number: Number, history: &History) -> Result<Object> {
@@ -223,11 +239,12 @@ impl Objects {
         let mut least = Watermark::default();
         match writes {
             Some(writes) if writes.is_empty() => return Ok(true),
-            Some(writes) if is_fresh && history.token.is_good_in(seen.bucket.shards.prefix) => {
+            Some(writes) if is_fresh && history.token.is_good_in(seen.set_of_archive().prefix) => {
                 match try_join_all(writes.into_iter().map(|write| self.write_archive(seen, write))).await {
                     Ok(_) => return Ok(true),
+                    // Or its set is frozen, which the renewal sees to.
                     Err(Error::Cluster(Expired)) => {
-                        least = self.cluster.announced(&seen.bucket.object_key(seen.key)).await?
+                        least = self.cluster.announced(&seen.place_in_archive(history.current)).await?
                     }
                     // The version has been deleted since, and its blocks freed.
                     Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
@@ -263,7 +280,7 @@ impl Objects {
             Some(version) => self.blocks_of_object(&version.body, version.upload).await?,
             None => Vec::new(),
         };
-        let key = seen.bucket.archived_key(seen.key, number);
+        let key = seen.place_in_archive(number);
         let is_copy = version.is_none() && number == history.current;
         let stamp = if is_copy { history.token.stamp_to_remove_copy(&key) } else { history.token.stamp(&key) };
         let entry = Entry { stamp, content: version.as_ref().map(Version::content) };

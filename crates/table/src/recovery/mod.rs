@@ -6,7 +6,7 @@
 //! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers'
 //!   [`excerpt`]s.
 //! - Where two replicas have lost something and an operator accepts that, it begins with [`gathering`] what is left,
-//!   and [`reconciling`] the versions of each key.
+//!   and [`reconciling`] the versions of each key. A bucket that is moving needs [`underlying`] entries for that.
 
 mod copied;
 pub(crate) mod counterparts;
@@ -18,6 +18,7 @@ pub(crate) mod resync;
 mod returning;
 pub(crate) mod scrub;
 pub(crate) mod sources;
+pub(crate) mod underlying;
 pub(crate) mod witness;
 
 use std::sync::Arc;
@@ -42,5 +43,6 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     gathering::routes(router);
     reconciling::routes(router);
     scrub::routes(router);
+    underlying::routes(router);
     witness::routes(router);
 }

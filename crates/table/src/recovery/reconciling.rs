@@ -38,8 +38,8 @@ pub struct Reconcile {
     pub lost: Ranges,
     /// The names at which no replica is sound. Elsewhere a damaged one leaves the work to the one that is.
     pub unsound: Ranges,
-    /// The sets of shards of the buckets that are moving. A key's head may lie in the other set than its archive.
-    pub moving: BTreeSet<BucketId>,
+    /// The old sets of shards that moves are copying. A tombstone there may only mean that its head is in the new set.
+    pub being_copied: BTreeSet<BucketId>,
 }
 
 impl Call for Reconcile {
@@ -102,8 +102,8 @@ impl Step<'_> {
     fn is_its_job(&self, key: &Key, held: Option<&Head>) -> bool {
         let own = self.state.partition(key.partition);
         let names = names_of_versions(key).without(&self.call.unsound);
-        let may_lie_elsewhere = held.is_none_or(|it| it.head.is_none())
-            && key.bucket().is_some_and(|set| self.call.moving.contains(&set))
+        let may_lie_elsewhere = held.is_some_and(|it| it.head.is_none())
+            && key.bucket().is_some_and(|set| self.call.being_copied.contains(&set))
             && rule("moving_key_may_have_its_head_elsewhere");
         self.call.lost.contains(&key.name)
             && names.iter().all(|names| own.damage.first_hidden(names).is_none())

@@ -43,8 +43,8 @@ const PAGE_BYTES: usize = 256 << 10;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Displaced {
     /// `None` if it lies in the archive.
-    content: Option<Content>,
-    is_null: bool,
+    pub content: Option<Content>,
+    pub is_null: bool,
 }
 
 record!(const DISPLACED: Displaced = "displaced version");
@@ -198,6 +198,22 @@ impl Txn {
         }
     }
 
+    /// Makes the write that the archive still lacks. See [`Table::put_back_displaced`].
+    pub(crate) fn put_back(&mut self, archived: &Key, displaced: Displaced, lost: &Ranges, unsound: &Ranges) {
+        let own = self.state().partition(archived.partition);
+        // An untrusted entry may be missing from the Merkle tree, so only a resync can replace it.
+        let is_writable =
+            own.damage.salvaged.is_none() && !(own.damage.hides(&archived.name) && self.held(archived).is_some());
+        if let Some(content) = self.still_lacks(archived, displaced)
+            && both_names(archived).all(|name| !own.damage.hides(&name) || (unsound.contains(&name) && is_writable))
+            && both_names(archived).any(|name| lost.contains(&name))
+        {
+            let stamp =
+                Token::stamp_to_put_back(archived, self.held(archived).map(Head::version), own.watermarks.closed);
+            self.merge(archived, &Entry { stamp, content });
+        }
+    }
+
     /// The write that the archive still lacks, if any: the version, or its deletion.
     fn still_lacks(&self, archived: &Key, Displaced { content, is_null }: Displaced) -> Option<Option<Content>> {
         let (key, number) = head_and_number(archived)?;
@@ -230,19 +246,7 @@ impl Table {
         unsound: Ranges,
     ) -> Result<(), Refusal> {
         let unsound = if rule("damaged_heir_puts_versions_back") { unsound } else { Ranges::default() };
-        let put_back = move |txn: &mut Txn, key: Key, displaced| {
-            let own = txn.state().partition(partition);
-            // An untrusted entry may be missing from the Merkle tree, so only a resync can replace it.
-            let is_writable =
-                own.damage.salvaged.is_none() && !(own.damage.hides(&key.name) && txn.held(&key).is_some());
-            if let Some(content) = txn.still_lacks(&key, displaced)
-                && both_names(&key).all(|name| !own.damage.hides(&name) || (unsound.contains(&name) && is_writable))
-                && both_names(&key).any(|name| lost.contains(&name))
-            {
-                let stamp = Token::stamp_to_put_back(&key, txn.held(&key).map(Head::version), own.watermarks.closed);
-                txn.merge(&key, &Entry { stamp, content });
-            }
-        };
+        let put_back = move |txn: &mut Txn, key: Key, displaced| txn.put_back(&key, displaced, &lost, &unsound);
         self.with_each_displaced(partition, put_back).await
     }
 

@@ -1,7 +1,7 @@
 //! The little that replicas must know of what the crates above them store, so that an accepted loss keeps every version.
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Stamp, reconciliation::HeldHead, versions::History};
+use cobble_model::{Stamp, reconciliation::HeldHead, shard_move::Overlay, versions::History};
 
 use super::rows::Head;
 
@@ -14,13 +14,13 @@ pub struct Schema {
     pub split_head: SplitHead,
     /// The inverse, for the version in the entry with this head and stamp. It keeps the amendment of the key's former head.
     pub join_head: JoinHead,
-    /// The sets of shards that a watched record of the gossip map shows to be in a move.
-    pub moving_sets: fn(&Bytes) -> Vec<BucketId>,
+    /// The move that a watched record of the gossip map shows, if any.
+    pub overlay: fn(&Bytes) -> Option<Box<dyn Overlay>>,
 }
 
 impl Schema {
     /// For a table that never accepts a loss of versions.
-    pub const OPAQUE: Self = Self { split_head: |_, _| None, join_head: |_, _, _| None, moving_sets: |_| Vec::new() };
+    pub const OPAQUE: Self = Self { split_head: |_, _| None, join_head: |_, _, _| None, overlay: |_| None };
 
     /// `None` if the row is no object's.
     pub(crate) fn held_head(&self, held: Option<&Head>) -> Option<HeldHead> {

@@ -1,7 +1,7 @@
 //! One replica has got any of the writes of all a key's versions, in any order, and is the heir of a loss.
 //!
 //! It begins with nothing, as a joiner may. Versions are added, with or without the id `null`, and deleted. The bucket may move,
-//! which stamps all entries anew, and damage may take the body of the head.
+//! which stamps all entries anew, and leaves the old set to look into. And damage may take the body of the head.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,6 +15,7 @@ use cobble_model::{
 use super::*;
 
 const NO_LOSS: &str = "a version that it has held is shown, unless it was deleted";
+const KEEPS_THE_OLD_SET: &str = "a version of the old set is shown once it is copied, unless it was deleted";
 const NO_RETURN: &str = "a version that its head shows to be deleted is not shown";
 const IS_STABLE: &str = "the next version changes nothing else";
 const IS_IDEMPOTENT: &str = "a second loss changes nothing";
@@ -91,6 +92,22 @@ impl Replica {
     fn write_above(&mut self, number: Number, live: bool) {
         let stamp = Token::stamp_to_put_back(&place(number), self.archive.get(&number).copied(), Watermark::default());
         self.archive.insert(number, Version { stamp, live });
+    }
+
+    /// With the heads and versions of the `old` set, whose `copies` it may have missed, that its own entries need.
+    fn underlaid(&self, old: &Self, copies: &[Written]) -> Self {
+        let mut heir = self.clone();
+        heir.put_back();
+        if mutation::rule("loss_looks_beneath_a_new_set") {
+            if heir.head.1 == HeldHead::Nothing && !heir.archive.is_empty() {
+                copies.iter().filter(|it| matches!(it, Written::Head(..))).for_each(|head| heir.take(head));
+            }
+            let is_hidden = |number: &Number| heir.archive.get(number).is_some_and(|&it| is_removed_copy(it));
+            let hidden = old.archive.iter().filter(|(number, it)| it.live && is_hidden(number)).map(|(&it, _)| it);
+            heir.displaced =
+                hidden.chain(old.history().map(|it| it.current).filter(|_| heir.history().is_some())).collect();
+        }
+        heir
     }
 
     fn after_a_loss(&self, is_readable: bool) -> Self {
@@ -191,6 +208,8 @@ struct Run {
     missed: Vec<Written>,
     replica: Replica,
     has_held: BTreeSet<Number>,
+    /// What the bucket has left behind, if it has moved.
+    old: Option<Replica>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -210,7 +229,7 @@ impl Model for Reconciling {
 
     fn init_states(&self) -> Vec<Run> {
         let (quorum, replica) = (Replica::empty(), Replica::empty());
-        vec![Run { quorum, steps: 0, missed: Vec::new(), replica, has_held: BTreeSet::new() }]
+        vec![Run { quorum, steps: 0, missed: Vec::new(), replica, has_held: BTreeSet::new(), old: None }]
     }
 
     fn actions(&self, run: &Run, events: &mut Vec<Event>) {
@@ -230,6 +249,7 @@ impl Model for Reconciling {
             Event::Delete(number) => run.quorum.delete(number),
             Event::Move => {
                 let mut written = run.quorum.moved();
+                run.old = Some(run.quorum);
                 (run.quorum, run.missed) = (Replica::empty(), Vec::new());
                 written.iter().for_each(|it| run.quorum.take(it));
                 written.extend(run.quorum.take_step(|last, token| Some(last?.renewed(token, false))));
@@ -252,6 +272,13 @@ impl Model for Reconciling {
             Property::always(NO_LOSS, |model: &Self, it: &Run| {
                 let _broken = model.0.map(mutation::without);
                 (&it.has_held & &it.quorum.shown()).is_subset(&it.replica.after_a_loss(true).shown())
+            }),
+            Property::always(KEEPS_THE_OLD_SET, |model: &Self, it: &Run| {
+                let _broken = model.0.map(mutation::without);
+                let Some(old) = &it.old else { return true };
+                let mut heir = it.replica.underlaid(old, &old.moved()).after_a_loss(true);
+                old.moved().iter().for_each(|copy| heir.take(copy));
+                (&(&old.shown() | &it.has_held) & &it.quorum.shown()).is_subset(&heir.shown())
             }),
             Property::always(NO_RETURN, |model: &Self, it: &Run| {
                 let _broken = model.0.map(mutation::without);
@@ -292,6 +319,7 @@ fn an_heir_shows_every_version_that_it_has_held_and_none_that_would_appear_later
 fn each_of_its_rules_is_needed() {
     for (rule, property) in [
         ("promotion_needs_no_earlier_head", NO_LOSS),
+        ("loss_looks_beneath_a_new_set", KEEPS_THE_OLD_SET),
         ("moved_copy_is_no_step", NO_RETURN),
         ("loss_removes_stray_copies", IS_STABLE),
         ("reconciled_token_passes_the_archive", IS_STABLE),

@@ -11,7 +11,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{Kind, NodeId, versions::head_and_number};
+use cobble_model::{Kind, NodeId, shard_move::Stage, versions::head_and_number};
 use cobble_objects::{Attributes, Bucket, Error, SCHEMA, VersionId, Versioning};
 use cobble_table::replica::rows::{HEAD, Keyspace, key_of_head};
 use futures::future::join_all;
@@ -20,7 +20,7 @@ use tokio::time::sleep;
 use super::faults::GRACE_SECONDS;
 use crate::{
     Calls, World,
-    fake::{Dice, Image},
+    fake::{Dice, Image, Trap},
     member::upload,
     versions::list_all,
 };
@@ -51,7 +51,8 @@ struct Loss<'a> {
 }
 
 /// Returns the name of the survivor that was drawn, once the loss is accepted and everything has been checked.
-pub async fn suffer(world: &World) -> String {
+/// The bucket is `amid_a_move` from before the survivor falls behind.
+pub async fn suffer(world: &World, amid_a_move: bool) -> String {
     let dice = Dice::new(world.setup().seed.rotate_left(32) ^ u64::from_be_bytes(*b"the loss"));
     let node = dice.pick(&world.nodes());
     let bucket = world.create_bucket(node, "inherited").await.expect("a bucket after healing");
@@ -67,7 +68,12 @@ pub async fn suffer(world: &World) -> String {
     world.converge().await;
     world.recover().await;
 
-    let mut replicas = world.layout().placements[usize::from(loss.bucket.shards()[0].0)].replicas;
+    let (mut shard, mut stalled) = (loss.bucket.shards()[0], None);
+    if amid_a_move {
+        stalled = loss.begin_a_move().await;
+        shard = loss.dice.pick(&Vec::from_iter(loss.bucket.all_shards()));
+    }
+    let mut replicas = world.layout().placements[usize::from(shard.0)].replicas;
     replicas.rotate_left(loss.dice.within(0..=2));
     (loss.survivor, loss.gateway) = (replicas[0], replicas[1]);
     let mut long_deleted = loss.ids(true);
@@ -86,6 +92,9 @@ pub async fn suffer(world: &World) -> String {
     let accept =
         world.on(loss.survivor, |cluster| async move { cluster.accept_loss(&cluster.survey_loss().await?).await });
     accept.await.expect("an accepted loss");
+    if stalled.take_if(|_| loss.dice.chance(0.5)).is_some() {
+        world.buckets_have_moved().await;
+    }
     loss.check(&(&held - &loss.ids(true)), &long_deleted).await;
     format!("LossBesideSurvivorThat{kind:?}")
 }
@@ -98,6 +107,10 @@ impl Loss<'_> {
     fn ids(&self, are_deleted: bool) -> Ids {
         let all = self.made.iter().flat_map(|made| made.borrow().clone());
         all.filter(|&(_, is_deleted)| is_deleted == are_deleted).map(|(id, _)| id).collect()
+    }
+
+    fn record(&self) -> Arc<Bucket> {
+        self.world.known_record(self.gateway, &self.bucket)
     }
 
     /// Repeats a request that may be made twice, until it succeeds.
@@ -152,12 +165,24 @@ impl Loss<'_> {
         }
     }
 
+    /// Returns once the move copies, or else with what keeps it from that.
+    async fn begin_a_move(&mut self) -> Option<Trap> {
+        let (world, stage) = (self.world, self.dice.pick(&[Stage::Draining, Stage::Copying]));
+        world.move_bucket(self.gateway, &self.bucket, self.dice.within(1..=4)).await.expect("a move after healing");
+        while self.record().moving_to().is_some_and(|(now, _)| now < stage) {
+            sleep(Duration::from_millis(5)).await;
+        }
+        self.bucket = self.record();
+        (stage == Stage::Draining).then(|| world.net().lose(Calls::named("Count")))
+    }
+
     /// The rows of the bucket's heads and archives.
     fn rows_in(&self, image: &Image) -> Vec<(Bytes, Bytes)> {
         let rows = image.rows.range(Keyspace::Heads.key(&[])..Bytes::from(vec![Keyspace::Heads as u8 + 1]));
+        let bucket = self.record();
         let is_ours = |row: &Bytes| {
             let key = key_of_head(row).filter(|key| [Kind::OBJECT, Kind::ARCHIVED].contains(&key.kind()));
-            key.and_then(|key| key.bucket()).is_some_and(|set| self.bucket.has_prefix(set))
+            key.and_then(|key| key.bucket()).is_some_and(|set| bucket.has_prefix(set))
         };
         rows.filter(|(row, _)| is_ours(row)).map(|(row, value)| (row.clone(), value.clone())).collect()
     }
@@ -189,6 +214,10 @@ impl Loss<'_> {
             // The others purge deletions that the backup has never seen.
             sleep(world.setup().tuning.collection_delay * dice.pick(&[0, 6])).await;
             self.change_versions().await;
+            // A move gives up its old set once three replicas have the copies, and a backup takes one of them back.
+            if self.record().moving_to().is_some_and(|(stage, _)| stage >= Stage::Copying) {
+                world.buckets_have_moved().await;
+            }
         }
         world.crash(*survivor);
         drop(behind);

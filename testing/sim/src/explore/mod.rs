@@ -227,7 +227,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     OptionFuture::from(completers.as_ref().map(|completers| completers.finish_everything(world))).await;
     OptionFuture::from(expirers.as_ref().map(|expirers| expirers.read_everything(world))).await;
     let ambush = OptionFuture::from(mix.has_ambush.then(|| ambush::spring(world))).await;
-    let loss = OptionFuture::from(mix.ends_in_a_loss.then(|| losses::suffer(world))).await;
+    let loss = OptionFuture::from(mix.ends_in_a_loss.then(|| losses::suffer(world, mix.moves_buckets))).await;
     let others = ambush.into_iter().chain(loss).map(|name| (name, 1)).chain([("LayoutChange".into(), changes.made())]);
     let report = load.report();
     Report {

@@ -10,6 +10,7 @@ mod lacking_replicas;
 mod late_disks;
 mod lifecycle;
 mod locks;
+mod losses_in_moves;
 mod lost_blocks;
 mod races;
 mod reconciling;
