@@ -4,6 +4,9 @@
 //! of them. While the line overflows, each node therefore lowers a limit on its members' requests in progress. A
 //! request over the limit waits briefly for a permit, and is then refused. The limit grows back ever faster once the
 //! queue has gone.
+//!
+//! A line that was choked may [widen](super::capacity) all at once. The requests that have piled up are then no sign of an
+//! overload: the limit jumps, and nobody is refused early because of them.
 
 use std::time::Duration;
 
@@ -39,6 +42,9 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
 const LONGEST_IN_EXCESS: Duration = Duration::from_millis(1500);
 /// Those are given up before any request that waits is refused, since they are older still.
 const LONG_WAIT: Duration = Duration::from_millis(1000);
+/// When the line widens the limit rises by this factor, and for this long every request may wait its full time.
+const JUMP: f64 = 3.0;
+const CATCHING_UP: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
@@ -62,6 +68,7 @@ struct AdmissionState {
     last_refusal: Option<Instant>,
     /// From when the line overflows with the limit at its least, until nobody is refused any more.
     is_saturated: bool,
+    widened: Option<Instant>,
 }
 
 impl AdmissionState {
@@ -73,12 +80,17 @@ impl AdmissionState {
     /// wait for long, or are refused.
     fn is_in_excess(&self) -> bool {
         self.calm_ticks == 0
+            && !self.is_catching_up()
             && self.limit.is_some_and(|limit| self.in_progress as f64 > limit * 2.0)
             && (self.is_refusing() || self.last_long_wait.is_some_and(|at| at.elapsed() < LONG_WAIT))
     }
 
     fn is_refusing(&self) -> bool {
-        self.last_refusal.is_some_and(|at| at.elapsed() < TIMEOUT)
+        self.last_refusal.is_some_and(|at| at.elapsed() < TIMEOUT) && !self.is_catching_up()
+    }
+
+    fn is_catching_up(&self) -> bool {
+        self.widened.is_some_and(|at| at.elapsed() < CATCHING_UP)
     }
 }
 
@@ -112,6 +124,14 @@ impl Admission {
             state.is_saturated |= any(Reading::is_ruinous) || (state.is_refusing() && used <= least);
         }
         state.is_saturated &= any(Reading::overflows) || state.is_refusing();
+    }
+
+    /// Both directions usually widen, one soon after the other. That counts once.
+    pub(super) fn note_widening(&self, at: Instant) {
+        let state = &mut *self.state.lock();
+        if state.widened.is_none_or(|last| at > last + CATCHING_UP) {
+            (state.widened, state.limit) = (Some(at), state.limit.map(|limit| limit * JUMP));
+        }
     }
 
     pub(super) fn is_limiting(&self) -> bool {

@@ -35,8 +35,9 @@ pub(super) struct Capacity {
 }
 
 impl Capacity {
-    /// `load` is what the whole site has lately sent or received, in bytes a second.
-    pub(super) fn follow(&mut self, direction: Direction, reading: Reading, load: f64, elapsed: Duration) {
+    /// `load` is what the whole site has lately sent or received, in bytes a second. Returns whether the line has
+    /// **widened**: it has just carried twice its rate.
+    pub(super) fn follow(&mut self, direction: Direction, reading: Reading, load: f64, elapsed: Duration) -> bool {
         let [sent, later] = self.sent;
         self.sent = [later, load];
         let delivered = if direction == Direction::Out { sent * (1.0 - reading.loss.min(1.0)) } else { load };
@@ -45,7 +46,8 @@ impl Capacity {
         self.queued_for = self.queued_for.min(OUT_OF_HAND * 3 / 2);
         let Some((measured, rate)) = self.measured.zip(self.rate()) else {
             let measured = Some(delivered).filter(|&delivered| is_standing && reading.is_long() && delivered > 0.0);
-            return self.take(measured);
+            self.take(measured);
+            return false;
         };
         if is_standing {
             self.take(Some(rate + (delivered - rate) * elapsed.div_duration_f64(SETTLING + elapsed)));
@@ -54,6 +56,8 @@ impl Capacity {
         } else if delivered > rate * IN_USE {
             self.doubted_for += elapsed * if delivered > rate * NEARLY_FULL { FASTER } else { 1 };
         }
+        // Behind such a queue too few packets may arrive to show that it stands.
+        self.measured.is_none() && !reading.is_endless()
     }
 
     fn take(&mut self, measured: Option<f64>) {

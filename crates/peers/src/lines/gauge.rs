@@ -57,7 +57,11 @@ impl Reading {
     }
 
     pub(super) fn is_ruinous(self) -> bool {
-        self.queue > ENDLESS_QUEUE || self.loss > RUINOUS_LOSS
+        self.is_endless() || self.loss > RUINOUS_LOSS
+    }
+
+    pub(super) fn is_endless(self) -> bool {
+        self.queue > ENDLESS_QUEUE
     }
 
     pub(super) fn is_full([outward, inward]: [Self; 2]) -> bool {
@@ -93,6 +97,10 @@ impl Gauge {
         }
         site.samples.truncate(SAMPLES);
         site.queue = sum.checked_div(timed).map(|mean| (mean, now)).or(site.queue);
+    }
+
+    pub(super) fn forget_losses(&mut self) {
+        self.0.values_mut().for_each(|site| site.lost = 0.0);
     }
 
     pub(super) fn read(&mut self, elapsed: Duration, now: Instant) -> Reading {

@@ -33,7 +33,7 @@ mod waiting;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use cobble_host::net::{Carried, Congestion, Pacing, Path};
-use cobble_model::{NodeId, Site};
+use cobble_model::{NodeId, Site, mutation::rule};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -64,6 +64,8 @@ const IDLE_TICK: Duration = Duration::from_millis(500);
 const IDLE_PEERS: usize = 3;
 /// After a budget, repair takes this long to grow into the line.
 const RATIONED_FOR: Duration = Duration::from_secs(3);
+/// A loss shows only with the next packet that arrives, so a line that has widened hears of its old ones for this long.
+const LOSSES_TRAIL: Duration = Duration::from_secs(1);
 const LONGEST_ALLOWANCE: Duration = Duration::from_millis(500);
 /// A downlink that has reached this congestion level counts as thin, even after saving bytes has relieved it.
 const THIN_LEVEL: u8 = 3;
@@ -72,8 +74,8 @@ const THIN_FOR: Duration = Duration::from_secs(600);
 const RELAY_LEVEL: u8 = 10;
 /// The wait that one congestion level counts as, when replicas are compared.
 const COST_PER_LEVEL: Duration = Duration::from_millis(4);
-/// The longer wait that a writer takes on to spare a downlink that has no room at all: the longest round trip.
-const COST_OF_A_FULL_DOWNLINK: Duration = Duration::from_millis(300);
+/// The longer wait that a request takes on to spare a line that has no room at all: the longest round trip.
+const COST_OF_A_FULL_LINE: Duration = Duration::from_millis(300);
 
 /// A direction of this site's line.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,6 +109,8 @@ struct LinesState {
     thin_until: Option<Instant>,
     rationed_until: Option<Instant>,
     is_saturated: bool,
+    /// When either direction last carried twice what had been taken for its capacity.
+    widened: Option<Instant>,
 }
 
 impl LinesState {
@@ -121,7 +125,10 @@ impl LinesState {
         let others = reports.clone().map(|report| report.load.map(f64::from));
         let loads: Vec<_> = [self.loads.own(direction)].into_iter().chain(others).collect();
         let capacity = &mut self.capacities[direction as usize];
-        capacity.follow(direction, reading, Load::sum(&loads).total(), elapsed);
+        if capacity.follow(direction, reading, Load::sum(&loads).total(), elapsed) && rule("widened_line_starts_afresh")
+        {
+            self.widened = Some(Instant::now());
+        }
         if capacity.is_out_of_hand() {
             return None;
         }
@@ -183,7 +190,11 @@ impl Lines {
             state.gauges[Direction::Out as usize].note(site, paths.iter().map(|path| path.outward), now);
             state.gauges[Direction::In as usize].note(site, paths.iter().map(|path| path.inward), now);
         }
+        if state.widened.is_some_and(|at| now - at < LOSSES_TRAIL) {
+            state.gauges.iter_mut().for_each(Gauge::forget_losses);
+        }
         state.readings = state.gauges.each_mut().map(|gauge| gauge.read(elapsed, now));
+        state.widened.inspect(|&at| self.admission.note_widening(at));
         self.admission.follow(state.readings, nodes_in_site);
         state.is_saturated = self.admission.is_saturated();
         let members_wait = self.admission.has_waiters();
@@ -287,7 +298,16 @@ impl Lines {
     /// The same for the downlink of `to`. It is free until turning all third copies away is not enough.
     pub fn cost_of_receiving(&self, from: NodeId, to: NodeId) -> Duration {
         let detour = if self.share_a_site(from, to) { 0.0 } else { congestion::detour(self.congestion(to).down) };
-        COST_OF_A_FULL_DOWNLINK.mul_f64(detour)
+        COST_OF_A_FULL_LINE.mul_f64(detour)
+    }
+
+    /// The wait that it is worth to spare both lines a body that `to` reads from `from`.
+    pub fn cost_of_reading(&self, from: NodeId, to: NodeId) -> Duration {
+        if self.share_a_site(from, to) {
+            return Duration::ZERO;
+        }
+        let detours = congestion::detour(self.congestion(from).up) + congestion::detour(self.congestion(to).down);
+        self.cost_of_sending(from, to) + COST_OF_A_FULL_LINE.mul_f64(detours)
     }
 
     /// Whether a body for two other sites should go to `to` by way of `from`: this site's uplink has a long queue, and

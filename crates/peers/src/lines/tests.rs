@@ -177,3 +177,40 @@ async fn a_busy_line_returns_from_a_cut_as_it_was() {
     let [small, repair] = home.ask(&home.nodes[0].0).map(|bytes| bytes * NODES as f64 / TICK.as_secs_f64());
     assert!(home.nodes[0].0.is_rationed() && small + repair < home.rate * 1.05, "{small} and {repair}");
 }
+
+/// A node's 280 requests a second, which take 130 ms each, on a line that is choked for 8 s. Returns how long after the
+/// choke the last one came that was refused.
+async fn last_refusal_after_a_choke() -> Duration {
+    let (home, choke_ends) = (Home::new(0.0, 0.0), Instant::now() + Duration::from_secs(8));
+    let (lines, mut carried) = (&home.nodes[0].0, Carried::default());
+    let measure = async {
+        loop {
+            sleep(TICK).await;
+            let (queue, lost, bytes) = if Instant::now() < choke_ends { (700, 60, 12_500) } else { (0, 0, 100_000) };
+            let leg = Leg { queue: Some(Duration::from_millis(queue)), packets: 100, lost };
+            let path = Path { inward: leg, outward: leg, ..Path::default() };
+            (carried.received[0], carried.sent[0]) = (carried.received[0] + bytes, carried.sent[0] + bytes * 5 / 2);
+            lines.update(&[0, 1, 2].map(|number| (far(number), path)), carried, TICK, 3);
+        }
+    };
+    let request = async |number: u32| {
+        sleep(Duration::from_secs(1) * number / 280).await;
+        let (came, trip) = (Instant::now(), Duration::from_millis(if Instant::now() < choke_ends { 500 } else { 130 }));
+        let outcome = lines.admit(async { sleep(trip).map(Ok).await }).await;
+        outcome.is_err().then_some(came)
+    };
+    tokio::select! {
+        refused = futures::future::join_all((0..280 * 16).map(request)) => {
+            refused.into_iter().flatten().max().unwrap().saturating_duration_since(choke_ends)
+        }
+        never = measure => never,
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_end_within_a_second_of_a_choke() {
+    let after = last_refusal_after_a_choke().await;
+    assert!(after < Duration::from_secs(1), "{after:?}");
+    let _without = cobble_model::mutation::without("widened_line_starts_afresh");
+    assert!(last_refusal_after_a_choke().await > Duration::from_secs(1));
+}

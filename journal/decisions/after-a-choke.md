@@ -1,0 +1,32 @@
+# Refusals after a choke has ended
+
+## The problem
+
+Every run of [cobblenet](../runs/cobblenet-0.5.md) failed about 1,000 requests, even on fast disks. A traced run failed 908, all of them Montreal's, from 2 to 4.5 s after its line had gone from 1 Mbit/s back to 20.
+The lab counted rightly. One of the site's three nodes, which gets 280 requests a second and has about 30 in progress, logged this:
+
+| Seconds after the choke | Queue, ms | Loss, by the gauge | Limit on requests in progress |
+|---|---|---|---|
+| 0 | 731 | 65% | 16 |
+| 0.3 | 0 | 50% | 16 |
+| 0.9 | 0 | 17% | 17 |
+| 1.6 | 0 | 6% | 26 |
+| 2.2 | 3 | 2% | 57 |
+| 3.1 | 3 | 3% | 87 |
+
+The queue was gone at once, but three things kept the refusals going.
+
+1. The gauge remembered the choke's losses, and heard of more as the next packets showed their gaps. A line that loses a quarter counts as ruinous.
+2. The limit grew as cautiously as after an overload on an unchanged line.
+3. While anybody has lately been refused, a request waits only 200 ms. Behind the requests that had piled up, new ones were refused too, and so kept that going.
+
+## Options
+
+| Way | Verdict |
+|---|---|
+| Grow the limit faster after every overflow | A line that is offered too much would swing harder |
+| Lift the limit once a long queue has gone | Admission itself ends queues, so it would undo its own work |
+| **Act when the line carries twice its measured capacity** | The capacity is forgotten at that point already, 0.3 s after the choke. No overload on an unchanged line causes it |
+
+When the line has widened in this way, losses are ignored for a second, and the limit is tripled. For five seconds every request may wait its full 1.75 s.
+The limit is not lifted, since up to 500 requests wait on each node, and would overflow the line together.
