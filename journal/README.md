@@ -127,6 +127,8 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [small-limits.md](decisions/small-limits.md): pages, batches and caps that every random run crosses, and what lies beyond each
 - [judge.md](decisions/judge.md): deciding whether a history is linearizable
 - [lab.md](decisions/lab.md): an emulated WAN on one machine
+- [senders.md](decisions/senders.md): the replica in a bucket's home sends the body, and what else was tried for reads and lines
+- [after-a-choke.md](decisions/after-a-choke.md): why a site went on refusing its members for four seconds after its line had come back
 - [cobblenet.md](decisions/cobblenet.md): the whole peak on old desktops behind home lines, on one machine, and a disk that turns
 - [rules.md](rules.md): every rule, and the story that fails without it
 - [wire-review.md](decisions/wire-review.md): the price of our own transport: a specification, fuzzing, contained panics and checked dependencies

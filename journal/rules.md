@@ -209,12 +209,17 @@ None of these guards an answer, only a wait or a line's bytes.
 |---|---|---|
 | An overflowing line refuses the excess | `full_line_refuses` | `a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers` |
 | Also what it has let in already | `excess_requests_are_given_up` | `requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_clients` |
+| But not once a choke has ended | `widened_line_starts_afresh` | `refusals_end_within_a_second_of_a_choke` |
 | And transfers, behind a backlog | `backlog_refuses_transfers` | `a_line_that_is_far_behind_with_its_blocks_refuses_new_transfers_at_once` |
 | A thin uplink is spared reads | `body_comes_from_the_freer_line` | `a_thin_site_is_not_asked_for_a_body_that_another_has` |
 | And the third copy | `freer_line_passes_on` | `a_body_leaves_a_thin_site_once_and_a_holder_passes_it_on` |
 | Among disks that are all fuller than the mean, the fullest is spared | `blocks_spare_the_fullest_disk_most` | `nor_does_it_while_an_empty_site_is_away` |
 | A thin downlink is spared blocks | `blocks_spare_a_thin_line` | `new_blocks_go_where_downlinks_have_room` |
 | And bodies that its site has | `site_shares_small_bodies` | `a_thin_site_fetches_a_small_body_once_for_all_its_nodes_and_never_serves_it_stale` |
+| Also those of a bucket with a seal | `sealed_bucket_uses_the_sites_cache` | `a_thin_site_shares_the_bodies_of_a_bucket_that_was_given_versioning` |
+| Among slow disks, the one in the bucket's home seeks | `home_sends_the_body` | `the_replica_in_a_buckets_home_sends_its_bodies_to_every_site` |
+| A body that the site has in memory crosses no line | `own_site_sends_what_it_has_in_memory` | `a_body_that_the_readers_site_has_in_memory_crosses_no_line` |
+| A read that lacks the newest body asks one holder for it | `second_attempt_brings_one_body` | `a_sender_that_is_behind_is_not_asked_for_its_old_body_again` |
 | A holder remembers a late copy for minutes | `late_copy_is_remembered` | `that_holds_for_longer_than_fast_writes_are_remembered` |
 | A holder stands in for a replica that was away | `absent_replica_is_left_out` | `that_holds_for_a_site_that_has_just_returned` |
 | A read does not write back over a full line what its writer is sending | `reader_leaves_the_body_to_its_writer` | `a_read_does_not_send_a_body_over_a_full_line_while_its_writer_is_at_it` |

@@ -21,7 +21,7 @@ MIXES = (
     *("--locks", "--shards --locks"),
     *("--imports", "--shards --imports"),
     *("--interruptions", "--shards --interruptions"),
-    *("--deaths", "--absence"),
+    *("--deaths", "--absence", "--slow-disks --swaps"),
     *("--versions --loss", "--versions --loss --small-limits", "--versions --shards --loss"),
 )
 

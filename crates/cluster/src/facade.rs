@@ -154,6 +154,10 @@ impl Cluster {
         self.table.read(key).await
     }
 
+    pub async fn read_homed(&self, key: &Key, home: Option<&str>) -> Result<Found> {
+        self.table.read_homed(key, home).await
+    }
+
     pub async fn read_final(&self, key: &Key) -> Result<Found> {
         self.table.read_final(key).await
     }

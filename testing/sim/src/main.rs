@@ -42,6 +42,9 @@ struct Options {
     /// Adds completions that are interrupted and repeated, and lifecycle rules that are removed in mid-pass
     #[arg(long, global = true)]
     interruptions: bool,
+    /// Has disks say that they are slow, so that reads choose among them, and peek
+    #[arg(long, global = true)]
+    slow_disks: bool,
     /// Dwells on the versions of objects. With --shards, their bucket moves too
     #[arg(long, global = true, conflicts_with_all = ["moves", "expiries", "damage"])]
     versions: bool,
@@ -102,6 +105,7 @@ fn main() -> anyhow::Result<ExitCode> {
         shards,
         swaps,
         interruptions,
+        slow_disks,
         versions,
         locks,
         imports,
@@ -121,6 +125,7 @@ fn main() -> anyhow::Result<ExitCode> {
     };
     let mix = &if swaps { mix.with_swaps() } else { mix.clone() };
     let mix = &if interruptions { mix.with_interruptions() } else { mix.clone() };
+    let mix = &if slow_disks { mix.with_slow_disks() } else { mix.clone() };
     let mix = &if locks { mix.with_locks() } else { mix.clone() };
     let mix = &if imports { mix.with_imports() } else { mix.clone() };
     let mix = &if small_limits { mix.with_small_limits() } else { mix.clone() };

@@ -103,6 +103,14 @@ fn the_first_seeds_with_conditional_writes_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_slow_disks_keep_every_promise() {
+    use explore::Mix;
+    let mixes = [Mix::BROAD, Mix::BROAD.with_swaps(), Mix::DAMAGE, Mix::SHARDS].map(|mix| mix.with_slow_disks());
+    let report = sum_of((0..16).into_par_iter().map(|seed| explore::run_in(&mixes[seed as usize / 4], seed)));
+    assert!(report.branches.contains_key("peek_found_the_body"), "{report}");
+}
+
+#[test]
 fn the_first_seeds_with_interruptions_keep_every_promise() {
     let mixes = [explore::Mix::BROAD.with_interruptions(), explore::Mix::SHARDS.with_interruptions()];
     let reports = (0..12).into_par_iter().map(|seed| explore::run_in(&mixes[usize::from(seed >= 8)], seed));

@@ -114,7 +114,7 @@ impl Objects {
                 Some(moving) => Box::pin(self.read_both(&bucket, moving, key.clone())).await,
                 None => self
                     .cluster
-                    .read(&key)
+                    .read_homed(&key, bucket.home.as_deref())
                     .await
                     .map_err(Error::from)
                     .map(|Found { entry, seal, .. }| (key.clone(), entry, Signs { seal, ..Signs::default() })),
@@ -155,8 +155,8 @@ impl Objects {
     }
 
     /// A copy that full replicas cannot take counts as absent, since the old set shows the same.
-    async fn read_new_set(&self, moving: &Move, key: &Key) -> cobble_cluster::Result<Found> {
-        match self.cluster.read(key).await {
+    async fn read_new_set(&self, bucket: &Bucket, moving: &Move, key: &Key) -> cobble_cluster::Result<Found> {
+        match self.cluster.read_homed(key, bucket.home.as_deref()).await {
             Err(DiskFull) => {
                 let (held, seal) = Box::pin(self.cluster.highest_stamp(key)).await?;
                 let is_a_copy = held == Some(shard_move::copy_stamp(moving.base, key));
@@ -169,10 +169,10 @@ impl Objects {
     async fn read_both(&self, bucket: &Bucket, moving: &Move, key: Key) -> Result<(Key, Option<Entry>, Signs)> {
         let old_key = bucket.place(&moving.other, &key.name);
         let read = async {
-            let new = self.read_new_set(moving, &key);
+            let new = self.read_new_set(bucket, moving, &key);
             let old = match bucket.has_frozen(&old_key) {
                 true => self.cluster.read_final(&old_key).left_future(),
-                false => self.cluster.read(&old_key).right_future(),
+                false => self.cluster.read_homed(&old_key, bucket.home.as_deref()).right_future(),
             };
             tokio::pin!(new, old);
             let (new, old_found) = tokio::select! {

@@ -26,27 +26,16 @@ pub enum DiskWork {
 pub struct DiskReport {
     spent: u16,
     wait: u16,
-    /// The logarithm of the bytes in its rows, in [`SIZE_STEPS`]. Zero from a disk that is too fast for it to matter.
-    size: u16,
+    /// Always zero, which release 0.5 takes for a store of unknown size.
+    #[serde(rename = "size")]
+    unused: u16,
 }
-
-/// For each factor of e.
-const SIZE_STEPS: f64 = 256.0;
 
 impl DiskReport {
     /// `spent` is what this vote waited for the disk, and `wait` what a seek would now take.
     pub fn new(spent: Duration, wait: Duration) -> Self {
         let [spent, wait] = [spent, wait].map(|time| time.as_millis().try_into().unwrap_or(u16::MAX));
-        Self { spent, wait, size: 0 }
-    }
-
-    pub fn with_size(self, bytes: u64) -> Self {
-        Self { size: ((bytes as f64).ln() * SIZE_STEPS) as u16, ..self }
-    }
-
-    /// About how many bytes its rows take, if it has said.
-    pub fn size(self) -> Option<f64> {
-        (self.size > 0).then(|| (f64::from(self.size) / SIZE_STEPS).exp())
+        Self { spent, wait, unused: 0 }
     }
 
     pub fn spent(self) -> Duration {

@@ -17,8 +17,9 @@ pub(super) enum Decision {
     Contradiction {
         empty: Option<NodeId>,
     },
-    /// No reply has the content of the newest version. These replicas have lost a body.
+    /// No reply has the content of the newest version. It is `held_by` some replicas, and others have lost a body.
     NoContent {
+        held_by: Vec<NodeId>,
         lost_by: Vec<NodeId>,
     },
 }
@@ -63,7 +64,9 @@ pub(super) fn decide(votes: &Votes<Held>, settled: Option<&Entry>) -> Decision {
     }
     let has_it = |held: &Held| held.holding == Holding::Version(newest);
     let Some(entry) = votes.answers().filter(|held| has_it(held)).find_map(Held::entry) else {
-        return Decision::NoContent { lost_by: nodes(|held| held.has_lost_body).collect() };
+        let holders = votes.votes.iter().filter(|vote| has_it(&vote.answer) && !vote.answer.has_lost_body);
+        let held_by = holders.map(|vote| vote.node).collect();
+        return Decision::NoContent { held_by, lost_by: nodes(|held| held.has_lost_body).collect() };
     };
     Decision::Winner(Winner {
         entry,
@@ -146,7 +149,9 @@ mod tests {
     #[test]
     fn an_older_body_never_stands_in_for_a_lost_one() {
         let replies = votes([holds(10), Held { content: None, has_lost_body: true, ..holds(12) }]);
-        assert!(matches!(decide(&replies, None), Decision::NoContent { lost_by } if lost_by == [NODES[1]]));
+        assert!(
+            matches!(decide(&replies, None), Decision::NoContent { held_by, lost_by } if held_by.is_empty() && lost_by == [NODES[1]])
+        );
     }
 
     #[test]

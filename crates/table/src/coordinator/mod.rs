@@ -14,6 +14,7 @@ mod lookup;
 mod median;
 mod open_ballots;
 mod outcome;
+mod peek;
 mod quorum;
 mod read;
 mod register;
@@ -29,14 +30,10 @@ mod ticket;
 mod votes;
 mod write;
 
-use std::{
-    collections::BTreeMap,
-    sync::{OnceLock, atomic::AtomicU64},
-};
+use std::sync::{OnceLock, atomic::AtomicU64};
 
-use cobble_model::{Entry, Key, NodeId};
+use cobble_model::{Entry, Key};
 use cobble_peers::rpc::Router;
-use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
 
 use crate::Table;
@@ -61,8 +58,6 @@ pub(crate) struct Coordinator {
     /// Entries known to have reached a quorum. A read that finds the same stamp needs no content and no write-back.
     settled: Cache<Key, Entry, EntryBytes>,
     acknowledged: acknowledged::RecentAcks,
-    /// What each replica with a slow disk last said that it holds, in bytes.
-    sizes: Mutex<BTreeMap<NodeId, f64>>,
     restamp: OnceLock<Restamp>,
     last_ticket: AtomicU64,
     wide_rounds: tokio::sync::Semaphore,
@@ -77,7 +72,6 @@ impl Coordinator {
         Self {
             settled,
             acknowledged: Default::default(),
-            sizes: Mutex::default(),
             restamp: OnceLock::new(),
             last_ticket: AtomicU64::default(),
             wide_rounds: tokio::sync::Semaphore::new(list::WIDE_ROUNDS),

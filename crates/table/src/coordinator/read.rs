@@ -9,7 +9,6 @@ use std::{sync::Arc, time::Duration};
 use cobble_host::priority::Urgency;
 use cobble_model::{
     Entry, Key, NodeId, Seal, Watermark,
-    id::short_hash,
     mutation::{reached, rule},
     stored_edits::may_return,
 };
@@ -45,21 +44,28 @@ pub struct Found {
 
 impl Table {
     pub async fn read(self: &Arc<Self>, key: &Key) -> Result<Found> {
+        self.read_homed(key, None).await
+    }
+
+    /// The same for a key that is mostly read in the site `home`, whose replica then [sends the content](super::source).
+    pub async fn read_homed(self: &Arc<Self>, key: &Key, home: Option<&str>) -> Result<Found> {
         let cache_node = self.cache_node_of(key).filter(|_| !cobble_peers::bulk::is_bulk());
         let known = match cache_node {
             Some(cache_node) => Box::pin(self.borrow(cache_node, key)).await,
             None => None,
         };
         let (tell, met) = mpsc::unbounded();
+        let mut reader = Reader::new(self, key, home, tell);
         let found = tokio::select! {
             biased;
-            found = Reader::new(self, key, tell).run() => found?,
+            found = reader.run() => found?,
             Some(found) = self.first_acknowledged(met) => found,
         };
         if let Some((cache_node, entry)) =
             cache_node.zip(found.entry.as_ref()).filter(|(_, entry)| Some(entry.stamp) != known)
+            && found.seal <= reader.seal_on_a_quorum
         {
-            self.lend(cache_node, key, entry.clone(), found.seal);
+            self.lend(cache_node, key, entry.clone());
         }
         Ok(found)
     }
@@ -69,6 +75,7 @@ impl Table {
 struct Reader<'a> {
     table: &'a Arc<Table>,
     key: &'a Key,
+    home: Option<&'a str>,
     /// It is told of each fast write that wins an attempt and cannot be returned yet.
     met: mpsc::UnboundedSender<Found>,
     attempt: usize,
@@ -83,15 +90,34 @@ struct Reader<'a> {
     busy_disks: Vec<NodeId>,
     /// The one that the next attempt asks for the content instead.
     last_resort: Option<NodeId>,
+    /// Those that showed the newest version without its content. The next attempt asks one of them for that.
+    holders: Vec<NodeId>,
+    /// Every later read will meet this seal, or a later one.
+    seal_on_a_quorum: Seal,
 }
 
 impl<'a> Reader<'a> {
-    fn new(table: &'a Arc<Table>, key: &'a Key, met: mpsc::UnboundedSender<Found>) -> Self {
-        let (attempt, contradictions, doubted, shunned, confirm, busy_disks, last_resort) = Default::default();
-        Self { table, key, met, attempt, contradictions, doubted, shunned, confirm, busy_disks, last_resort }
+    fn new(table: &'a Arc<Table>, key: &'a Key, home: Option<&'a str>, met: mpsc::UnboundedSender<Found>) -> Self {
+        let (attempt, contradictions, doubted, shunned, confirm) = Default::default();
+        let (busy_disks, last_resort, holders, seal_on_a_quorum) = Default::default();
+        Self {
+            table,
+            key,
+            home,
+            met,
+            attempt,
+            contradictions,
+            doubted,
+            shunned,
+            confirm,
+            busy_disks,
+            last_resort,
+            holders,
+            seal_on_a_quorum,
+        }
     }
 
-    async fn run(mut self) -> Result<Found> {
+    async fn run(&mut self) -> Result<Found> {
         while self.attempt < MAX_ATTEMPTS {
             match self.try_once().await {
                 Ok(None) => {}
@@ -107,7 +133,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Settling has to wait its turn among the swaps, any of which may leave the key readable before then.
-    async fn settle_or_read_on(mut self) -> Result<Found> {
+    async fn settle_or_read_on(&mut self) -> Result<Found> {
         let (table, key) = (self.table, self.key);
         let read_on = async {
             loop {
@@ -130,6 +156,13 @@ impl<'a> Reader<'a> {
         let Some((votes, third)) = self.vote(cached.as_ref()).await? else { return Ok(None) };
         let seal = votes.answers().map(|held| held.seal).max().unwrap_or_default();
         let resolved = votes.answers().filter_map(|held| held.holding.resolved()).max().unwrap_or_default();
+        // A replica that tells of an acknowledgement may be showing the writer's seal, and not its own.
+        if seal > self.seal_on_a_quorum
+            && votes.is_quorum_of(|vote| vote.answer.seal == seal && !vote.answer.acknowledged)
+            && rule("sealed_bucket_uses_the_sites_cache")
+        {
+            self.seal_on_a_quorum = seal;
+        }
         match decide(&votes, cached.as_ref()) {
             Decision::Known(entry) => return Ok(Some(Found { entry, seal, resolved })),
             Decision::Winner(winner) => {
@@ -145,7 +178,11 @@ impl<'a> Reader<'a> {
                 self.contradictions += 1;
                 self.doubted.extend(empty.filter(|_| self.contradictions > 1));
             }
-            Decision::NoContent { lost_by } => {
+            Decision::NoContent { held_by, lost_by } => {
+                // Only once, since a key that is rewritten all the time could keep moving on.
+                if self.attempt == 0 && lost_by.is_empty() && rule("second_attempt_brings_one_body") {
+                    self.holders = held_by;
+                }
                 self.confirm = None;
                 self.shunned.extend(lost_by.into_iter().filter(|_| rule("read_goes_around_a_lost_body")));
             }
@@ -156,15 +193,22 @@ impl<'a> Reader<'a> {
     /// Asks a quorum what it holds. For a busy key, the third replica's reply may be on its way too.
     async fn vote(&mut self, cached: Option<&Entry>) -> Result<Option<(Votes<Held>, Option<ThirdReply>)>> {
         let Self { table, key, attempt, .. } = *self;
-        let last_resort = self.last_resort.take();
+        let (last_resort, holders) = (self.last_resort.take(), std::mem::take(&mut self.holders));
         let confirm = self.confirm.as_ref().map(|entry| entry.stamp);
         let at_hand = self.confirm.as_ref().filter(|_| rule("confirmation_brings_no_body"));
         let mut votes = table.no_votes(key.partition)?;
         votes.shunned.clone_from(&self.shunned);
-        let spares_disks = attempt == 0 || last_resort.is_some();
-        votes.content_of =
-            (last_resort.is_some() || (attempt == 0 && cached.is_none())).then(|| short_hash(&[&key.name]));
-        votes.last_resort = last_resort;
+        votes.sender = if attempt == 0 && cached.is_none() {
+            // A learner may not have the content yet.
+            table.sender_of_content(&key.name, self.home, votes.placement().owners().into_iter())
+        } else {
+            last_resort.or_else(|| table.sender_of_content(&key.name, self.home, holders.into_iter()))
+        };
+        if attempt == 0 {
+            table.peek(key, &mut votes).await;
+        }
+        let (spares_disks, peeks) = (attempt == 0 || votes.sender.is_some(), votes.votes.len());
+        let has_content = votes.answers().any(|held| held.content.is_some());
         // During a move, the nearest quorum may have a learner in it that does not count yet, or has yet to pull the key.
         let (fanout, nearest) = match votes.placement().old {
             Some(_) => (Fanout::All, votes.placement().voters().count()),
@@ -173,7 +217,7 @@ impl<'a> Reader<'a> {
         let request = |asked_before| Read {
             name: key.name.clone(),
             // One copy is enough, unless the replica that was to send it may be the one that is late or behind.
-            want_content: asked_before == 0 || asked_before >= nearest || !spares_disks,
+            want_content: (asked_before == 0 && !has_content) || asked_before + peeks >= nearest || !spares_disks,
             cached: cached.filter(|_| attempt == 0).or(at_hand).map(|entry| entry.stamp),
             confirm,
             first: None,
@@ -182,7 +226,7 @@ impl<'a> Reader<'a> {
         match table.complete_quorum(&mut votes, fanout, &self.doubted, request).await {
             // Those that have no time for the content still give a stamp, and the one that gave a stamp may have time.
             Err(Error::Overloaded) if !votes.busy_disks.is_empty() && attempt < MAX_ATTEMPTS / 2 => {
-                let is_tried = votes.content_of.is_some() || rule("any_attempt_turns_to_a_free_disk");
+                let is_tried = votes.sender.is_some() || rule("any_attempt_turns_to_a_free_disk");
                 self.busy_disks.append(&mut votes.busy_disks);
                 // Both refusals may have come before its answer.
                 let unheard = votes.asked.iter().copied().filter(|_| rule("third_disk_is_tried_unheard"));

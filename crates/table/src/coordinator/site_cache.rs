@@ -6,10 +6,10 @@
 //! Invariant: a cached entry is one that a request has returned or acknowledged, so it has reached a quorum. It is
 //! never an answer by itself: a quorum must still show its stamp to be the newest.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use cobble_model::{
-    Entry, Key, NodeId, Seal, Stamp,
+    Entry, Key, NodeId, Stamp,
     id::short_hash,
     mutation::{reached, rule},
 };
@@ -18,11 +18,8 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::is_short;
+use super::{is_short, peek::LAN_TIMEOUT};
 use crate::Table;
-
-/// A read goes on without the site's cache after this.
-const CACHE_TIMEOUT: Duration = Duration::from_millis(20);
 
 /// Asks for the cached entry, if it is newer than the caller's own.
 #[derive(Serialize, Deserialize)]
@@ -77,7 +74,7 @@ impl Table {
             return own;
         }
         let Ok(Ok(Some(entry))) =
-            timeout(CACHE_TIMEOUT, self.peers.call(cache_node, &LookUpCached(key.clone(), own))).await
+            timeout(LAN_TIMEOUT, self.peers.call(cache_node, &LookUpCached(key.clone(), own))).await
         else {
             return own;
         };
@@ -87,10 +84,10 @@ impl Table {
         Some(stamp)
     }
 
-    /// Hands the cache node an entry that a request has just returned or acknowledged. One from a bucket that somebody
-    /// has tried to delete stays here, since a reader of it must hear of that `seal`.
-    pub(super) fn lend(self: &Arc<Self>, cache_node: NodeId, key: &Key, entry: Entry, seal: Seal) {
-        if seal == Seal::NONE && !is_short(&entry) {
+    /// Hands the cache node an entry that a request has just returned or acknowledged. The cache keeps no seal, so any
+    /// that the request met must be on a quorum, where the entry's next reader is sure to meet it too.
+    pub(super) fn lend(self: &Arc<Self>, cache_node: NodeId, key: &Key, entry: Entry) {
+        if !is_short(&entry) {
             self.peers.straggle(self.peers.call(cache_node, &CacheEntry(key.clone(), entry)).map(drop));
         }
     }

@@ -1,107 +1,138 @@
 //! Which replica sends a read's content.
 //!
-//! A read waits for its two nearest replicas anyway, so either can send the content at no cost in time. The choice goes
-//! to the one with the least expected extra wait. Every gateway ranks a key's replicas alike, and counts a seek on the
-//! second and third for more than one on the first. So replicas cache different bodies, and the longer the disks'
-//! queues are, the further a read goes for the replica that is likely to have it. On fast disks it is the nearest,
-//! unless that one's uplink is under congestion level.
+//! On fast disks it is one of the two nearest, which the read waits for anyway, and of those the one with the freer line.
 //!
-//! Buckets stay near their homes, so nodes in a crowded region hold more than others, with no more disks to seek on. A
-//! replica that holds more therefore comes first for a smaller share of its keys (weighted rendezvous hashing).
+//! A slow disk's cache must not hold what another's does. So every gateway ranks a key's replicas alike: first the one in
+//! the bucket's **home**, where most readers are and no line is crossed, and then the others by a hash. A step down that
+//! ranking counts for several seeks, and the key's hash says how many. So a replica whose disk or uplink is overworked
+//! loses a share of its keys that grows with the trouble, and loses the same ones at every gateway.
+//!
+//! Nothing here bears on safety. A poor choice costs a wait, a seek or bytes on a line.
 
 use std::time::Duration;
 
 use cobble_model::{NodeId, id::short_hash, mutation::rule};
-use cobble_peers::CHEAP_SEEK;
+use cobble_peers::{CHEAP_SEEK, DiskWork, Status};
 
-/// How many more seeks a read counts for, with each step down a key's ranking. It is less likely to find the key in the
-/// cache there, and what it brings into that cache pushes out a key that only this replica would have kept.
-const MISS_WEIGHT: u32 = 30;
+use crate::Table;
+
+/// A step down a key's ranking counts for between so many seeks. The read is less likely to find the key in the cache
+/// there, and what it brings into that cache pushes out a key that only this replica would have kept.
+const MISS_WEIGHTS: (f64, f64) = (2.0, 32.0);
 
 #[derive(Clone, Copy)]
-pub(super) struct Candidate {
-    pub node: NodeId,
-    pub round_trip: Duration,
+struct Candidate {
+    node: NodeId,
+    round_trip: Duration,
     /// What a seek takes there, with its time in the queue.
-    pub seek: Duration,
-    /// The bytes that it holds, if they are known.
-    pub size: Option<f64>,
-    /// The wait that it is worth to spare its uplink the content.
-    pub line: Duration,
-    /// Relying on it for the content would take a hedge, and so a second seek.
-    pub is_degraded: bool,
+    seek: Duration,
+    /// The wait that it is worth to spare the lines the content.
+    line: Duration,
+    /// Its answer may well be late, which would cost another trip.
+    is_degraded: bool,
+    is_home: bool,
 }
 
-/// The index of the candidate to ask for the content of the key with this hash. They come nearest first.
-pub(super) fn sender_of_content(key: u64, candidates: &[Candidate]) -> usize {
-    let [first, second, ..] = candidates else { return 0 };
-    let waited_anyway = first.round_trip.max(second.round_trip);
-    let knows_sizes = candidates.iter().all(|candidate| candidate.size.is_some());
-    let draw = |candidate: &Candidate| {
-        let hash = short_hash(&[&key.to_be_bytes(), &candidate.node.0]) as f64 / u64::MAX as f64;
-        // Of three, a replica's share changes by only two thirds as much as its weight. Hence the power.
-        hash.ln() * candidate.size.filter(|_| knows_sizes).map_or(1.0, |size| size * size.sqrt())
-    };
-    let cost = |candidate: &Candidate| {
-        let avoidable_seek = candidate.seek.saturating_sub(CHEAP_SEEK);
-        let is_warmer = |other: &&Candidate| !avoidable_seek.is_zero() && draw(other) > draw(candidate);
-        let warmer = candidates.iter().filter(is_warmer).count() as u32;
+impl Table {
+    /// The one of `holders` to ask for the content of the key with this name. `None` if none can be relied on.
+    pub(super) fn sender_of_content(
+        &self,
+        name: &[u8],
+        home: Option<&str>,
+        holders: impl Iterator<Item = NodeId>,
+    ) -> Option<NodeId> {
+        let (peers, home) = (&self.peers, home.filter(|_| rule("home_sends_the_body")));
+        let candidate = |(node, status)| Candidate {
+            node,
+            round_trip: peers.health.round_trip(node),
+            seek: peers.health.disk_time(node, DiskWork::Seek),
+            line: peers.lines.cost_of_reading(node, peers.id()),
+            is_degraded: status > Status::Up,
+            is_home: home.is_some_and(|home| peers.site_of(node).is_some_and(|site| *site.0 == *home)),
+        };
+        let sound = peers.health.rank(holders).into_iter().filter(|(_, status)| *status < Status::Saturated);
+        cheapest(short_hash(&[name]), &sound.map(candidate).collect::<Vec<_>>())
+    }
+}
+
+/// `key` is the hash of its name. The candidates come nearest first.
+fn cheapest(key: u64, candidates: &[Candidate]) -> Option<NodeId> {
+    let waited_anyway = candidates.iter().take(2).map(|candidate| candidate.round_trip).max()?;
+    let rank = |candidate: &Candidate| (candidate.is_home, short_hash(&[&key.to_be_bytes(), &candidate.node.0]));
+    let (least, most) = MISS_WEIGHTS;
+    let cost = |candidate: &&Candidate| {
+        let mut seeks = candidate.seek.saturating_sub(CHEAP_SEEK);
+        if !seeks.is_zero() {
+            let steps = candidates.iter().filter(|other| rank(other) > rank(candidate)).count();
+            let weight = least * (most / least).powf(key as f64 / u64::MAX as f64);
+            seeks = seeks.mul_f64(1.0 + weight * steps as f64);
+        }
         let line = Some(candidate.line).filter(|line| !line.is_zero() && rule("body_comes_from_the_freer_line"));
-        candidate.round_trip.saturating_sub(waited_anyway)
-            + line.unwrap_or_default()
-            + avoidable_seek * (1 + MISS_WEIGHT * warmer)
+        let risk = if candidate.is_degraded { waited_anyway } else { Duration::ZERO };
+        candidate.round_trip.saturating_sub(waited_anyway) + line.unwrap_or_default() + risk + seeks
     };
-    (0..candidates.len()).min_by_key(|&index| (candidates[index].is_degraded, cost(&candidates[index]))).unwrap_or(0)
+    candidates.iter().min_by_key(cost).map(|candidate| candidate.node)
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    /// Of 300 keys, how many each replica sends, given its round trip and its seek in milliseconds.
-    fn shares(replicas: [(u64, u64); 3]) -> [usize; 3] {
-        let candidate = |n: usize| Candidate {
+    /// From each replica's round trip and seek, in milliseconds.
+    fn candidates(replicas: [(u64, u64); 3], home: Option<usize>) -> [Candidate; 3] {
+        [0, 1, 2].map(|n| Candidate {
             node: NodeId([n as u8; 32]),
             round_trip: Duration::from_millis(replicas[n].0),
             seek: Duration::from_millis(replicas[n].1),
-            size: None,
             line: Duration::ZERO,
             is_degraded: false,
-        };
-        [0, 1, 2].map(|n| (0..300).filter(|&key| sender_of_content(key, &[0, 1, 2].map(candidate)) == n).count())
+            is_home: home == Some(n),
+        })
+    }
+
+    /// The sender of each of 300 keys.
+    fn senders(candidates: [Candidate; 3]) -> Vec<u8> {
+        (0..300u32).map(|key| cheapest(short_hash(&[&key.to_be_bytes()]), &candidates).unwrap().0[0]).collect()
+    }
+
+    fn shares(candidates: [Candidate; 3]) -> [usize; 3] {
+        [0, 1, 2].map(|n| senders(candidates).into_iter().filter(|&sender| sender == n).count())
     }
 
     #[test]
     fn content_comes_from_the_nearest_disk_that_is_fast() {
-        assert_eq!(shares([(0, 1), (80, 0), (200, 0)]), [300, 0, 0]);
-        assert_eq!(shares([(0, 20), (80, 0), (200, 0)]), [0, 300, 0]);
-    }
-
-    #[test]
-    fn a_replica_that_holds_more_sends_no_more() {
-        // Three near sites share a fifth of the keys. The others lie on any three of six.
-        let triples = (0..64u8).filter(|set| set.count_ones() == 3).chain([0b111; 5]);
-        let placements: Vec<Vec<usize>> = triples.map(|set| (0..6).filter(|n| set >> n & 1 == 1).collect()).collect();
-        let candidate = |&n: &usize| Candidate {
-            node: NodeId([n as u8; 32]),
-            round_trip: Duration::ZERO,
-            seek: Duration::from_millis(20),
-            size: Some(placements.iter().filter(|nodes| nodes.contains(&n)).count() as f64),
-            line: Duration::ZERO,
-            is_degraded: false,
-        };
-        let mut sent = [0; 6];
-        for (key, nodes) in (0..60_000).zip(placements.iter().cycle()) {
-            sent[nodes[sender_of_content(key, &nodes.iter().map(candidate).collect::<Vec<_>>())]] += 1;
+        for home in [None, Some(0), Some(2)] {
+            assert_eq!(shares(candidates([(0, 1), (80, 0), (200, 0)], home)), [300, 0, 0]);
+            assert_eq!(shares(candidates([(0, 20), (80, 0), (200, 0)], home)), [0, 300, 0]);
         }
-        // Unweighted, the near ones would send 12,000 each and the others 8,000.
-        assert!(sent.iter().all(|sent| (9_500..10_500).contains(sent)), "{sent:?}");
     }
 
     #[test]
     fn slow_disks_divide_the_keys_and_the_slower_they_are_the_further_a_read_goes() {
-        let [near, next, far] = shares([(0, 6), (80, 6), (200, 6)]);
+        let [near, next, far] = shares(candidates([(0, 6), (80, 6), (200, 6)], None));
         assert!(near > 100 && next > 100 && far == 0);
-        assert!(shares([(0, 20), (80, 20), (200, 20)]).iter().all(|&share| share > 70));
+        assert!(shares(candidates([(0, 40), (80, 40), (200, 40)], None)).iter().all(|&share| share > 70));
+    }
+
+    #[test]
+    fn among_slow_disks_the_home_sends_every_key_however_long_their_queues_are() {
+        for seek in [15, 500] {
+            assert_eq!(shares(candidates([(0, seek), (80, seek), (200, seek)], Some(0))), [300, 0, 0]);
+            assert_eq!(shares(candidates([(0, seek), (80, seek), (200, seek)], Some(1))), [0, 300, 0]);
+        }
+    }
+
+    #[test]
+    fn an_overworked_or_thin_home_loses_ever_more_keys_and_none_comes_back_meanwhile() {
+        let overworked = |millis: u64| senders(candidates([(0, 20 + millis), (80, 20), (80, 20)], Some(0)));
+        let thin = |millis| {
+            let [near, home, far] = candidates([(80, 20), (80, 20), (80, 20)], Some(1));
+            senders([Candidate { line: Duration::from_millis(millis), ..home }, near, far])
+        };
+        for (home, steps) in [(0, [20, 120, 300, 900].map(overworked)), (1, [20, 120, 300, 900].map(thin))] {
+            let kept = steps.each_ref().map(|senders| senders.iter().filter(|&&sender| sender == home).count());
+            assert!(kept[0] == 300 && kept[3] == 0 && kept.is_sorted_by(|a, b| a > b), "{kept:?}");
+            assert!(steps[1].iter().zip(&steps[2]).all(|(before, after)| *before == home || before == after));
+        }
     }
 }

@@ -37,28 +37,16 @@ pub struct Votes<A> {
     pub asked: Vec<NodeId>,
     /// Nodes to treat as suspects, however well they answer.
     pub shunned: Vec<NodeId>,
-    /// The hash of the key, if one replica is to be [chosen](super::source) to send its content.
-    pub content_of: Option<u64>,
+    /// The replica that is [chosen](super::source) to send the content, and so is asked first.
+    pub sender: Option<NodeId>,
     /// The replicas whose disks have turned the request away.
     pub busy_disks: Vec<NodeId>,
-    /// The replica to ask for the content instead, once the disks of others have turned the read away.
-    pub last_resort: Option<NodeId>,
 }
 
 impl<A> Votes<A> {
     pub(super) fn new(layout: Arc<Layout>, partition: PartitionId) -> Self {
         let (sites, votes, asked, shunned) = Default::default();
-        Self {
-            layout,
-            partition,
-            sites,
-            votes,
-            asked,
-            shunned,
-            content_of: None,
-            busy_disks: Vec::new(),
-            last_resort: None,
-        }
+        Self { layout, partition, sites, votes, asked, shunned, sender: None, busy_disks: Vec::new() }
     }
 
     pub fn placement(&self) -> &Placement {

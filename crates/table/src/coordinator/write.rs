@@ -103,10 +103,10 @@ impl Table {
     pub async fn write(self: &Arc<Self>, key: &Key, write: Write<'_>) -> Result<Outcome> {
         let to_lend = write.references.is_none().then(|| write.content.clone());
         let outcome = self.write_either_way(key, write).await?;
-        if let (&Outcome::Done(Written { stamp, seal }), Some(content)) = (&outcome, to_lend)
+        if let (&Outcome::Done(Written { stamp, seal: Seal::NONE }), Some(content)) = (&outcome, to_lend)
             && let Some(cache_node) = self.cache_node_of(key)
         {
-            self.lend(cache_node, key, Entry { stamp, content }, seal);
+            self.lend(cache_node, key, Entry { stamp, content });
         }
         Ok(outcome)
     }

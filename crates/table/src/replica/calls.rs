@@ -191,6 +191,17 @@ impl QuorumRequest for Read {
     }
 }
 
+/// A [`Read`] of the key with this name that never waits for a seek: the content comes only if it is in memory. Since
+/// [`Format::RELEASE_0_6`](cobble_model::Format::RELEASE_0_6).
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Peek(pub Bytes);
+
+impl QuorumRequest for Peek {
+    const ID: u8 = 100;
+    const DISK: Option<DiskWork> = None;
+    type Answer = Held;
+}
+
 /// A write's first trip.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ask {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
-    Entry, Key, NodeId, Seal, Stamp, Watermark,
+    Content, Entry, Key, NodeId, Seal, Stamp, Watermark,
     fast_write::FastWriteState,
     mutation::rule,
     swap::Promised,
@@ -12,7 +12,7 @@ use cobble_model::{
     watermarks::absence_kills,
 };
 use cobble_peers::{
-    CHEAP_SEEK, DiskReport,
+    DiskReport,
     rpc::{Refusal, Router},
 };
 use tokio::{
@@ -22,7 +22,7 @@ use tokio::{
 
 use super::{
     Rank, Replica, SyncPriority, Txn,
-    calls::{Ask, Asked, At, Held, Kept, PartitionEpoch, Read, Source, Store, Stored, Voted},
+    calls::{Ask, Asked, At, Held, Kept, PartitionEpoch, Peek, Read, Source, Store, Stored, Voted},
     rows::{self, Head},
     state::PartitionState,
     swap::{keys_for_a_copy, promised},
@@ -36,6 +36,7 @@ const HOLDERS_LEEWAY: Duration = Duration::from_millis(400);
 
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(read);
+    router.on(peek);
     router.on(ask);
     router.on(store);
 }
@@ -100,9 +101,7 @@ impl Table {
     }
 
     pub fn disk_report(&self, spent: Duration) -> DiskReport {
-        let wait = self.replica.store.wait().max(self.settings.least_read_time);
-        let report = DiskReport::new(spent, wait);
-        if wait > CHEAP_SEEK { report.with_size(self.replica.store.size()) } else { report }
+        DiskReport::new(spent, self.replica.store.wait().max(self.settings.least_read_time))
     }
 }
 
@@ -146,7 +145,7 @@ pub(super) async fn read(
             let Some(held) = held else { return Ok(None) };
             let Holding::Version(Version { stamp, .. }) = held.holding else { return Ok(Some(held)) };
             let is_in_flight = Some(stamp) > read.cached && node.peers.now().micros().abs_diff(stamp.time) < IN_FLIGHT;
-            let unasked = || rows::CONTENT.decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?;
+            let unasked = || content_in_memory(&**store, key, stamp);
             let reader_has_it =
                 || node.peers.site_of(gateway).is_some_and(|site| fast_write_states.came_first_to(stamp, &site));
             let content = held.content.or_else(|| (is_in_flight && !reader_has_it()).then(unasked)?);
@@ -166,6 +165,20 @@ pub(super) async fn read(
     let answer = answer.ok_or(Refusal::Late)?;
     let disk = if answer.content.is_some() { table.disk_report(began.elapsed()) } else { disk };
     Ok(Voted { incarnations, position, disk, answer })
+}
+
+async fn peek(table: Arc<Table>, gateway: NodeId, At(at, Peek(name)): At<Peek>) -> Result<Voted<Held>, Refusal> {
+    let key = at.key(name.clone());
+    let stamp_only = Read { name, want_content: false, cached: None, confirm: None, first: None };
+    let mut voted = read(table.clone(), gateway, At(at, stamp_only)).await?;
+    if let Holding::Version(Version { stamp, live: true }) = voted.answer.holding {
+        voted.answer.content = voted.answer.content.or_else(|| content_in_memory(&*table.replica.store, &key, stamp));
+    }
+    Ok(voted)
+}
+
+fn content_in_memory(store: &dyn cobble_host::Store, key: &Key, stamp: Stamp) -> Option<Content> {
+    rows::CONTENT.decode(&store.get_cached(&rows::version_key(key, stamp))?).ok()?
 }
 
 /// `None` if what the replica holds is late.

@@ -40,6 +40,8 @@ pub struct Mix {
     pub(super) has_locks: bool,
     /// Whether another store is imported again and again.
     pub(super) has_imports: bool,
+    /// Whether disks say that they are slow, so that reads choose among them, and peek.
+    pub(super) has_slow_disks: bool,
     /// Whether pages, batches and caps are so small that every run crosses them.
     pub(super) has_small_limits: bool,
     /// Whether a node dies before each bout of faults, which begins once others stand in for it.
@@ -75,6 +77,7 @@ impl Mix {
         has_versions: false,
         has_locks: false,
         has_imports: false,
+        has_slow_disks: false,
         has_small_limits: false,
         has_deaths: false,
         has_absence: false,
@@ -116,6 +119,7 @@ impl Mix {
         doomed_keys: 0,
         has_swaps: false,
         has_interruptions: false,
+        has_slow_disks: false,
         has_small_limits: false,
         has_deaths: false,
         has_absence: false,
@@ -151,6 +155,11 @@ impl Mix {
     #[must_use]
     pub fn with_imports(&self) -> Self {
         Self { has_imports: true, clients: 1..=2, has_ambush: false, ..self.clone() }
+    }
+
+    #[must_use]
+    pub fn with_slow_disks(&self) -> Self {
+        Self { has_slow_disks: true, ..self.clone() }
     }
 
     #[must_use]

@@ -122,6 +122,7 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
         row_scrub_interval: dice.millis(10_000..=100_000),
         block_scrub_interval: dice.millis(10_000..=30_000),
         quiet_after: Some(dice.millis(mix.quiet_after.clone())),
+        least_read_time: Duration::from_millis(if mix.has_slow_disks { 40 } else { 0 }),
         ..Tuning::default()
     };
     let spares = if (seed / 2 + 1).is_multiple_of(mix.changes_every) { dice.within(1..=4) } else { 0 };

@@ -21,7 +21,7 @@ pub(crate) fn sites(sites: usize) -> Setup {
     Setup { sites, partitions: 64, fast_writes: true, ..Setup::default() }
 }
 
-fn noise(w: &World, size: usize) -> Bytes {
+pub(crate) fn noise(w: &World, size: usize) -> Bytes {
     (0..size / 8).flat_map(|_| w.dice().within(0..=u64::MAX).to_le_bytes()).collect()
 }
 

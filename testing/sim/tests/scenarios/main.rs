@@ -69,6 +69,7 @@ mod returning;
 mod rivals;
 mod room;
 mod saved_silences;
+mod senders;
 mod shard_moves;
 mod shared_ballots;
 mod short_pages;

@@ -49,9 +49,6 @@ impl<Q: QuorumRequest> QuorumRound<'_, Q> {
                     table.peers.health.answered(node, is_timed.then(|| now.elapsed().saturating_sub(disk.spent())));
                     let sought = if position.is_none() { disk.spent() } else { Duration::ZERO };
                     table.peers.health.note_disk(node, DiskWork::Seek, disk.wait().max(sought));
-                    if let Some(size) = disk.size() {
-                        table.coordinator.sizes.lock().insert(node, size);
-                    }
                     if position.is_some() && leeway.is_zero() {
                         table.peers.health.note_disk(node, DiskWork::Sync, disk.spent());
                     }

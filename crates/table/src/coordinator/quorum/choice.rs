@@ -9,10 +9,7 @@ use tokio::time::Instant;
 use super::{Fanout, QuorumRound};
 use crate::{
     Table,
-    coordinator::{
-        Votes,
-        source::{Candidate, sender_of_content},
-    },
+    coordinator::Votes,
     replica::calls::{At, QuorumRequest},
 };
 
@@ -34,19 +31,8 @@ impl Table {
         let nodes = votes.placement().voters().filter(|node| !excluded.contains(node));
         // Only one of them will seek.
         let mut ranked = self.peers.health.rank_for(nodes, Q::DISK.filter(|&work| work == DiskWork::Sync));
-        if let Some(key) = votes.content_of.filter(|_| votes.placement().old.is_none()) {
-            let candidate = |&(node, status): &(NodeId, Status)| Candidate {
-                node,
-                round_trip: self.peers.health.round_trip(node),
-                seek: self.peers.health.disk_time(node, DiskWork::Seek),
-                size: self.coordinator.sizes.lock().get(&node).copied(),
-                line: self.peers.lines.cost_of_sending(node, self.peers.id()),
-                is_degraded: status > Status::Up,
-            };
-            let candidates: Vec<_> =
-                ranked.iter().filter(|(_, status)| *status < Status::Saturated).map(candidate).collect();
-            let named = ranked.iter().position(|&(node, _)| Some(node) == votes.last_resort);
-            ranked[..=named.unwrap_or_else(|| sender_of_content(key, &candidates))].rotate_right(1);
+        if let Some(index) = ranked.iter().position(|&(node, _)| Some(node) == votes.sender) {
+            ranked[..=index].rotate_right(1);
         }
         if At::<Q>::ONLY_READS && fanout == Fanout::All {
             // The first is asked for the content, which a learner may not have yet.
@@ -112,18 +98,20 @@ impl<Q: QuorumRequest> QuorumRound<'_, Q> {
     }
 
     /// Asks a hedge for the stamp alone, so that it costs a slow disk no seek and no line a body, unless it is the content that is late.
-    pub(super) fn leave_content_to_the_first(&mut self, hedge: NodeId) -> bool {
+    pub(super) fn leave_content_to_the_sender(&mut self, hedge: NodeId) -> bool {
         let (health, votes) = (&self.table.peers.health, &*self.votes);
-        let is_sure = |&first: &NodeId| {
-            votes.votes.iter().any(|vote| vote.node == first)
-                || self.is_due(first) && health.status(first) == Status::Up
+        let would_seek = health.disk_time(hedge, DiskWork::Seek) > CHEAP_SEEK;
+        let is_sure = |&sender: &NodeId| {
+            votes.votes.iter().any(|vote| vote.node == sender)
+                || self.is_due(sender)
+                    && health.status(sender) <= if would_seek { Status::Degraded } else { Status::Up }
         };
-        let is_dear = |&first: &NodeId| {
-            health.disk_time(hedge, DiskWork::Seek) > CHEAP_SEEK
-                || (self.table.peers.lines.is_in_site(first) || !self.is_due(first))
+        let is_dear = |&sender: &NodeId| {
+            would_seek
+                || (self.table.peers.lines.is_in_site(sender) || !self.is_due(sender))
                     && rule("hedge_brings_no_second_body")
         };
-        self.sole_sender = votes.asked.first().copied().filter(is_sure).filter(is_dear);
+        self.sole_sender = votes.sender.filter(is_sure).filter(is_dear);
         self.sole_sender.is_some()
     }
 }

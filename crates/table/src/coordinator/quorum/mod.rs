@@ -220,17 +220,20 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
     fn ask_all(&mut self, wanted: Vec<usize>, now: Instant) {
         let relay = if Q::CARRIES_CONTENT && self.votes.asked.is_empty() { self.relay(&wanted) } else { None };
         for index in wanted {
-            let first = self.votes.asked.first().copied();
-            let (node, mut request) = (self.voters[index].node, (self.request)(self.asked).after(first));
-            if self.asked >= 2
-                && self.votes.content_of.is_some()
-                && self.votes.placement().old.is_none()
-                && self.leave_content_to_the_first(node)
+            let first = self.votes.asked.first().map(|&first| self.votes.sender.unwrap_or(first));
+            let (node, mut request) = (
+                self.voters[index].node,
+                (self.request)(self.asked).after(first.filter(|&first| first != self.voters[index].node)),
+            );
+            if Some(node) == self.votes.sender {
+                // A peek's vote, or those of all the others, could make a quorum without it.
+                self.sole_sender = Some(node).filter(|_| self.fanout == Fanout::All || first.is_some());
+            } else if self.votes.asked.len() >= 2
+                && self.votes.sender.is_some()
+                && self.fanout == Fanout::Nearest
+                && self.leave_content_to_the_sender(node)
             {
                 request.spare_the_disk();
-            }
-            if self.asked == 0 && self.fanout == Fanout::All && self.votes.content_of.is_some() {
-                self.sole_sender = Some(node);
             }
             let relay = relay.filter(|_| request.has_long_body());
             let detour = relay.map_or(Duration::ZERO, |relay| self.route_body(relay, node, &mut request));
