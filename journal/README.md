@@ -49,6 +49,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [fresh-start.md](decisions/fresh-start.md): versioning for a new bucket while a site is away
 - [object-lock.md](decisions/object-lock.md): object lock, and why S3's default retention does not protect a backup
 - [imports.md](decisions/imports.md): where foreign dates and ids live, and how a second run knows what members have deleted
+- [imported-accounts.md](decisions/imported-accounts.md): where foreign keys' ids live, and how MinIO's policies become scopes, owners and grants
 - [accounts.md](decisions/accounts.md): accounts whose keys rotate, with nothing to migrate, and keys that cannot erase
 - [quotas.md](decisions/quotas.md): quotas that hold, and cost a PUT nothing
 - [seals.md](decisions/seals.md): deleting a bucket while somebody writes to it

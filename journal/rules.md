@@ -570,6 +570,9 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Nor is anything beneath it changed | `import_reaches_under_no_members_version` | `nothing_beneath_a_version_that_a_member_writes_amid_a_run_is_retagged_or_removed` |
 | An expiry keeps no later version out | `import_passes_an_expiry` | `what_a_rule_has_expired_stays_gone_and_the_sources_later_versions_arrive` |
 | No listing deletes by itself | `import_asks_before_it_deletes` | `a_listing_that_breaks_or_leaves_a_key_out_deletes_nothing` |
+| A key that was deleted here stays so | `import_revives_no_key` | `no_import_revives_a_key_that_was_deleted_during_it_or_before` |
+| No key opens a namesake's buckets | `import_joins_no_strangers_account` | `no_key_joins_the_account_of_a_namesake_or_one_whose_first_key_was_revoked` |
+| An imported key works at a node that was away | `returning_node_looks_up_an_alias` | `a_node_that_has_missed_an_import_obeys_its_keys` |
 
 ## Upgrades
 

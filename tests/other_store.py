@@ -60,6 +60,15 @@ class Minio:
         run(conda_program("mc"), "alias", "set", "old", self.url, *ROOT_KEY.values(), env=environment)
         run(conda_program("mc"), *arguments, env=environment)
 
+    def add_service_account(self, parent: str, key: dict[str, str], *options: object) -> None:
+        pair = ("--access-key", key["access_key_id"], "--secret-key", key["secret_access_key"])
+        self.mc("admin", "user", "svcacct", "add", "old", parent, *pair, *options)
+
+    def export_accounts(self) -> Path:
+        export = self.dir / "iam.zip"
+        self.mc("admin", "cluster", "iam", "export", "old", "--output", export)
+        return export
+
     def close(self) -> None:
         self.process.kill()
         self.process.wait()

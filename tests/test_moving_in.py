@@ -14,7 +14,10 @@ from other_store import ROOT_KEY, Minio, contents, environment_for, import_bucke
 from wire import MIB
 
 OWNERS = {"photos": "ada", "backups": "ada", "website": "bob", "archive": "bob"}
-GUIDE = re.findall(r"```sh\n(cobble import (?:buckets|finish) .*)\n```", (ROOT / "docs/moving-in.md").read_text())
+LAPTOP = {"access_key_id": "Q3AM3UQ867SPQQA43P2F", "secret_access_key": "a+laptop/secret"}
+GUIDE = re.findall(
+    r"```sh\n(cobble import (?:accounts|buckets|finish) .*)\n```", (ROOT / "docs/moving-in.md").read_text()
+)
 
 
 def restic(url, key, folder, *arguments):
@@ -26,8 +29,13 @@ def fill(minio, folder):
     """Each member fills their own buckets, with their own key, which this returns."""
     keys = {name: {"access_key_id": name, "secret_access_key": f"{name}s-secret"} for name in ("ada", "bob")}
     for name, key in keys.items():
+        own = [f"arn:aws:s3:::{bucket}{end}" for bucket in OWNERS if OWNERS[bucket] == name for end in ("", "/*")]
+        statement = {"Effect": "Allow", "Action": ["s3:*"], "Resource": own}
+        (folder / name).write_text(json.dumps({"Version": "2012-10-17", "Statement": [statement]}))
         minio.mc("admin", "user", "add", "old", *key.values())
-        minio.mc("admin", "policy", "attach", "old", "readwrite", "--user", name)
+        minio.mc("admin", "policy", "create", "old", name, folder / name)
+        minio.mc("admin", "policy", "attach", "old", name, "--user", name)
+    minio.add_service_account("ada", LAPTOP)
     ada, bob = (s3_client(minio.url, key) for key in keys.values())
     ada.create_bucket(Bucket="photos")
     ada.put_bucket_versioning(Bucket="photos", VersioningConfiguration={"Status": "Enabled"})
@@ -38,8 +46,8 @@ def fill(minio, folder):
             ada.delete_object(**photo)
     (folder / "data").mkdir()
     (folder / "data/large").write_bytes(random.randbytes(20 * MIB))
-    restic(minio.url, keys["ada"], folder, "init")
-    restic(minio.url, keys["ada"], folder, "backup", "data")
+    restic(minio.url, LAPTOP, folder, "init")
+    restic(minio.url, LAPTOP, folder, "backup", "data")
     bob.create_bucket(Bucket="website")
     for page in ("index", *range(50)):
         bob.put_object(Bucket="website", Key=f"{page}.html", Body=f"<h1>{page}</h1>", ContentType="text/html")
@@ -74,23 +82,25 @@ class Dam:
 def test_a_collective_moves_in(new_cluster, tmp_path):
     cluster, dam = new_cluster().form(), Dam()
     lyon, gent, porto = cluster.nodes
-    new_keys = {name: cluster.new_key(name) for name in ("ada", "bob")}
     (tmp_path / "minio").mkdir()
     with closing(Minio(tmp_path / "minio")) as minio, proxy(minio, dam) as url:
-        old_keys = fill(minio, tmp_path)
+        old_keys, export = fill(minio, tmp_path), minio.export_accounts()
         options = {"env": environment_for(ROOT_KEY), "stdin": subprocess.DEVNULL}
 
         def as_in_the_guide(command, *more):
-            return gent.cli(*command.replace("https://minio.example.org", url).split()[1:], *more, **options).stdout
+            command = command.replace("https://minio.example.org", url).replace("old-iam-info.zip", str(export))
+            return gent.cli(*command.split()[1:], *more, **options).stdout
 
         def begin(bodies):
             dam.let_through(bodies)
-            command = import_command(lyon, url, "--owner", "ada", "photos", "backups")
+            command = import_command(lyon, url, "photos", "backups")
             importer = subprocess.Popen(command, stderr=subprocess.PIPE, text=True, **options)
             wait_for("the importer to be held up", lambda: dam.is_full and dam.left == 0)
             return importer
 
-        dry_run, copy, finish = GUIDE
+        look_at_accounts, accounts, dry_run, copy, finish = GUIDE
+        assert "bucket photos: ada owns it" in as_in_the_guide(look_at_accounts)
+        as_in_the_guide(accounts, "--yes")
         assert "photos: new; would copy" in as_in_the_guide(dry_run)
         importer = begin(20)
         assert any(re.search(r"of \d+ changes, .* left", line) for line in importer.stderr)
@@ -105,11 +115,11 @@ def test_a_collective_moves_in(new_cluster, tmp_path):
         dam.let_through(10**6)
         assert importer.wait(3 * PATIENCE) == 0, importer.stderr.read()
         porto.thaw()
-        import_buckets(gent, url, "--owner", "bob", "website", "archive")
+        import_buckets(gent, url, "website", "archive")
 
         # Members have gone on using the old store.
         (tmp_path / "data/later").write_bytes(random.randbytes(MIB))
-        restic(minio.url, old_keys["ada"], tmp_path, "backup", "data")
+        restic(minio.url, LAPTOP, tmp_path, "backup", "data")
         minio.s3.delete_object(Bucket="photos", Key="2020/7.jpg")
         as_in_the_guide(copy)
         summaries = [json.loads(line)["bucket"] for line in import_buckets(gent, url, "--json").stdout.splitlines()]
@@ -121,13 +131,14 @@ def test_a_collective_moves_in(new_cluster, tmp_path):
         }
         old = {f"RCLONE_CONFIG_OLD_{name}": value for name, value in settings.items()}
         for bucket, owner in OWNERS.items():
-            environment = client_environment(porto.s3_url, new_keys[owner]) | old
+            environment = client_environment(porto.s3_url, old_keys[owner]) | old
             for how in ([], ["--download"]):
                 run("rclone", "check", *how, f"old:{bucket}", f"cobble:{bucket}", env=environment)
-            assert contents(cluster.s3(porto, new_keys[owner]), bucket) == contents(minio.s3, bucket)
+            assert contents(cluster.s3(porto, old_keys[owner]), bucket) == contents(minio.s3, bucket)
     assert http(f"{porto.s3_url}/website/index.html") == (200, "<h1>index</h1>")
-    restic(porto.s3_url, new_keys["ada"], tmp_path, "check", "--read-data")
-    restic(porto.s3_url, new_keys["ada"], tmp_path, "restore", "latest", "--target", "restored")
+    restic(porto.s3_url, LAPTOP, tmp_path, "backup", "data")
+    restic(porto.s3_url, LAPTOP, tmp_path, "check", "--read-data")
+    restic(porto.s3_url, LAPTOP, tmp_path, "restore", "latest", "--target", "restored")
     run("diff", "-r", tmp_path / "data", tmp_path / "restored/data")
 
 

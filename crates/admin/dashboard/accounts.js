@@ -73,7 +73,8 @@ function keyRow(key) {
 
 const ACCESS = { full: "do everything", "read-only": "only read", "add-only": "only read and add" };
 
-function describeScope({ access, only, except }) {
+function describeScope({ access, only, except, permits = [] }) {
+  if (access === "permitted") return make("bdi", permits.join("; ") || "do nothing");
   return make("bdi", ACCESS[access], only.length > 0 && `, in ${only.join(", ")}`, except.length > 0 && `, but also delete in ${except.join(", ")}`);
 }
 

@@ -17,7 +17,7 @@ pub fn size(bytes: u64) -> String {
 }
 
 /// In RFC 3339.
-pub(crate) fn date(date: Date) -> String {
+pub fn date(date: Date) -> String {
     /// The last second of the year 9999, where that format ends.
     const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
     humantime::format_rfc3339_seconds(UNIX_EPOCH + date.since(Date::UNIX_EPOCH).min(LAST_DATE)).to_string()

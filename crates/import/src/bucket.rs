@@ -77,7 +77,9 @@ impl Run {
         let found =
             self.patiently(|| async { Ok(self.objects.bucket_to_import(name, self.request.again).await?) }).await?;
         let cause = match (&found, &self.request.owner) {
-            (None, None) => "it does not exist here; say with --owner whose it is to be",
+            (Some(bucket), None) if self.may_be_squatted(bucket) => {
+                "an account that had no claim to it has made a bucket of this name here; name it with --owner if that is right"
+            }
             (Some(bucket), Some(owner)) if bucket.owner != *owner => "another account owns a bucket of this name here",
             (Some(bucket), _) if bucket.standing != Standing::InService => "it is suspended here",
             _ => return Ok(found),
@@ -203,8 +205,9 @@ impl Survey {
         let bucket = run.find(&name).await?;
         let followed = bucket.as_ref().and_then(|it| it.import.as_ref()).map_or(0, |it| it.source);
         let has_other_source = ![0, run.source.identity()].contains(&followed);
+        let rights = if bucket.is_none() { run.proposal_for(&name)?.words() } else { Vec::new() };
         let summary =
-            Summary { bucket: name.clone(), is_new: bucket.is_none(), has_other_source, ..Summary::default() };
+            Summary { bucket: name.clone(), is_new: bucket.is_none(), has_other_source, rights, ..Summary::default() };
         let terms = Terms { has_locks: settings.wanted.lock.is_some(), has_other_source };
         let (is_incomplete, deletions_left) = Default::default();
         let job = Arc::new(Job { run, name, terms, settings, summary: summary.into(), is_incomplete, deletions_left });
@@ -318,9 +321,11 @@ impl Survey {
         if let Some(bucket) = run.find(&job.name).await? {
             return Ok(bucket);
         }
-        let mut new = NewBucket::default();
+        let (mut new, proposal) = (NewBucket::default(), run.proposal_for(&job.name)?);
+        proposal.grants().for_each(|(id, rights)| new.settings.grant(id, rights));
+        let owner = run.request.owner.as_deref().or(proposal.owner_id()).unwrap_or_default();
         (new.settings.versioning, new.settings.lock) = (job.settings.wanted.versioning, job.settings.wanted.lock);
-        Ok(run.objects.create_bucket(&job.name, run.request.owner.as_deref().unwrap_or_default(), new).await?)
+        Ok(run.objects.create_bucket(&job.name, owner, new).await?)
     }
 
     async fn settle_all(&self, bucket: &Arc<Bucket>) -> Result<()> {

@@ -7,6 +7,7 @@
 //! | `plan` | the steps that make one key as it is in the source. It is pure |
 //! | `review` | drops the steps that a trace or the source itself speaks against |
 //! | `sink` | takes the steps |
+//! | `owners` | who is to own and share a new bucket, by the imported accounts' claims |
 //! | `bucket` | a **survey** of one bucket, which changes nothing, and then its copying |
 //!
 //! A run keeps no state of its own: each imported version's [origin](cobble_objects::Origin) says what has been done. So a run
@@ -19,6 +20,7 @@
 
 mod bucket;
 mod listing;
+mod owners;
 mod plan;
 mod report;
 mod review;
@@ -27,7 +29,7 @@ mod source;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{Arc, OnceLock, atomic::AtomicUsize},
     time::Duration,
 };
 
@@ -39,6 +41,7 @@ use futures::{
     future::{BoxFuture, join},
     stream,
 };
+pub use owners::{Claimant, Owners};
 use parking_lot::Mutex;
 pub use report::{Counts, Event, Progress, Subject, Summary};
 pub use source::{Address, Body, Cursor, Fault, Page, Settings, Source, Version};
@@ -64,7 +67,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Default)]
 pub struct Request {
-    /// The id of the account that is to own the buckets. Without one, they must exist.
+    /// The id of the account that is to own the buckets. Without one, they must exist, or claims must tell.
     pub owner: Option<String>,
     /// None means all.
     pub buckets: Vec<String>,
@@ -76,6 +79,8 @@ pub struct Request {
     pub deletes_freely: bool,
     /// The deletions that an operator has agreed to, by bucket.
     pub agreed_deletions: BTreeMap<String, u64>,
+    /// Whether claims are about this source. Unless told, they are taken to be while no bucket has come from another.
+    pub grants: Option<bool>,
 }
 
 /// What ends the work on a bucket, or a whole run.
@@ -101,6 +106,7 @@ struct Run {
     remembered: AtomicUsize,
     body_memory: Semaphore,
     keys: Semaphore,
+    known: OnceLock<owners::Known>,
 }
 
 /// Tells `events` what it does, and waits for whoever reads them. It may be dropped at any point.
@@ -124,9 +130,9 @@ async fn import(
     let mut names = if request.buckets.is_empty() { source.buckets().await? } else { request.buckets.clone() };
     names.sort();
     names.dedup();
-    let (progress, remembered) = Default::default();
+    let (progress, remembered, known) = Default::default();
     let [body_memory, keys] = [BODY_MEMORY, KEYS_AT_ONCE].map(Semaphore::new);
-    let run = &Arc::new(Run { objects, source, request, events, progress, remembered, body_memory, keys });
+    let run = &Arc::new(Run { objects, source, request, events, progress, remembered, body_memory, keys, known });
     // Surveys go ahead, so that the whole of the work is known early.
     let (surveyed, surveys) = unbounded();
     let survey_all = async move {

@@ -86,4 +86,7 @@ pub struct Summary {
     pub has_other_source: bool,
     /// Whether lifecycle rules wait for a run that finds nothing left for other parts, and fails nowhere.
     pub lifecycle_waits: bool,
+    /// For a new bucket, in words: its owner and grants as the imported accounts tell them, and what is left out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rights: Vec<String>,
 }

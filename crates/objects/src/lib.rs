@@ -30,8 +30,9 @@ mod writes;
 use std::{sync::Arc, time::Duration};
 
 pub use accounts::{
-    Access, AccessKey, Account, AccountState, CHALLENGE_LASTS, Credential, Handle, Invited, KeyState, MAX_KEYS,
-    Manager, NewKey, Place, Scope, SharedLink, SignInMethod, Signer, WebAccess, short_hash, visible_name,
+    Access, AccessKey, Account, AccountState, Actions, CHALLENGE_LASTS, Credential, Fate, Handle, Intake, IntakeTerms,
+    Invited, KeyState, MAX_KEYS, Manager, NewKey, OldAccount, OldKey, Permits, Place, Reach, Scope, SharedLink,
+    SignInMethod, Signer, WebAccess, short_hash, visible_name,
 };
 pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
 pub use buckets::{
@@ -52,7 +53,7 @@ pub use reads::listing::{ListRequest, Page};
 pub use record::InForce;
 pub use schema::{
     attributes::{Acl, Algorithm, Attributes, Checksum, Encryption, Etag, Field, Nonce, StorageClass, Tag},
-    bucket::{Bucket, BucketSettings, Document, Rights},
+    bucket::{Bucket, BucketSettings, Document, MAX_GRANTS, Rights},
     bucket_state::Standing,
     import::{Import, ImportStage, Setting},
     lifecycle::{DAY, Expiry, Rule, VersionRule},

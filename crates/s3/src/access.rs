@@ -15,7 +15,7 @@ use std::sync::{
 
 use cobble_cluster::requester::Withdrawn;
 use cobble_objects::{
-    Access, AccountState, Acl, Bucket, BucketSettings, Error, INLINE_LIMIT, KeyState, Object, VersionId,
+    Access, AccountState, Acl, Actions, Bucket, BucketSettings, Error, INLINE_LIMIT, KeyState, Object, VersionId,
 };
 
 use crate::{
@@ -137,6 +137,12 @@ impl Call<'_> {
     /// Whether the signer's key may be used for this. It says nothing of the rights of its account.
     fn is_in_scope(&self, bucket: &str, action: Action, key: Option<&str>) -> bool {
         let (scope, key) = (self.scope(), key.unwrap_or_default());
+        let listed = || self.query.get("prefix").unwrap_or_default();
+        if let Some(permits) = scope.permits() {
+            let may_be_stolen = action.need == Need::Own && !action.name.starts_with("s3:Get") && self.is_replaced();
+            let key = if action.need == Need::List { listed() } else { key };
+            return permits.allows(Actions::needed_for(action.name), bucket, key) && !may_be_stolen;
+        }
         // A shared link shows what is there now: no older version, no tag, and no setting of the bucket.
         if self.shared_link().is_some() {
             let is_shown = match scope.is_a_folder() {
@@ -149,7 +155,7 @@ impl Call<'_> {
         }
         match action.need {
             Need::Find => scope.touches(bucket),
-            Need::List => scope.covers(bucket, self.query.get("prefix").unwrap_or_default()),
+            Need::List => scope.covers(bucket, listed()),
             Need::Read => scope.covers(bucket, key),
             Need::Add => scope.may_add(bucket, key),
             Need::Write | Need::ReadAndWrite | Need::Lock => scope.may_change(bucket, key),
@@ -167,14 +173,21 @@ impl Call<'_> {
     }
 
     /// A key that is being replaced may have been stolen, and a grant or a rule that it made would outlast it.
+    fn is_replaced(&self) -> bool {
+        self.key.as_ref().is_some_and(|key| key.replaced_by.is_some())
+    }
+
     fn may_configure(&self, bucket: &str) -> bool {
-        self.scope().may_configure(bucket) && self.key.as_ref().is_none_or(|key| key.replaced_by.is_none())
+        self.scope().may_configure(bucket) && !self.is_replaced()
     }
 
     /// Many tools make their bucket before they write, so any key may that could write there. But it takes the right to
     /// change a bucket's settings to make one that is open to others.
     pub(crate) fn check_may_create(&self, bucket: &str, is_plain: bool) -> Result<()> {
-        let may_write = self.scope().touches(bucket) && self.scope().access != Access::ReadOnly;
+        let may_write = match &self.scope().access {
+            Access::Permitted(permits) => permits.allows(Actions::CREATE_BUCKET, bucket, ""),
+            access => self.scope().touches(bucket) && *access != Access::ReadOnly,
+        };
         self.rely_on_key();
         if self.may_configure(bucket) || (may_write && is_plain) { Ok(()) } else { Err(out_of_scope()) }
     }

@@ -52,6 +52,15 @@ impl Context {
         self.in_service(payer, bucket).await
     }
 
+    /// The key that a signature names, perhaps by its alias.
+    pub(crate) async fn key_called(&self, payer: &Payer, id: &str) -> Result<Signer> {
+        if self.objects.must_look_up_alias(id) {
+            self.admission.charge(payer, COST_OF_LOOKUP).await?;
+        }
+        let own = self.objects.unalias(id).await?;
+        self.key(payer, own.as_deref().unwrap_or(id)).await
+    }
+
     pub(crate) async fn key(&self, payer: &Payer, id: &str) -> Result<Signer> {
         if let Some(account) = Account::id_of(id) {
             self.owe_for_lookup(payer, self.objects.refresh_account(account).await?);

@@ -5,11 +5,13 @@
 
 pub type Target = fn(&[u8]);
 
-pub const TARGETS: [(&str, Target); 9] = [
+pub const TARGETS: [(&str, Target); 11] = [
     ("calls", cobble_cluster::fuzz::calls),
     ("dns", cobble_names::fuzz::query),
     ("form", cobble_s3::fuzz::form),
     ("handshake", cobble_net::fuzz::handshake),
+    ("key-list", cobble_rosters::fuzz::key_list),
+    ("minio-export", cobble_rosters::fuzz::minio_export),
     ("operation", cobble_s3::fuzz::operation),
     ("policy", cobble_s3::fuzz::policy),
     ("session", cobble_net::fuzz::session),

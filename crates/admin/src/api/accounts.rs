@@ -94,6 +94,9 @@ pub struct Scope {
     pub access: Access,
     /// The places where an add-only key may replace and delete objects all the same.
     pub except: Vec<String>,
+    /// What a key with `permitted` access had in another store, such as `allow GetObject,ListBucket in photos/2020/`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub permits: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -103,6 +106,8 @@ pub enum Access {
     Full,
     ReadOnly,
     AddOnly,
+    /// Only an import gives it.
+    Permitted,
 }
 
 /// A new key. Its secret is never shown again.

@@ -36,6 +36,63 @@ pub struct BucketImport {
     /// Consent to this many, by bucket.
     #[serde(default)]
     pub agreed_deletions: BTreeMap<String, u64>,
+    /// Whether new buckets get owners and grants from the imported accounts. If absent they do, but a bucket that would is
+    /// skipped if others have come from another address.
+    pub grants: Option<bool>,
+}
+
+/// A member of another store. Importing one again adds only the keys that are new, and revives none.
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct AccountImport {
+    pub name: String,
+    #[serde(default)]
+    pub suspended: bool,
+    /// What the member was allowed there, written as a scope's `permits`. Imports of buckets take owners and grants from it.
+    #[serde(default)]
+    pub claims: Vec<String>,
+    /// The member's own comes first.
+    // The audit log hides a field that has `secret` in its name.
+    pub secret_keys: Vec<OldKey>,
+    /// Add the keys to any account of this name.
+    #[serde(default)]
+    pub merge: bool,
+    #[serde(default)]
+    pub dry_run: bool,
+}
+
+#[derive(Serialize, Deserialize, ToSchema)]
+pub struct OldKey {
+    pub access_key_id: String,
+    pub secret_access_key: String,
+    pub name: String,
+    /// In seconds since 1970. Null for never.
+    #[schema(required)]
+    pub expires_at: Option<u64>,
+    pub active: bool,
+    /// Null if it may do all that its account may.
+    #[schema(required)]
+    pub permits: Option<Vec<String>>,
+}
+
+/// What was done, or in a dry run what would be.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ImportedAccount {
+    pub is_new: bool,
+    /// Whether anything in the account changes.
+    pub changes: bool,
+    pub suspends: bool,
+    /// In the order of the request.
+    pub keys: Vec<ImportedKey>,
+    /// The ids of the keys that were imported earlier, still work, and are not in the request.
+    pub unlisted: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct ImportedKey {
+    /// `new`, `unchanged`, `changed`, `kept` (a change here stands) or `skipped`.
+    pub fate: String,
+    /// Of the last two.
+    pub cause: Option<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

@@ -174,9 +174,7 @@ async fn rotate_account(
     if rotated.value.is_empty() {
         return Ok(Json(rotated.everywhere().map(|_| Vec::new())?));
     }
-    Ok(Json(
-        rotated.value.into_iter().map(|(old, new)| keys::rotated(&account.name, old, &new, &rotated.spread)).collect(),
-    ))
+    Ok(Json(rotated.value.into_iter().map(|(old, new)| keys::rotated(&account, &old, &new, &rotated.spread)).collect()))
 }
 
 /// The quota that new accounts get

@@ -1,4 +1,4 @@
-//! Imports from another S3 store. A run lasts as long as its client reads the answer.
+//! Imports from another S3 store. A run over buckets lasts as long as its client reads the answer.
 
 use std::{convert::Infallible, sync::Arc};
 
@@ -11,15 +11,15 @@ use axum::{
 };
 use cobble_host::runtime::expendable;
 use cobble_import::{Address, Event, Request};
-use cobble_objects::{AccountState, Format, ImportStage};
+use cobble_objects::{AccountState, Date, Fate, Format, ImportStage, IntakeTerms, OldAccount, OldKey, Permits, Scope};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
 use utoipa_axum::routes;
 
-use super::{Answer, Refusal, Routes};
+use super::{Answer, Noted, Refusal, Routes, noted};
 use crate::{
     Admin,
-    api::{BucketImport, FinishedImports},
+    api::{self, AccountImport, BucketImport, FinishedImports, ImportedAccount, ImportedKey},
 };
 
 /// Each takes up to about 200 MB, and they would only share one line.
@@ -28,7 +28,47 @@ const EVENTS_IN_QUEUE: usize = 256;
 const FINISHES_AT_ONCE: usize = 8;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(import_buckets)).routes(routes!(finish))
+    Routes::new().routes(routes!(import_account)).routes(routes!(import_buckets)).routes(routes!(finish))
+}
+
+fn read_key(key: api::OldKey) -> Result<OldKey, Refusal> {
+    let permits = key.permits.as_deref().map(Permits::from_lines).transpose()?;
+    Ok(OldKey {
+        id: key.access_key_id,
+        secret: key.secret_access_key,
+        name: key.name,
+        expires: key.expires_at.map(Date::from_seconds),
+        is_off: !key.active,
+        scope: permits.map(Scope::permitting).unwrap_or_default(),
+    })
+}
+
+fn describe(fate: &Fate) -> ImportedKey {
+    let (fate, cause) = match *fate {
+        Fate::New => ("new", None),
+        Fate::Same => ("unchanged", None),
+        Fate::Changed => ("changed", None),
+        Fate::Kept(cause) => ("kept", Some(cause)),
+        Fate::Skipped(cause) => ("skipped", Some(cause)),
+    };
+    ImportedKey { fate: fate.into(), cause: cause.map(Into::into) }
+}
+
+/// Takes in a member of another store, whose keys keep their ids and secrets
+#[utoipa::path(post, path = "/imports/accounts", request_body = AccountImport, responses((status = OK, body = ImportedAccount)))]
+async fn import_account(State(admin): State<Arc<Admin>>, Json(asked): Json<AccountImport>) -> Noted<ImportedAccount> {
+    let old = OldAccount {
+        name: asked.name,
+        is_suspended: asked.suspended,
+        claims: Permits::from_lines(&asked.claims)?,
+        keys: asked.secret_keys.into_iter().map(read_key).collect::<Result<_, _>>()?,
+    };
+    let terms = IntakeTerms { is_dry_run: asked.dry_run, merges: asked.merge };
+    let done = admin.objects.import_account(&old, terms).boxed().await?;
+    let keys = Vec::from_iter(done.fates.iter().map(describe));
+    let made = Vec::from_iter(old.keys.iter().zip(&keys).map(|(key, done)| format!("{} {}", done.fate, key.id)));
+    let (is_new, changes, suspends) = (done.is_new, done.changes, done.suspends);
+    noted(made.join(", "), ImportedAccount { is_new, changes, suspends, keys, unlisted: done.unlisted })
 }
 
 fn parse_part(text: &str) -> Result<(u32, u32), Refusal> {
@@ -71,6 +111,7 @@ async fn import_buckets(State(admin): State<Arc<Admin>>, Json(asked): Json<Bucke
         part: asked.part.as_deref().map(parse_part).transpose()?,
         deletes_freely: asked.delete_freely,
         agreed_deletions: asked.agreed_deletions,
+        grants: asked.grants,
     };
     let busy = |_| {
         Refusal::new(StatusCode::CONFLICT, "this node runs enough imports already; let one end, or use another node")

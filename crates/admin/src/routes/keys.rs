@@ -7,7 +7,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use cobble_model::Date;
-use cobble_objects::{AccessKey, Account, Error, InForce, KeyState, Manager, Place};
+use cobble_objects::{AccessKey, Account, Error, InForce, KeyState, Manager, Permits, Place};
 use utoipa_axum::routes;
 
 use super::{Answer, Limit, Noted, Refusal, Routes, noted};
@@ -58,6 +58,7 @@ pub(super) fn created(account: &str, key: &AccessKey) -> Noted<CreatedKey> {
 /// A key, and the buckets, usage and quota of its account
 #[utoipa::path(get, path = "/keys/{id}", responses((status = OK, body = KeyDetails)))]
 async fn key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<KeyDetails> {
+    let id = own_id(&admin, id).await?;
     let (objects, account) = (&admin.objects, account_of(&admin, &id).await?);
     let (buckets, uses) = futures::try_join!(objects.buckets_of(&account.id), objects.last_uses(&account.id))?;
     let buckets: Vec<_> = buckets.into_iter().map(Arc::unwrap_or_clone).collect();
@@ -80,6 +81,7 @@ async fn set_key_quota(
     Path(id): Path<String>,
     Json(quota): Json<QuotaChange>,
 ) -> Answer<Key> {
+    let id = own_id(&admin, id).await?;
     let account = admin.objects.key(&id).await?.account;
     answer(&admin, &*admin.objects.set_account_quota(&account, quota).await?, &id)
 }
@@ -91,12 +93,14 @@ async fn expire_key(
     Path(id): Path<String>,
     Json(expiry): Json<Expiry>,
 ) -> Answer<Key> {
+    let id = own_id(&admin, id).await?;
     answer(&admin, &*admin.objects.expire_key(&id, after(&admin, expiry.in_seconds).await?).await?, &id)
 }
 
 /// Stops a key from working, for good
 #[utoipa::path(post, path = "/keys/{id}/revoke", responses((status = OK, body = Key)))]
 async fn revoke_key(State(admin): State<Arc<Admin>>, Path(id): Path<String>) -> Answer<Key> {
+    let id = own_id(&admin, id).await?;
     let account = admin.objects.set_key_state(&id, Manager::Operator, KeyState::Revoked).await?;
     answer(&admin, &account, &id)
 }
@@ -108,6 +112,7 @@ async fn rotate_key(
     Path(id): Path<String>,
     Json(Rotation { overlap_seconds }): Json<Rotation>,
 ) -> Answer<RotatedKey> {
+    let id = own_id(&admin, id).await?;
     let account = account_of(&admin, &id).await?;
     if let Some(successor) = &key_in(&account, &id)?.replaced_by {
         // The node of that rotation may have died before every other knew of it. An empty one tells them.
@@ -118,7 +123,12 @@ async fn rotate_key(
         admin.objects.rotate_keys(&account.id, |key| key.id == id, Duration::from_secs(overlap_seconds)).await?;
     let (old, new) =
         made.pop().ok_or_else(|| Refusal::bad_request("somebody else has just rotated or deleted this key"))?;
-    Ok(Json(rotated(&account.name, old, &new, &spread)))
+    Ok(Json(rotated(&account, &old, &new, &spread)))
+}
+
+/// An imported key is known by its alias.
+async fn own_id(admin: &Admin, id: String) -> Result<String, Refusal> {
+    Ok(admin.objects.unalias(&id).await?.unwrap_or(id))
 }
 
 /// As it is now, by quorum.
@@ -140,9 +150,12 @@ async fn after(admin: &Admin, seconds: Option<u64>) -> Result<Option<Date>, Refu
     Ok(Some(admin.objects.times().await?.earlier() + Duration::from_secs(seconds)))
 }
 
-fn read_scope(Scope { only, access, except }: Scope) -> Result<cobble_objects::Scope, Refusal> {
+fn read_scope(Scope { only, access, except, permits }: Scope) -> Result<cobble_objects::Scope, Refusal> {
     let places = |texts: Vec<String>| texts.iter().map(|text| text.parse()).collect::<Result<Vec<Place>, _>>();
+    let only_imported = || Refusal::bad_request("only an import gives a key permits");
     let access = match access {
+        Access::Permitted => return Err(only_imported()),
+        _ if !permits.is_empty() => return Err(only_imported()),
         Access::AddOnly => cobble_objects::Access::AddOnly { except: places(except)? },
         _ if !except.is_empty() => return Err(Refusal::bad_request("only an add-only key has exceptions")),
         Access::Full => cobble_objects::Access::Full,
@@ -157,19 +170,22 @@ fn describe_scope(scope: &cobble_objects::Scope) -> Scope {
         cobble_objects::Access::Full => (Access::Full, Vec::new()),
         cobble_objects::Access::ReadOnly => (Access::ReadOnly, Vec::new()),
         cobble_objects::Access::AddOnly { except } => (Access::AddOnly, texts(except)),
+        cobble_objects::Access::Permitted(_) => (Access::Permitted, Vec::new()),
     };
-    Scope { only: texts(&scope.only), access, except }
+    let permits = scope.permits().map(Permits::lines).unwrap_or_default();
+    Scope { only: texts(&scope.only), access, except, permits }
 }
 
 fn secret(key: &AccessKey) -> SecretKey {
     SecretKey { access_key_id: key.id.clone(), secret_access_key: key.secret.clone() }
 }
 
-pub(super) fn rotated(account: &str, replaces: String, new: &AccessKey, spread: &Result<(), Error>) -> RotatedKey {
+pub(super) fn rotated(account: &Account, replaces: &str, new: &AccessKey, spread: &Result<(), Error>) -> RotatedKey {
     let warn =
         |error| format!("the new key works, but the old one may still work on nodes that could not be told ({error})");
     let warning = spread.as_ref().err().map(warn);
-    RotatedKey { account: account.to_owned(), name: new.name.clone(), replaces, warning, key: secret(new) }
+    let replaces = account.shown_id(replaces).into();
+    RotatedKey { account: account.name.clone(), name: new.name.clone(), replaces, warning, key: secret(new) }
 }
 
 pub(super) fn describe(admin: &Admin, account: &Account, key: &AccessKey, last_used: Option<&Date>) -> Key {
@@ -180,7 +196,7 @@ pub(super) fn describe(admin: &Admin, account: &Account, key: &AccessKey, last_u
         KeyState::Active => "active",
     };
     Key {
-        access_key_id: key.id.clone(),
+        access_key_id: account.shown_id(&key.id).into(),
         name: key.name.clone(),
         account: account.name.clone(),
         created: date(key.created),

@@ -14,13 +14,10 @@ use cobble_admin::{
     api::{Lifetime, MemberLink, NewMember},
     words::counted,
 };
+use cobble_rosters::{Form, Roster, delimiter_named, encoding_named};
 use encoding_rs::{Encoding, UTF_8};
 
-use super::{
-    Output, accounts,
-    roster::{Form, Roster, delimiter_named},
-    say,
-};
+use super::{Output, accounts, say};
 
 /// Each takes several trips between sites.
 const AT_ONCE: usize = 32;
@@ -52,10 +49,6 @@ pub(super) struct Links {
     expires_in: Duration,
     #[command(flatten)]
     output: Output,
-}
-
-fn encoding_named(name: &str) -> Result<&'static Encoding> {
-    Encoding::for_label_no_replacement(name.as_bytes()).context("try windows-1252, windows-1250, macintosh or utf-16")
 }
 
 impl Links {

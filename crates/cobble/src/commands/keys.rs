@@ -11,6 +11,7 @@ use anyhow::{Result, bail};
 use cobble_admin::{
     Client, ClientError,
     api::{self, Access, Accounts, CreatedKey, Expiry, KeyDetails, NewKey, Page, RotatedKey, Rotation, SecretKey},
+    escaped,
     words::counted,
 };
 
@@ -118,7 +119,8 @@ impl Key {
             KeyAction::Create { name, account, expires_in, scope, output } => {
                 let Scope { only, read_only, add_only, except } = scope;
                 let access = [(read_only, Access::ReadOnly), (add_only, Access::AddOnly)].into_iter().find(|it| it.0);
-                let scope = api::Scope { only, access: access.map_or(Access::Full, |it| it.1), except };
+                let scope =
+                    api::Scope { only, access: access.map_or(Access::Full, |it| it.1), except, permits: Vec::new() };
                 let new = NewKey { name, account, expires_in_seconds: expires_in.map(|time| time.as_secs()), scope };
                 // A node of the release before would pass over all but the name, and make a key that may do everything.
                 if new.account.is_some() || expires_in.is_some() || read_only || add_only || !new.scope.only.is_empty()
@@ -141,22 +143,22 @@ impl Key {
             }),
             KeyAction::Show { access_key_id, output } => {
                 let progress = spinner("Counting its objects");
-                let details = client.get(&format!("keys/{access_key_id}"))?;
+                let details = client.get(&path(&access_key_id))?;
                 drop(progress);
                 output.print(&details, describe)
             }
             KeyAction::Quota { access_key_id, quota } => {
-                let key: api::Key = client.post(&format!("keys/{access_key_id}/quota"), &quota.change()?)?;
+                let key: api::Key = client.post(&format!("{}/quota", path(&access_key_id)), &quota.change()?)?;
                 say(describe_change(&key.account, quota.change()?))
             }
             KeyAction::Expire { access_key_id, after, never: _ } => {
                 let expiry = Expiry { in_seconds: after.map(|after| after.as_secs()) };
-                let key: api::Key = client.post(&format!("keys/{access_key_id}/expire"), &expiry)?;
+                let key: api::Key = client.post(&format!("{}/expire", path(&access_key_id)), &expiry)?;
                 let when = key.expires.as_ref().map_or("never expires".into(), |time| format!("expires at {time}"));
                 say(format!("{} {when}.", title(&key)))
             }
             KeyAction::Revoke { access_key_id } => {
-                let key: api::Key = client.post(&format!("keys/{access_key_id}/revoke"), &())?;
+                let key: api::Key = client.post(&format!("{}/revoke", path(&access_key_id)), &())?;
                 if matches!(key.scope.access, Access::Full) && key.scope.only.is_empty() {
                     eprintln!("Any keys and passkeys that it has made stay. `cobble account show` lists them.");
                 }
@@ -166,12 +168,17 @@ impl Key {
     }
 }
 
+/// An imported key's id may hold any sign.
+fn path(id: &str) -> String {
+    format!("keys/{}", escaped(id))
+}
+
 impl Rotate {
     fn run(self, client: &Client) -> Result<()> {
         let rotation = Rotation { overlap_seconds: self.overlap.as_secs() };
         if let Some(id) = self.access_key_id {
             let RotatedKey { key, warning, .. } =
-                or_in_doubt(client.post(&format!("keys/{id}/rotate"), &rotation), &self.output)?;
+                or_in_doubt(client.post(&format!("{}/rotate", path(&id)), &rotation), &self.output)?;
             hand_over(&key, &self.output)?;
             return warning.map_or(Ok(()), |warning| bail!("{warning}: revoke it again when they are back"));
         }
@@ -273,11 +280,16 @@ pub(super) fn describe_state(key: &api::Key) -> String {
     format!("{}{}", key.state, if key.replaced_by.is_some() { ", replaced" } else { "" })
 }
 
-pub(super) fn describe_scope(api::Scope { only, access, except }: &api::Scope) -> String {
+pub(super) fn describe_permits(permits: &[String]) -> String {
+    if permits.is_empty() { "do nothing".into() } else { format!("do only this: {}", permits.join("; ")) }
+}
+
+pub(super) fn describe_scope(api::Scope { only, access, except, permits }: &api::Scope) -> String {
     let what = match access {
         Access::Full => "do everything",
         Access::ReadOnly => "read",
         Access::AddOnly => "read and add",
+        Access::Permitted => return describe_permits(permits),
     };
     let places =
         |words, places: &[_]| if places.is_empty() { String::new() } else { format!("{words}{}", places.join(", ")) };

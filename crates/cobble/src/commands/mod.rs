@@ -15,7 +15,6 @@ mod loss;
 pub mod name;
 pub mod nodes;
 pub mod reclaim;
-mod roster;
 pub mod suspensions;
 pub mod upgrade;
 

@@ -145,7 +145,7 @@ impl Account {
     }
 
     /// Forgets the oldest keys that have ended, until there is room for one more.
-    fn make_room(&mut self, now: Date) {
+    pub(super) fn make_room(&mut self, now: Date) {
         while self.keys.len() >= MAX_KEYS
             && let Some(ended) = self.keys.iter().position(|key| key.has_ended(now))
         {
@@ -187,7 +187,7 @@ impl Objects {
         AccessKey { id, secret, name, created, expires, state: KeyState::Active, replaced_by: None, scope }
     }
 
-    fn make_later_key(&self, account: &str, new: NewKey) -> AccessKey {
+    pub(super) fn make_later_key(&self, account: &str, new: NewKey) -> AccessKey {
         self.make_key(format!("{account}{}", &BASE32_NOPAD.encode(&self.random::<4>())[..SUFFIX_LENGTH]), new)
     }
 

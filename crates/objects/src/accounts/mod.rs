@@ -3,12 +3,15 @@
 //! So whatever is done to an account's keys is one compare-and-set, and a request finds its key, scope and account in one
 //! record of the gossip map. An account's id is the id of its first key, and the id of each later key begins with it.
 
+mod aliases;
 mod ends;
+mod intake;
 mod invitations;
 mod keys;
 mod last_use;
 mod names;
 mod origins;
+mod permits;
 mod scope;
 mod sharing;
 mod sign_in;
@@ -25,9 +28,11 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::last_use::Uses;
 pub(crate) use self::stored::StoredAccount;
 pub use self::{
+    intake::{Fate, Intake, IntakeTerms, OldAccount, OldKey},
     invitations::Invited,
     keys::{AccessKey, KeyState, MAX_KEYS, Manager, NewKey, Signer},
     names::visible_name,
+    permits::{Actions, Permits, Reach},
     scope::{Access, Place, Scope},
     sign_in::CHALLENGE_LASTS,
     web::{Credential, Handle, SharedLink, SignInMethod, WebAccess, short_hash},
@@ -58,6 +63,9 @@ pub struct Account {
     /// So is this.
     #[serde(skip)]
     pub web: WebAccess,
+    /// And this.
+    #[serde(skip)]
+    pub imported: aliases::Imported,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +100,12 @@ impl Registered for Defaults {
 }
 
 impl Account {
+    /// With no key, and no other way in.
+    fn blank(id: String, name: &str, created: Date, quota: Quota) -> Self {
+        let (keys, ends_set, web, imported) = Default::default();
+        Self { id, name: name.into(), created, state: AccountState::Active, quota, keys, ends_set, web, imported }
+    }
+
     pub(crate) fn exists(&self) -> bool {
         self.state != AccountState::Deleted
     }
@@ -99,7 +113,8 @@ impl Account {
     /// What each copy of its record takes, roughly.
     pub fn record_bytes(&self) -> u64 {
         let web = self.web.seed.map_or(0, |_| cobble_model::format::encoded_len(&self.web));
-        cobble_model::format::encoded_len(self) + web + cobble_model::format::encoded_len(&self.web.origins)
+        let imported = if self.imported.is_empty() { 0 } else { cobble_model::format::encoded_len(&self.imported) };
+        cobble_model::format::encoded_len(self) + web + imported + cobble_model::format::encoded_len(&self.web.origins)
     }
 
     pub fn key(&self, id: &str) -> Option<&AccessKey> {
@@ -156,7 +171,7 @@ impl Objects {
         urgently(self.edit_account(id, |account| {
             account.state = state;
             if state == AccountState::Deleted {
-                (account.keys, account.web) = Default::default();
+                (account.keys, account.web, account.imported) = Default::default();
             }
             Ok(())
         }))

@@ -18,7 +18,7 @@ use icu_properties::{
 };
 
 use super::{
-    Account, AccountState, ID_LENGTH, ID_PREFIX, NewKey, StoredAccount, WebAccess,
+    Account, ID_LENGTH, ID_PREFIX, NewKey, StoredAccount, WebAccess,
     keys::{check_name, in_doubt},
 };
 use crate::{Error, Objects, QuotaChange, Result, record::Registered};
@@ -44,7 +44,7 @@ pub fn visible_name(name: &str) -> String {
 }
 
 /// Otherwise two accounts could look the same.
-fn check_trimmed(name: &str) -> Result<()> {
+pub(super) fn check_trimmed(name: &str) -> Result<()> {
     if name.trim() == name {
         Ok(())
     } else {
@@ -74,6 +74,12 @@ impl Objects {
         }
     }
 
+    pub(super) fn new_account_id(&self) -> String {
+        let mut id = format!("{ID_PREFIX}{}", BASE32_NOPAD.encode(&self.random::<16>()));
+        id.truncate(ID_LENGTH);
+        id
+    }
+
     /// It needs a `first` key or a seed in `web`, by which it knows its own account from a rival's.
     pub(super) async fn create_named(
         &self,
@@ -85,20 +91,12 @@ impl Objects {
         first.as_ref().map_or_else(|| check_name(name), NewKey::check)?;
         check_trimmed(name)?;
         let _turn = self.spreading.turn(&self.cluster, None, 0).await?;
-        let mut id = format!("{ID_PREFIX}{}", BASE32_NOPAD.encode(&self.random::<16>()));
-        id.truncate(ID_LENGTH);
+        let id = self.new_account_id();
         let (id, quota) = futures::try_join!(self.claim(name, &id), self.default_quota())?;
         let key = first.map(|first| self.make_key(id.clone(), first));
-        let account = Account {
-            id,
-            name: name.into(),
-            created: key.as_ref().map_or_else(|| self.now(), |key| key.created),
-            state: AccountState::Active,
-            quota: limits.applied_to(quota),
-            keys: Vec::from_iter(key),
-            ends_set: Default::default(),
-            web,
-        };
+        let created = key.as_ref().map_or_else(|| self.now(), |key| key.created);
+        let blank = Account::blank(id, name, created, limits.applied_to(quota));
+        let account = Account { keys: Vec::from_iter(key), web, ..blank };
         let proposed = OnceLock::new();
         let make = |held: Option<StoredAccount>| {
             held.is_none().then(|| proposed.get_or_init(|| account.clone()).clone().into())
@@ -134,7 +132,7 @@ impl Objects {
     }
 
     /// Claims a name for this id, if it is free. Returns the id that has the claim.
-    async fn claim(&self, name: &str, id: &str) -> Result<String> {
+    pub(super) async fn claim(&self, name: &str, id: &str) -> Result<String> {
         // Older keys have no claims.
         if self.known_accounts_named(name).iter().any(|account| account.id != id) {
             return Err(Error::NameTaken(name.into()));
@@ -150,6 +148,25 @@ impl Objects {
             }
             deleted = Some(held);
         }
+    }
+
+    /// The id that has or has had this name, with its account if that has been made. It is `None` if the name is free.
+    pub(super) async fn holder_of_name(&self, name: &str) -> Result<Option<(String, Option<Account>)>> {
+        let id = match self.cluster.lookup_quietly(&claim_of(name)).await? {
+            Some(claim) => Some(CLAIM.decode(&claim)?),
+            None => self.known_account_named(name)?.map(|account| account.id),
+        };
+        let Some(id) = id else { return Ok(None) };
+        let account = self.lookup::<StoredAccount>(&id).await?.map(Account::from);
+        Ok(account.as_ref().is_none_or(Account::exists).then_some((id, account)))
+    }
+
+    fn known_account_named(&self, name: &str) -> Result<Option<Account>> {
+        let mut known = self.known_accounts_named(name);
+        if known.len() > 1 {
+            return Err(Error::NameShared(name.into(), known.into_iter().map(|account| account.id).collect()));
+        }
+        Ok(known.pop())
     }
 
     /// Decodes only the records in which the name occurs.
@@ -169,11 +186,7 @@ impl Objects {
                 Err(error) => return Err(error),
             }
         }
-        let mut known = self.known_accounts_named(name);
-        if known.len() > 1 {
-            return Err(Error::NameShared(name.into(), known.into_iter().map(|account| account.id).collect()));
-        }
-        if let Some(account) = known.pop() {
+        if let Some(account) = self.known_account_named(name)? {
             return Ok(account);
         }
         let claim = self.cluster.lookup_quietly(&claim_of(name)).await?.ok_or(Error::NoSuchAccount)?;

@@ -5,8 +5,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use super::{Actions, Permits};
+
 /// Every node keeps every scope in memory, and decodes it for each request of the account.
-const MAX_BYTES: u64 = 1024;
+pub(super) const MAX_BYTES: u64 = 1024;
 const MAX_PLACES: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +27,12 @@ pub enum Access {
     AddOnly {
         except: Vec<Place>,
     },
+    /// What it had in another store. Since [`cobble_model::Format::RELEASE_0_6`], and only from an import.
+    Permitted(Permits),
+}
+
+pub(super) fn is_in_a_name(byte: u8) -> bool {
+    byte.is_ascii_lowercase() || byte.is_ascii_digit() || b".-".contains(&byte)
 }
 
 /// A bucket, or those of its keys that begin with a prefix. It is written `bucket` or `bucket/prefix`.
@@ -39,7 +47,6 @@ impl std::str::FromStr for Place {
 
     fn from_str(text: &str) -> crate::Result<Self> {
         let (bucket, prefix) = text.split_once('/').unwrap_or((text, ""));
-        let is_in_a_name = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || b".-".contains(&byte);
         if bucket.is_empty() || !bucket.bytes().all(is_in_a_name) || prefix.contains(['*', ',']) {
             return Err(crate::Error::BadKey("write a place as BUCKET or BUCKET/PREFIX, with no star or comma"));
         }
@@ -65,6 +72,15 @@ impl Place {
 }
 
 impl Scope {
+    pub fn permitting(permits: Permits) -> Self {
+        Self { only: Vec::new(), access: Access::Permitted(permits) }
+    }
+
+    /// If it has them, each action is judged by these alone.
+    pub fn permits(&self) -> Option<&Permits> {
+        if let Access::Permitted(permits) = &self.access { Some(permits) } else { None }
+    }
+
     pub(super) fn check_size(&self) -> crate::Result<()> {
         let exceptions = if let Access::AddOnly { except } = &self.access { except.len() } else { 0 };
         if self.only.len() + exceptions > MAX_PLACES || cobble_model::format::encoded_len(self) > MAX_BYTES {
@@ -79,7 +95,8 @@ impl Scope {
 
     /// Whether it covers any part of the bucket.
     pub fn touches(&self, bucket: &str) -> bool {
-        self.only.is_empty() || self.only.iter().any(|place| place.bucket == bucket)
+        let is_named = || self.only.is_empty() || self.only.iter().any(|place| place.bucket == bucket);
+        self.permits().map_or_else(is_named, |permits| permits.shows(bucket))
     }
 
     /// Whether it covers this key, and so every key that begins with it. The empty one stands for the whole bucket.
@@ -107,12 +124,14 @@ impl Scope {
                 Access::Full => true,
                 Access::ReadOnly => false,
                 Access::AddOnly { except } => except.iter().any(|place| place.holds(bucket, key)),
+                Access::Permitted(permits) => permits.allows(Actions::PUT, bucket, key),
             }
     }
 
     /// Whether it may change the bucket's settings, or delete it.
     pub fn may_configure(&self, bucket: &str) -> bool {
-        self.covers(bucket, "") && self.access == Access::Full
+        let is_full = || self.covers(bucket, "") && self.access == Access::Full;
+        self.permits().map_or_else(is_full, |permits| permits.throughout(bucket) == Actions::ALL)
     }
 }
 

@@ -7,7 +7,8 @@ use cobble_model::Date;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AccessKey, Account, AccountState, KeyState, Scope, WebAccess,
+    AccessKey, Account, KeyState, Scope, WebAccess,
+    aliases::Imported,
     ends::EndsSet,
     origins::{LinkSignIns, Origins},
 };
@@ -25,6 +26,8 @@ pub(crate) enum StoredAccount {
     V5(Account, EndsSet, Box<WebAccess>, Origins),
     /// Since [`cobble_model::Format::RELEASE_0_6`], for one that has a link and still has the sign-in that made it.
     V6(Account, EndsSet, Box<WebAccess>, Origins, LinkSignIns),
+    /// Since the same, for one that has ever had an imported key.
+    V7(Account, EndsSet, Box<WebAccess>, Origins, LinkSignIns, Imported),
 }
 
 /// An account with one key, which has the account's id and name, and may do everything.
@@ -71,12 +74,15 @@ impl From<StoredAccount> for Account {
                 origins.link_sign_ins = link_sign_ins;
                 return Self::from(StoredAccount::V5(account, ends_set, web, origins));
             }
+            StoredAccount::V7(account, ends_set, web, origins, link_sign_ins, imported) => {
+                let account = Self { imported, ..account };
+                return Self::from(StoredAccount::V6(account, ends_set, web, origins, link_sign_ins));
+            }
         };
         let state = if revoked { KeyState::Revoked } else { KeyState::Active };
         let (scope, replaced_by) = (Scope::default(), None);
         let key = AccessKey { id: id.clone(), secret, name: name.clone(), created, expires, state, replaced_by, scope };
-        let (ends_set, web) = Default::default();
-        Self { id, name, created, state: AccountState::Active, quota, keys: vec![key], ends_set, web }
+        Self { keys: vec![key], ..Self::blank(id, &name, created, quota) }
     }
 }
 
@@ -94,6 +100,11 @@ impl From<Account> for StoredAccount {
             });
         match simple.filter(|simple| Account::from(Self::V1(simple.clone())) == account) {
             Some(simple) => Self::V1(simple),
+            None if !account.imported.is_empty() => {
+                let Account { ends_set, web, imported, .. } = account.clone();
+                let (origins, link_sign_ins) = (web.origins.clone(), web.origins.link_sign_ins.clone());
+                Self::V7(account, ends_set, web.into(), origins, link_sign_ins, imported)
+            }
             None if !account.web.origins.link_sign_ins.is_empty() => {
                 let link_sign_ins = account.web.origins.link_sign_ins.clone();
                 Self::V6(

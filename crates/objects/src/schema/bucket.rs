@@ -108,6 +108,9 @@ impl BucketSettings {
     }
 }
 
+/// That an owner or an import may give in one bucket.
+pub const MAX_GRANTS: usize = 100;
+
 /// What another account may do in a bucket.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rights {

@@ -71,8 +71,8 @@ async fn answer(context: &Context, client: &Client, request: Request, exchange: 
 
     let keys = Keyring::new(context, &stranger);
     let id = authenticate_for_iam(&keys, &head, &HEXLOWER.encode(&Sha256::checksum(&body))).await?;
-    let (payer, _) = identify(context, client, keys.signer(Some(id.clone()))).await?;
+    let (payer, key) = identify(context, client, keys.signer(Some(id))).await?;
     exchange.hold(context.admission.enter(&payer, Some(MAX_BODY as u64)).await?);
     exchange.name(iam::identify(iam::SIGNED, &parameters)?);
-    iam::serve(context, &payer, &id, &parameters).await
+    iam::serve(context, &payer, key.as_ref().map_or("", |key| &key.id), &parameters).await
 }

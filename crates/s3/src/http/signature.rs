@@ -72,8 +72,8 @@ pub(super) struct Keyring<'a> {
     context: &'a Context,
     /// Who pays if a key must be looked up.
     payer: &'a Payer,
-    /// The key that the request names, as it was when its secret was asked for.
-    named: OnceLock<Signer>,
+    /// The id that the request names, and its key as it was when its secret was asked for.
+    named: OnceLock<(String, Signer)>,
 }
 
 impl<'a> Keyring<'a> {
@@ -84,7 +84,7 @@ impl<'a> Keyring<'a> {
     /// The key of this id, whose signature has proved good.
     pub(super) fn signer(self, id: Option<String>) -> Result<Option<Signer>> {
         let Some(id) = id else { return Ok(None) };
-        let signer = self.named.into_inner().filter(|it| it.key.id == id).ok_or_else(|| refusal!(InternalError))?;
+        let (_, signer) = self.named.into_inner().filter(|(it, _)| *it == id).ok_or_else(|| refusal!(InternalError))?;
         require!(
             signer.account_state == AccountState::Active,
             AccessDenied,
@@ -110,7 +110,7 @@ impl Keys for Keyring<'_> {
     }
 
     async fn secret(&self, id: &str) -> Result<SecretKey> {
-        let (named, now) = (self.context.key(self.payer, id).await?, self.now().await?.later);
+        let (named, now) = (self.context.key_called(self.payer, id).await?, self.now().await?.later);
         if let Some(end) = named.key.expires.filter(|&end| end <= now) {
             self.remember_end(end).await;
         }
@@ -120,7 +120,7 @@ impl Keys for Keyring<'_> {
             "This access key has expired, or was revoked or switched off."
         );
         let secret = named.key.secret.as_str().into();
-        let _ = self.named.set(named);
+        let _ = self.named.set((id.into(), named));
         Ok(secret)
     }
 }

@@ -210,7 +210,7 @@ impl Call<'_> {
 
     fn named_key(&self) -> Result<&AccessKey> {
         let id = self.parameters.get("AccessKeyId").ok_or_else(|| invalid("Give an AccessKeyId."))?;
-        self.visible().find(|key| key.id == id).ok_or_else(|| refuse(Error::NoSuchAccessKey))
+        self.visible().find(|key| self.account.shown_id(&key.id) == id).ok_or_else(|| refuse(Error::NoSuchAccessKey))
     }
 
     /// The change judges the signer again. This spares the cluster the attempts of keys that can never make one.
@@ -225,7 +225,7 @@ impl Call<'_> {
     fn describe(&self, key: &AccessKey) -> String {
         elements([
             ("UserName", &user_name::render(self.account, key)),
-            ("AccessKeyId", &key.id),
+            ("AccessKeyId", self.account.shown_id(&key.id)),
             ("Status", if key.works_at(self.context.objects.known_times().later()) { "Active" } else { "Inactive" }),
             ("CreateDate", &iso_date(key.created)),
         ])
@@ -292,7 +292,8 @@ impl Call<'_> {
 
     /// Amazon's map has a count and a quota for each of its own things. This one has ours.
     async fn summary(&self) -> Result<String> {
-        require!(self.signer.scope.only.is_empty(), AccessDenied, "This key does not cover all the account's buckets.");
+        let covers_all = self.signer.scope.only.is_empty() && self.signer.scope.permits().is_none();
+        require!(covers_all, AccessDenied, "This key does not cover all the account's buckets.");
         let Context { objects, admission, .. } = self.context;
         let buckets = objects.known_buckets_of(&self.account.id).await?;
         let shards: usize = buckets.iter().map(|bucket| bucket.all_shards().count()).sum();

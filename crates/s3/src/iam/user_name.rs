@@ -46,6 +46,8 @@ pub(super) fn parse(account: &Account, text: &str) -> Result<Option<NewKey>> {
 pub(super) fn render(account: &Account, key: &AccessKey) -> String {
     let (access, except) = match &key.scope.access {
         Access::Full => (None, &[][..]),
+        // Its permits have no words. This keeps it from being shown as unlimited.
+        Access::Permitted(_) => (Some("only=(as imported)"), &[][..]),
         Access::ReadOnly => (Some("read-only"), &[][..]),
         Access::AddOnly { except } => (Some("add-only"), &except[..]),
     };
@@ -70,7 +72,7 @@ mod tests {
             text in "((name=[a-z=]{1,3}|(only|except)=[a-z]{0,2}/?[a-z/=]{0,3}|(read|add)-only|until=20[0-9]{2}-0[0-9]-1.|.{0,3}),){1,4}",
         ) {
             let (id, created, state) = (String::new(), Date::UNIX_EPOCH, AccountState::Active);
-            let account = Account { id, name: "ada".into(), created, state, quota: Default::default(), keys: vec![], ends_set: Default::default(), web: Default::default() };
+            let account = Account { id, name: "ada".into(), created, state, quota: Default::default(), keys: vec![], ends_set: Default::default(), web: Default::default(), imported: Default::default() };
             if let Ok(Some(NewKey { name, expires, scope })) = parse(&account, text.trim_end_matches(',')) {
                 let (id, secret, state) = (String::new(), String::new(), KeyState::Active);
                 let key = AccessKey { id, secret, name, created, expires, state, replaced_by: None, scope };

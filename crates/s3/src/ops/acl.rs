@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use cobble_objects::{Acl, Rights};
+use cobble_objects::{Acl, MAX_GRANTS, Rights};
 use s3s::dto::{
     AccessControlPolicy, GetBucketAclInput, GetBucketAclOutput, GetObjectAclInput, GetObjectAclOutput, Grant, Grantee,
     Owner, Permission, PutBucketAclInput, PutBucketAclOutput, PutObjectAclInput, PutObjectAclOutput, Type,
@@ -19,8 +19,6 @@ use crate::{
 
 const EVERYBODY: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
 const MEMBERS: &str = "http://acs.amazonaws.com/groups/global/AuthenticatedUsers";
-
-const MAX_GRANTS: usize = 100;
 
 const GRANT_HEADERS: [(&str, &str); 5] = [
     ("x-amz-grant-read", Permission::READ),

@@ -36,6 +36,7 @@ mod grantors;
 mod housekeeping;
 mod hung_disks;
 mod idle_nodes;
+mod imported_accounts;
 mod imports;
 mod invitations;
 mod joins;

@@ -24,9 +24,15 @@ pub struct Buckets {
     /// The profile that has the key [default: AWS_PROFILE, or `default`]
     #[arg(long)]
     profile: Option<String>,
-    /// Who is to own the buckets. It may be left out for those that exist here
+    /// Who is to own the buckets. It may be left out for those that exist here, or where the imported accounts tell
     #[arg(long, value_name = "ACCOUNT")]
     owner: Option<String>,
+    /// Take no owner and no grant from the imported accounts, as for a store that they did not come from
+    #[arg(long, conflicts_with = "grants")]
+    no_grants: bool,
+    /// Take them although other buckets have come from another address
+    #[arg(long)]
+    grants: bool,
     /// Only show what would be done
     #[arg(long)]
     dry_run: bool,
@@ -64,7 +70,7 @@ fn line_about(Subject { bucket, key, version, cause }: &Subject) -> String {
 }
 
 fn line_of(summary: &Summary, is_dry_run: bool) -> String {
-    let Summary { bucket, is_new, settings, counts, withheld, lifecycle_waits, .. } = summary;
+    let Summary { bucket, is_new, settings, counts, withheld, lifecycle_waits, rights, .. } = summary;
     let verb = |done: &str, due: &str| if is_dry_run { format!("would {due}") } else { done.to_owned() };
     let parts = [
         is_new.then(|| "new".to_owned()),
@@ -75,7 +81,7 @@ fn line_of(summary: &Summary, is_dry_run: bool) -> String {
         (*withheld > 0).then(|| format!("consent is needed for {}", counted(withheld, "deletion"))),
         lifecycle_waits.then(|| "its lifecycle rules wait for a run that finds all else here".to_owned()),
     ];
-    let parts = Vec::from_iter(parts.into_iter().flatten());
+    let parts = Vec::from_iter(parts.into_iter().flatten().chain(rights.iter().cloned()));
     format!("{bucket}: {}", if parts.is_empty() { "nothing changed".into() } else { parts.join("; ") })
 }
 
@@ -101,6 +107,7 @@ impl Buckets {
             again: self.again,
             part: self.part.clone(),
             delete_freely: self.consent.yes,
+            grants: (self.grants || self.no_grants).then_some(self.grants),
             ..credentials(self.profile.as_deref())?
         };
         let mut undone = self.follow(client, &request)?;

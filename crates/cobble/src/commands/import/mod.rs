@@ -1,5 +1,6 @@
 //! Moving in from another store.
 
+mod accounts;
 mod buckets;
 mod profile;
 mod progress;
@@ -17,6 +18,8 @@ pub struct Import {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    /// Take in members and their keys, from MinIO's export or a list. Run it before `import buckets`
+    Accounts(accounts::Accounts),
     /// Copy buckets from an S3 store. Run it again to resume, or to bring what has changed
     Buckets(Box<buckets::Buckets>),
     /// End imports into buckets for good, once their members have switched over
@@ -32,6 +35,7 @@ impl Import {
     pub fn run(self, client: &Client) -> Result<()> {
         let client = &client.without_time_limit();
         match self.action {
+            Action::Accounts(accounts) => accounts.run(client),
             Action::Buckets(buckets) => buckets.run(client),
             Action::Finish { buckets, consent } => {
                 let which = if buckets.is_empty() { "any bucket that has had one" } else { "them" };

@@ -14,9 +14,9 @@ use icu_normalizer::ComposingNormalizer;
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// In order of preference, as [`plain`] leaves them.
-const HEADINGS: [&str; 6] = ["account", "accountname", "username", "name", "email", "emailaddress"];
+pub(crate) const HEADINGS: [&str; 6] = ["account", "accountname", "username", "name", "email", "emailaddress"];
 
-pub(super) struct Roster {
+pub struct Roster {
     pub delimiter: u8,
     /// That of the headings.
     pub line: u64,
@@ -25,11 +25,13 @@ pub(super) struct Roster {
     pub column: usize,
     /// Each is as long as the headings.
     pub rows: Vec<Vec<String>>,
+    /// That of each row.
+    pub lines: Vec<u64>,
 }
 
 /// What the operator has said about the file.
 #[derive(Clone, Copy)]
-pub(super) struct Form<'a> {
+pub struct Form<'a> {
     pub encoding: &'static Encoding,
     pub delimiter: Option<u8>,
     /// Of the column that has the accounts' names.
@@ -52,13 +54,21 @@ impl Row<'_> {
     }
 }
 
-pub(super) fn delimiter_named(name: &str) -> Result<u8> {
+pub fn encoding_named(name: &str) -> Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(name.as_bytes()).context("try windows-1252, windows-1250, macintosh or utf-16")
+}
+
+pub fn delimiter_named(name: &str) -> Result<u8> {
     let is_named = |&it: &u8| name.as_bytes() == [it] || (it == b'\t' && name == "tab");
     DELIMITERS.into_iter().find(is_named).context("give ',', ';', '|' or tab")
 }
 
-fn plain(heading: &str) -> String {
+pub(crate) fn plain(heading: &str) -> String {
     heading.to_lowercase().chars().filter(|letter| letter.is_alphanumeric()).collect()
+}
+
+pub(crate) fn as_name(cell: &str) -> String {
+    ComposingNormalizer::new_nfc().normalize(&visible_name(cell)).into()
 }
 
 fn split(text: &str, delimiter: u8) -> Vec<Row<'_>> {
@@ -108,7 +118,13 @@ fn check_quotes(text: &str, delimiter: u8) -> Result<()> {
 }
 
 impl Roster {
-    pub(super) fn read(bytes: &[u8], Form { encoding, delimiter, heading }: Form) -> Result<Self> {
+    pub fn read(bytes: &[u8], form: Form) -> Result<Self> {
+        Self::read_by(bytes, form, (&HEADINGS, "account, username, name or email"))
+    }
+
+    /// For a list whose rows are told apart by another column. `usual` has its headings, and how to say them.
+    pub(crate) fn read_by(bytes: &[u8], form: Form, usual: (&[&str], &str)) -> Result<Self> {
+        let Form { encoding, delimiter, heading } = form;
         let is_workbook = bytes.starts_with(b"PK\x03\x04") || bytes.starts_with(b"\xd0\xcf\x11\xe0");
         ensure!(!is_workbook, "it is a spreadsheet's own file: save it as CSV");
         // A byte order mark overrules the encoding.
@@ -119,7 +135,7 @@ impl Roster {
             bail!("line {} is not in {}: {advice}", line + 1, encoding.name());
         }
 
-        let wanted = heading.map_or(HEADINGS.map(String::from).into(), |heading| vec![plain(heading)]);
+        let wanted = heading.map_or(usual.0.iter().map(|&it| it.into()).collect(), |heading| vec![plain(heading)]);
         let column_in =
             |cells: &[String]| wanted.iter().find_map(|it| cells.iter().position(|cell| plain(cell) == *it));
         let reading = |delimiter: u8| {
@@ -132,7 +148,7 @@ impl Roster {
         // Only a heading that stands alone is found by a delimiter that its line lacks.
         let first = readings.min_by_key(|(it, rows, at, _)| (rows[*at].line, !rows[*at].delimiters().contains(it)));
         let (used, mut above, at, column) = first.with_context(|| {
-            let wanted = heading.unwrap_or("account, username, name or email");
+            let wanted = heading.unwrap_or(usual.1);
             format!("no column is headed {wanted}: add a row of headings, or name the column with --column")
         })?;
         let rows = above.split_off(at + 1);
@@ -152,7 +168,8 @@ impl Roster {
             );
         }
         check_quotes(&text, used)?;
-        Self { delimiter: used, line, headings: headings.cells, column, rows: Vec::new() }.filled(rows)
+        Self { delimiter: used, line, headings: headings.cells, column, rows: Vec::new(), lines: Vec::new() }
+            .filled(rows)
     }
 
     /// Whether a cell of several lines would be whole rows without its quotes, as between two that have strayed. A space after a
@@ -189,7 +206,7 @@ impl Roster {
             let hides_rows = cells.iter().enumerate().any(|(column, cell)| self.reads_as_rows(column, cell));
             ensure!(!hides_rows, "line {line} has a quote that seems not to be closed");
             cells.resize(headings.len(), String::new());
-            cells[self.column] = ComposingNormalizer::new_nfc().normalize(&visible_name(&cells[self.column])).into();
+            cells[self.column] = as_name(&cells[self.column]);
             let (name, words) = (&cells[self.column], all_plain(&cells));
             let is_heading =
                 |word: &String| !word.is_empty() && (headings.contains(word) || HEADINGS.contains(&&**word));
@@ -212,6 +229,7 @@ impl Roster {
                 bail!("lines {earlier} and {line} both have \"{name}\": change one, or choose another --column");
             }
             self.rows.push(cells);
+            self.lines.push(line);
         }
         ensure!(!self.rows.is_empty(), "it has headings, but no members");
         Ok(self)
