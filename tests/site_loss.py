@@ -93,10 +93,15 @@ class Transfers:
 def browser_at_lyon(internet):
     """One that is on Ada's website, and that has picked Lyon from the two sites which the name offers."""
     visitor = internet["visitor"]
+    # On a crowded machine a new browser's first page outlasts its limit whatever the server does, so curl checks the server.
+    for address in visitor.look_up("www.ada.example"):
+        page = visitor.out(f"curl -sS --max-time 10 --resolve www.ada.example:443:{address} {WEBSITE} 2>&1")
+        assert "<title>Ada</title>" in page, f"{address} answers {page}"
 
     def open_one():
         visit = internet.browser("visitor")
-        assert visit(WEBSITE)["title"] == "Ada"
+        page = wait_for("the browser", lambda: "timeout" not in (page := visit(WEBSITE)).get("error", "") and page)
+        assert page["title"] == "Ada", page
         if "chromium" in visitor.out(f"ss -Htp state established dst {ADDRESSES['lyon']}"):
             return visit
         return visitor.end(visitor.programs[-1])

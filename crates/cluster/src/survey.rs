@@ -183,11 +183,8 @@ impl Cluster {
     pub async fn survey(self: &Arc<Self>, depth: Depth) -> Survey {
         let mut sites = BTreeMap::<Site, Vec<NodeId>>::new();
         self.nodes().into_iter().for_each(|record| sites.entry(record.site).or_default().push(record.id));
-        let late = Instant::now() + LAN_TIMEOUT;
-        let ask = async |site: &Site, nodes: &[NodeId]| {
-            // Everybody picks the same node of a site, so that they share its answers.
-            let up = nodes.iter().copied().filter(|&node| self.is_up(node));
-            let speaker = up.min_by_key(|&node| (!self.is_in_layout(node), node != self.id()))?;
+        let ask_through = async |site: &Site, nodes: &[NodeId], speaker: NodeId| {
+            let late = Instant::now() + LAN_TIMEOUT;
             let relay = if site == self.site() { self.id() } else { speaker };
             let (answer, tried, choked) = futures::join!(
                 timeout(WAN_TIMEOUT, self.peers.call(relay, &SurveySite(depth))),
@@ -199,7 +196,18 @@ impl Cluster {
             // A full report is itself too long for such a line.
             let is_heard = self.is_up(relay) && self.peers.health.has_answered_since(site, late);
             let is_narrow = !is_wide && (answer.is_some() || is_heard);
-            Some((answer.filter(|_| is_wide), is_narrow, tried.ok()))
+            (answer.filter(|_| is_wide), is_narrow, tried.ok())
+        };
+        let ask = async |site: &Site, nodes: &[NodeId]| {
+            // Everybody picks the same node of a site, so that they share its answers.
+            let mut speakers = Vec::from_iter(nodes.iter().copied().filter(|&node| self.is_up(node)));
+            speakers.sort_by_key(|&node| (!self.shows_life(node), !self.is_in_layout(node), node != self.id()));
+            let first = ask_through(site, nodes, *speakers.first()?).await;
+            // A node that has just died still seems up, and its silence says nothing about the rest of its site.
+            match speakers.get(1).filter(|&&next| first.0.is_none() && self.is_up(next)) {
+                Some(&next) => Some(ask_through(site, nodes, next).await),
+                None => Some(first),
+            }
         };
         let (mut answers, mut narrow, mut ways) = (Vec::new(), BTreeSet::new(), BTreeMap::new());
         let mut paths = BTreeMap::new();

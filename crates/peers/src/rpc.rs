@@ -163,7 +163,8 @@ impl Peers {
     /// Sends a short call in one packet, and wants no reply. Only for what saves time if it arrives, and may be lost.
     pub fn tell<C: Call<Reply = ()>>(self: &Arc<Self>, peer: NodeId, call: &C) {
         if peer == self.id() {
-            self.straggle(self.call(peer, call).map(drop));
+            // It ends at once, and must not be crowded out by the stragglers that wait for a node that has just died.
+            self.spawn(self.call(peer, call).map(drop));
         } else if self.knows(peer) {
             let request = self.request(call, None);
             self.lines.meter(peer, C::ID).count(Direction::Out, request.len());

@@ -27,7 +27,8 @@ def test_doctors_advice_clears_a_node_that_never_got_into_the_layout(new_cluster
         apply_and_wait(lyon)
     kill(node)
     await_absence(node, lyon)
-    need("cobble layout remove" in json.dumps(findings(lyon)), "that advice")
+    found = json.dumps(findings(lyon))
+    need("cobble layout remove" in found, f"that advice, and got {found}")
     need(lyon.cli("layout", "remove", id_of(node)), "the removal")
     apply_and_wait(lyon)
     assert eventually(lambda: not problems(lyon), 15), f"`doctor` finds {problems(lyon)}"

@@ -64,6 +64,10 @@ pub async fn take_in_losses(store: &dyn Store, partitions: u16) -> Result<(), Di
         if !if has_forgotten { has_rows(store, partition).await } else { is_touched } {
             continue;
         }
+        // A lost value would have left its head. A copied folder doubts every value, and most partitions have no row there.
+        if heads.is_empty() && items.is_empty() && !has_rows(store, partition).await {
+            continue;
+        }
         let key = Keyspace::Partitions.key(&[&partition.0.to_be_bytes()]);
         let mut state = rows::get(store, key.clone(), PARTITION).await?.unwrap_or((partition, Arc::default())).1;
         let salvaged = Arc::make_mut(&mut state).damage.salvaged.get_or_insert_default();

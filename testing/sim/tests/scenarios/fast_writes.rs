@@ -5,6 +5,7 @@ use std::time::Duration;
 use cobble_judge::Value;
 use cobble_model::{NodeId, mutation};
 use cobble_sim::{Calls, Setup, Started, World, fake::Trap, needs_rule};
+use futures::future::try_join_all;
 use tokio::time::timeout;
 
 use crate::staging::{
@@ -46,6 +47,23 @@ fn a_write_to_a_quiet_key_needs_no_second_trip_and_reaches_all_three() {
         assert!(w.held(a, "k").await.is_some());
         assert_eq!(w.held(a, "k").await, w.held(b, "k").await);
         assert_eq!(w.held(a, "k").await, w.held(c, "k").await);
+    });
+}
+
+#[test]
+fn a_writer_confirms_at_its_own_replica_however_many_third_copies_are_stuck() {
+    Setup { fast_writes: true, partitions: 1, ..Setup::default() }.run(async |w| {
+        let ([a, _, c], keys) = (w.replicas("k"), 1300);
+        w.wait(10).await;
+        let _stuck = (w.stop_repair(), ["FastWrite", "Store"].map(|name| w.net().hold(Calls::named(name).to(c))));
+        for first in (0..keys).step_by(260) {
+            try_join_all((first..first + 260).map(|number| w.put(a, &format!("k{number}")))).await.unwrap();
+        }
+        w.wait(1).await;
+
+        w.crash(c);
+        let _no_second_look = w.net().lose(Calls::named("Read"));
+        assert_eq!(w.list(a, "").await.unwrap().len(), keys);
     });
 }
 

@@ -31,6 +31,22 @@ fn a_survey_finds_a_narrow_path_between_any_two_nodes() {
 }
 
 #[test]
+fn a_node_that_has_just_died_does_not_silence_its_site() {
+    Setup { nodes_per_site: 3, ..Setup::default() }.run(async |w| {
+        let asker = w.site(0)[0];
+        for dead in w.site(1) {
+            w.wait(31).await;
+            weak_paths(w, asker).await;
+            w.crash(dead);
+            let survey = w.on(asker, |cluster| async move { Ok::<_, Failure>(cluster.survey(Depth::Brief).await) });
+            assert_eq!(survey.await.unwrap().silent, [dead]);
+            assert!(w.cluster(asker).weak_paths().narrow.is_empty());
+            w.restart(dead).await;
+        }
+    })
+}
+
+#[test]
 fn large_sites_try_all_their_paths_in_turn() {
     Setup { nodes_per_site: 7, ..Setup::default() }.run(async |w| {
         let a = w.site(1)[3];
