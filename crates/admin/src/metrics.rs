@@ -28,7 +28,7 @@ impl Admin {
 
     /// These need no survey, so looking puts nothing on the line.
     pub(crate) fn line_metrics(&self) -> String {
-        encoded(String::new(), [LineMetrics::of(self)])
+        encoded(self.registered_metrics(), [LineMetrics::of(self)])
     }
 }
 
@@ -39,7 +39,7 @@ fn encoded(mut metrics: String, collectors: impl IntoIterator<Item = Box<dyn Col
     metrics
 }
 
-/// With the misses of the cache.
+/// With the misses of the cache, and moves.
 struct LineMetrics(Arc<Cluster>, u64);
 
 impl LineMetrics {
@@ -65,6 +65,14 @@ impl Collector for LineMetrics {
         let late = [("entries", entries as f64), ("blocks", blocks as f64)];
         gauges.by("kind", "late_copies", "What has only two copies until this node has fetched it", late)?;
         gauges.one("late_copy_seconds", "How long the oldest of those has waited, at most", age.as_secs_f64())?;
+        let layout = self.0.layout().unwrap_or_default();
+        gauges.one(
+            "moving_partitions",
+            "Partitions of the cluster that are moving",
+            layout.moving_partitions() as f64,
+        )?;
+        let own = layout.partitions().filter(|(_, it)| it.is_moving() && it.replicas.contains(&self.0.id())).count();
+        gauges.one("moving_partitions_here", "Moving partitions that this node is to hold", own as f64)?;
 
         // Two versions of a call may have one name.
         let mut sums = BTreeMap::<_, u64>::new();
@@ -108,11 +116,6 @@ impl Collector for NodeMetrics {
             "partitions",
             "Partitions that can lose any site, that cannot, and that have no quorum",
             states.map(|(state, number)| (state, number as f64)),
-        )?;
-        gauges.one(
-            "moving_partitions",
-            "Partitions of the cluster that are moving",
-            layout.moving_partitions() as f64,
         )?;
         gauges.one(
             "recovering_partitions",

@@ -12,6 +12,7 @@ pub mod queue;
 mod room;
 pub mod runtime;
 pub mod uplink;
+pub mod waits;
 
 use std::sync::Arc;
 

@@ -332,6 +332,11 @@ impl Health {
         self.with(node, |peer| peer.usual()).unwrap_or(UNKNOWN_ROUND_TRIP)
     }
 
+    /// The round trip to the node's site when nothing is queued.
+    pub fn distance(&self, node: NodeId) -> Duration {
+        self.with(node, |peer| peer.link_round_trip().saturating_sub(peer.site.link.queue())).unwrap_or_default()
+    }
+
     /// Notes that a call is leaving, and returns the wait after which its answer is late.
     pub fn asking(&self, node: NodeId, now: Instant) -> Duration {
         self.asking_for(node, None, now)

@@ -13,6 +13,8 @@ use prometheus_client::{
     registry::{Registry, Unit},
 };
 
+use super::small_waits::SmallWaits;
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct OutcomeLabels {
     operation: &'static str,
@@ -27,16 +29,21 @@ struct OperationLabel {
 pub(super) struct Metrics {
     requests: Family<OutcomeLabels, Counter>,
     waits: Family<OperationLabel, Histogram>,
+    pub(super) small_waits: SmallWaits,
 }
 
 impl Metrics {
     pub(super) fn new(registry: &mut Registry) -> Self {
         let from_a_millisecond_to_a_minute = || Histogram::new(exponential_buckets(0.001, 1.5, 28));
-        let metrics =
-            Self { requests: Family::default(), waits: Family::new_with_constructor(from_a_millisecond_to_a_minute) };
+        let metrics = Self {
+            requests: Family::default(),
+            waits: Family::new_with_constructor(from_a_millisecond_to_a_minute),
+            small_waits: SmallWaits::default(),
+        };
         registry.register("s3_requests", "S3 and website requests that were answered", metrics.requests.clone());
         let help = "Time from a request's head to the start of its response";
         registry.register_with_unit("s3_request", help, Unit::Seconds, metrics.waits.clone());
+        registry.register_collector(Box::new(metrics.small_waits.clone()));
         metrics
     }
 

@@ -16,6 +16,7 @@ mod page;
 mod plain_read;
 mod request_id;
 pub(crate) mod signature;
+mod small_waits;
 mod steering;
 mod tls;
 mod website;
@@ -23,7 +24,7 @@ mod website;
 use std::{pin::pin, sync::Arc};
 
 use cobble_certificates::Certificates;
-use cobble_host::{priority::Urgency, uplink::Uplink};
+use cobble_host::{priority::Urgency, uplink::Uplink, waits};
 use cobble_names::Names;
 use cobble_objects::{Bucket, Objects, Signer};
 use hyper::{
@@ -145,6 +146,7 @@ impl Shared {
         let presence = |sender| client.line.presence(lag(), sender);
         let (started, exchange) = (Instant::now(), Exchange::new(sender.map(presence)));
         let expects_continue = request.headers().contains_key(EXPECT);
+        let sent = request.body().size_hint().exact();
         let request = request.map(|body| RequestBody::wrap(body, &exchange, &client.slot));
         let came_by_name = names::is_name(text(request.headers(), HOST).unwrap_or_default());
 
@@ -152,12 +154,17 @@ impl Shared {
         let span = tracing::debug_span!("request", %id);
         let urgency = request.extensions().get::<Urgency>().copied();
         let routed = pin!(self.route(request, client, &exchange).instrument(span));
+        let routed = pin!(waits::split(started, routed));
         let routed = pin!(client.slot.serve(Urgency::request(urgency, routed)));
-        let mut response = match exchange.presence.clone() {
+        let (mut response, split) = match exchange.presence.clone() {
             Some(presence) => Pending::serve(self.context.clone(), presence, routed).await,
             None => routed.await,
         };
         self.request_ids.conclude(id, exchange.operation(), started, &mut response);
+        if !response.status().is_server_error() {
+            let bytes = sent.zip(response.body().size_hint().exact()).map(|(sent, got)| sent.max(got));
+            self.metrics.small_waits.record(exchange.operation(), bytes, split);
+        }
         exchange.finish(response.body_mut());
         self.metrics.record(exchange.operation(), response.status(), started.elapsed());
         // hyper sends "100 Continue" only for a body that is read. Without one, boto3 misreads the connection's next

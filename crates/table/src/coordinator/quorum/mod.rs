@@ -11,7 +11,10 @@ mod relay;
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_host::priority::note_round;
+use cobble_host::{
+    priority::note_round,
+    waits::{self, Cause, LastVote},
+};
 use cobble_model::{NodeId, PartitionId, mutation::rule, quorum::is_quorum};
 use cobble_peers::{
     Error, Result,
@@ -55,6 +58,8 @@ struct QuorumRound<'a, Q: QuorumRequest> {
     /// Whether a call has failed since the placement was last looked at.
     has_failed: bool,
     last_request: Option<Q>,
+    /// The latest voter, and what it waited for on its disk.
+    last_voter: Option<(NodeId, (Cause, Duration))>,
 
     /// The replica that was chosen to send the content, where the others could make a quorum without it.
     sole_sender: Option<NodeId>,
@@ -96,6 +101,7 @@ impl Table {
     ) -> Result<()> {
         while !votes.suffice::<Q>() {
             let mut round = QuorumRound::new(self, fanout, votes, excluded, request);
+            let began = Instant::now();
             let outcome = if self.peers.health.refuses_at_once() || round.is_refused_in_advance() {
                 Err(round.shortfall())
             } else {
@@ -106,6 +112,7 @@ impl Table {
             if outcome.is_ok() && round.last_request.as_ref().is_some_and(is_incomplete) {
                 Box::pin(round.hear_the_rest()).await;
             }
+            waits::note_round(began, || round.last_vote().filter(|_| outcome.is_ok()));
             // A late call makes a write's third copy, or shows that its replica is no suspect after all. But reads that are
             // still queued somewhere would only add to an overload.
             let adds_to_overload = At::<Q>::ONLY_READS && matches!(outcome, Err(Error::Overloaded));
@@ -173,6 +180,8 @@ impl<Q: QuorumRequest> Round for QuorumRound<'_, Q> {
             }
             Event::Late(_) | Event::Doubt(_) => {}
             Event::Done(node, Ok(voted)) => {
+                let work = if voted.position.is_some() { Cause::Commit } else { Cause::DiskRead };
+                self.last_voter = Some((node, (work, voted.disk.spent())));
                 for void in self.votes.add(node, voted) {
                     self.calls.set(void, CallState::Failed(Refusal::NotCounting.into()));
                 }
@@ -212,6 +221,7 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             asked: 0,
             has_failed: false,
             last_request: None,
+            last_voter: None,
             sole_sender: None,
             relayed: None,
         }
@@ -261,6 +271,12 @@ impl<Q: QuorumRequest> QuorumRound<'_, Q> {
             && votes.iter().all(|vote| is_learner(vote.node) || agrees(vote.node))
             && is_quorum(placement, |node| agrees(node) || is_expected(node))
             && rule("read_does_without_a_learner")
+    }
+
+    fn last_vote(&self) -> Option<LastVote> {
+        let (node, disk) = self.last_voter?;
+        let took = self.calls.record(node).map(|call| call.since - call.first_asked)?;
+        Some(LastVote { took, distance: self.table.peers.health.distance(node), disk })
     }
 
     fn has_met(&self, refusal: Refusal) -> bool {
