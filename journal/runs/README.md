@@ -5,6 +5,7 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [baseline.md](baseline.md): the commit that later versions are measured against
 - [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
 - [the-target.md](the-target.md): 120 old desktops behind home lines carry half the peak, and not the whole
+- [where-the-time-goes.md](where-the-time-goes.md): the main job on 120 old desktops, with what requests wait for and how busy each machine is
 - [cobblenet-0.5.md](cobblenet-0.5.md): release 0.5.0 on 24 old desktops behind home lines, which later releases are compared with
 - [second-reading-of-format-8.md](second-reading-of-format-8.md): whether the tests that changed after release 0.3 are as strict as before
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found

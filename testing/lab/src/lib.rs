@@ -11,6 +11,7 @@ pub mod cluster;
 pub mod desktop;
 pub mod fault;
 pub mod load;
+pub mod lone_desktop;
 pub mod report;
 pub mod rig;
 pub mod run;

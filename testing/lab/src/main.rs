@@ -10,9 +10,9 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result};
 use clap::{CommandFactory, Parser};
 use cobble_lab::cluster::Holdings;
-use cobble_lab::desktop::{self, Reading};
 use cobble_lab::fault::Fault;
 use cobble_lab::load::{self, Credentials, Plan, Record, Sender, Stage};
+use cobble_lab::lone_desktop::LoneDesktop;
 use cobble_lab::report::{Evidence, Plot, Report};
 use cobble_lab::rig::Rig;
 use cobble_lab::run::{Lab, Options};
@@ -20,6 +20,8 @@ use cobble_lab::sandbox::isolate;
 use cobble_lab::scenario::Choice;
 use cobble_lab::wan::{Links, Topology, router};
 use cobble_lab::{bench, script, slow_motion};
+use rayon::prelude::*;
+use serde::de::DeserializeOwned;
 
 /// Packets are freed by another thread than made them, which took a sixth of the WAN's time with the system's
 /// allocator.
@@ -95,31 +97,13 @@ enum Cli {
         #[arg(required = true, value_name = "HOST:PORT")]
         endpoints: Vec<String>,
     },
-    /// Makes this machine an old desktop, as a plan describes it, and runs a command of yours within its memory. Prints
-    /// what its disk has done, every second. The disk is slow while the plan's phases run, and you may change their
-    /// start.
-    Desktop {
-        #[arg(long)]
-        plan: PathBuf,
-        /// Counting from 0.
-        #[arg(long)]
-        site: usize,
-        /// A new folder, on which the disk is mounted. It goes, with all that it holds, when the command ends.
-        #[arg(long)]
-        disk: PathBuf,
-        #[arg(last = true, required = true)]
-        command: Vec<String>,
-    },
-    /// Makes this machine a site's router, with a device `wan` that gives back each packet as the site's line would.
-    /// Site N has the addresses 10.N+1.0.0/16. Inflicts the plan's cuts, chokes and heals of that site, and prints what
-    /// it has carried, every second.
-    Router {
-        #[arg(long)]
-        plan: PathBuf,
-        /// Counting from 0.
-        #[arg(long)]
-        site: usize,
-    },
+    /// Runs a command of yours on an old desktop, as a plan describes it. Prints what its disk has done, every second.
+    /// The disk is slow while the plan's phases run, and you may change their start.
+    Desktop(LoneDesktop),
+    /// Joins this machine to a WAN that spans several, whose clocks must agree. Machine M of site N, counting from 0,
+    /// gets the address 10.N+1.M.1. Inflicts the plan's cuts, chokes and heals, and prints what it has carried, every
+    /// second.
+    Router(router::Options),
     /// Checks the records of all of a plan's sites, and reports.
     Judge {
         #[arg(long)]
@@ -134,9 +118,12 @@ enum Cli {
         /// How long after the traffic that was, for the report.
         #[arg(long, value_name = "SECONDS", default_value_t = 0.0)]
         inspected_after: f64,
-        /// What `cobble-lab desktop` printed, once for each machine.
+        /// What `cobble-lab desktop` printed, once for each node.
         #[arg(long, value_name = "FILE")]
         disk: Vec<PathBuf>,
+        /// What `cobble-lab router` printed, once for each machine.
+        #[arg(long, value_name = "FILE")]
+        router: Vec<PathBuf>,
         #[arg(long, default_value = "target/lab/judged")]
         out: PathBuf,
         /// Also saves every request, as a table with tabs.
@@ -198,11 +185,11 @@ impl Cli {
                 let endpoints = endpoints.iter().map(resolve).collect::<Result<Vec<_>>>()?;
                 load::run(Plan::read(&plan)?, stage, sender, &endpoints, std::io::stdout())?;
             }
-            Self::Desktop { plan, site, disk, command } => return desktop::run(&plan, site, &disk, &command),
-            Self::Router { plan, site } => router::run(&plan, site)?,
-            Self::Judge { plan, clock_error_ms, entries, inspected_after, disk, out, trace, records } => {
+            Self::Desktop(desktop) => return desktop.run(),
+            Self::Router(options) => router::run(&options)?,
+            Self::Judge { plan, clock_error_ms, entries, inspected_after, disk, router, out, trace, records } => {
                 let mut evidence = read_evidence(Plan::read(&plan)?, &records, clock_error_ms)?;
-                evidence.disks = disk.iter().map(read_disk).collect::<Result<_>>()?;
+                evidence.add_machines(read_lines(&disk)?, &read_lines(&router)?);
                 if !entries.is_empty() {
                     let holdings = read_holdings(&evidence.plan, &entries)?;
                     evidence.replicas = Some(holdings.convergence(inspected_after));
@@ -225,10 +212,14 @@ fn show(report: &Report, folder: &Path) -> bool {
     report.passed()
 }
 
-fn read_disk(path: &PathBuf) -> Result<(String, Vec<Reading>)> {
-    let lines = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    // The last line may still be being written.
-    Ok((path.display().to_string(), lines.lines().map_while(|line| serde_json::from_str(line).ok()).collect()))
+/// Each file's lines of JSON.
+fn read_lines<T: DeserializeOwned + Send>(paths: &[PathBuf]) -> Result<Vec<Vec<T>>> {
+    let read = |path: &PathBuf| {
+        let lines = fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
+        // The last line may still be being written.
+        Ok(lines.lines().map_while(|line| serde_json::from_str(line).ok()).collect())
+    };
+    paths.par_iter().map(read).collect()
 }
 
 fn read_holdings(plan: &Plan, entries: &[String]) -> Result<Holdings> {

@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use rayon::prelude::*;
 use serde::Deserialize;
 
-pub use self::node::{Node, Usage};
+pub use self::node::{Node, Usage, ask};
 pub use self::replicas::{Convergence, Holdings};
 use crate::desktop::{Desktop, Reading};
 use crate::fault::{Fault, NodeFault};

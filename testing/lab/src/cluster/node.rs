@@ -42,7 +42,7 @@ struct Process {
 }
 
 /// What a process has used.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct Usage {
     pub cpu: Duration,
     pub resident_bytes: u64,
@@ -64,6 +64,15 @@ impl Usage {
         };
         read().unwrap_or_default()
     }
+}
+
+/// The status line, headers and body with which an admin port answers.
+pub fn ask(mut connection: TcpStream, path: &str, patience: Duration) -> Result<String> {
+    connection.set_read_timeout(Some(patience))?;
+    connection.write_all(format!("GET {path} HTTP/1.0\r\nHost: {}\r\n\r\n", connection.peer_addr()?).as_bytes())?;
+    let mut reply = String::new();
+    connection.read_to_string(&mut reply).context("the admin port did not answer")?;
+    Ok(reply)
 }
 
 impl Node {
@@ -151,12 +160,7 @@ impl Node {
 
     /// The status line, headers and body with which the admin port answers.
     pub fn ask_admin(&self, rig: &Rig, path: &str) -> Result<String> {
-        let mut connection = rig.enter(self.site, || Ok(TcpStream::connect(self.admin())?))?;
-        connection.set_read_timeout(Some(Duration::from_secs(5)))?;
-        connection.write_all(format!("GET {path} HTTP/1.0\r\nHost: {}\r\n\r\n", self.admin()).as_bytes())?;
-        let mut reply = String::new();
-        connection.read_to_string(&mut reply).context("the admin port did not answer")?;
-        Ok(reply)
+        ask(rig.enter(self.site, || Ok(TcpStream::connect(self.admin())?))?, path, Duration::from_secs(5))
     }
 
     pub fn gauge(&self, rig: &Rig, metric: &str) -> Result<f64> {

@@ -20,8 +20,7 @@ pub use self::arm::Drive;
 use self::arm::Pace;
 pub use self::platter::Counts;
 use self::platter::Platter;
-use crate::load::{Plan, SECOND};
-use crate::sandbox::{Sandbox, sleep_until_next_second};
+use crate::sandbox::Sandbox;
 use crate::scenario::Scenario;
 
 const COPIES: f64 = 3.0;
@@ -144,25 +143,4 @@ pub fn control_group(controller: &str, name: &str) -> Result<(PathBuf, bool)> {
     let first_version = ours.lines().find_map(|line| Some(line.split_once(&format!(":{controller}:/"))?.1));
     let parent = first_version.map_or(root.into(), |ours| root.join(controller).join(ours));
     Ok((parent.join(format!("cobble-lab-{}-{name}", std::process::id())), first_version.is_some()))
-}
-
-/// Makes this machine one desktop of a plan until `command` ends, and prints a reading of its disk every second. The
-/// plan is read again each time, so that its start can be set once the cluster is full and warm.
-pub fn run(plan: &Path, site: usize, folder: &Path, command: &[String]) -> Result<bool> {
-    let (sandbox, mut current) = (Sandbox::new(&std::env::temp_dir(), false)?, Plan::read(plan)?);
-    fs::create_dir(folder).with_context(|| format!("cannot make {}", folder.display()))?;
-    let name = current.topology.names.get(site).context("the plan has no such site")?;
-    let desktop = Desktop::new(&sandbox, &current.scenario, name, folder)?;
-    let (program, arguments) = command.split_first().context("name a command")?;
-    let mut command = desktop.command(&sandbox, program.as_ref());
-    let mut child = sandbox.spawn(None, command.args(arguments).stdout(std::io::stderr()))?;
-    loop {
-        if let Some(status) = child.try_wait()? {
-            return Ok(status.success());
-        }
-        current = Plan::read(plan).unwrap_or(current);
-        desktop.set_slow(current.start.elapsed().is_ok_and(|age| age.as_secs() < current.scenario.end() / SECOND));
-        println!("{}", serde_json::to_string(&desktop.read())?);
-        sleep_until_next_second()?;
-    }
 }

@@ -1,8 +1,9 @@
 //! What each kind of call put on each site's line, by the nodes' own count.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use super::{Sample, Site};
 
@@ -19,23 +20,31 @@ pub const KINDS: [(&str, &[&str]); 7] = [
 ];
 const AWAITED: usize = 4;
 const MISSES: &str = "cache_misses";
+/// The lab adds this one itself.
+pub(super) const CPU: &str = "cpu_seconds";
 
 /// One node's metrics of its line, by their names with their labels.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LineMetrics(pub(super) BTreeMap<String, f64>);
 
 impl LineMetrics {
     pub fn from_metrics(metrics: &str) -> Self {
         let parse = |line: &str| {
             let (name, value) = line.strip_prefix("cobble_")?.rsplit_once(' ')?;
-            Some((name.to_owned(), value.parse().ok()?))
+            // The load's records say more than the counts of all requests do.
+            Some((name.to_owned(), value.parse().ok().filter(|_| !name.starts_with("s3_"))?))
         };
         Self(metrics.lines().filter_map(parse).collect())
     }
 
+    pub fn with_cpu(mut self, since_the_first_start: Duration) -> Self {
+        self.0.insert(CPU.into(), since_the_first_start.as_secs_f64());
+        self
+    }
+
     /// Adds to these totals what a node has counted between two answers, across a restart too, and takes its gauges.
     pub fn go_on(&mut self, last: &mut Self, now: Self) {
-        let is_count = |name: &str| name.starts_with("line_bytes") || name == MISSES;
+        let is_count = |name: &str| name.starts_with("line_bytes") || name.starts_with("small_") || name == MISSES;
         let has_restarted = last.0.iter().any(|(name, value)| is_count(name) && now.gauge(name) < *value);
         for (name, value) in &now.0 {
             let (total, before) = (self.gauge(name), if has_restarted { 0.0 } else { last.gauge(name) });
@@ -59,7 +68,7 @@ impl LineMetrics {
         })
     }
 
-    fn gauge(&self, name: &str) -> f64 {
+    pub(super) fn gauge(&self, name: &str) -> f64 {
         self.0.get(name).copied().unwrap_or(0.0)
     }
 

@@ -4,9 +4,13 @@
 //! Apart from those, a run is void when the lab itself fell behind. Its answers still count then, but not its waits.
 
 mod answers;
+mod busy;
 mod calls;
+mod causes;
 mod compare;
 mod disks;
+mod endings;
+mod machines;
 mod page;
 mod sites;
 mod summary;
@@ -23,9 +27,12 @@ use anyhow::Result;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use self::busy::Busy;
 pub use self::calls::{AllLines, LateCopies, LineMetrics, LineUse};
+use self::causes::Causes;
 pub use self::compare::Plot;
 pub use self::disks::DiskCosts;
+use self::endings::Ending;
 pub use self::sites::Site;
 pub use self::text::{millis, table};
 pub use self::waits::{Apart, Class, Waits, percentile};
@@ -62,7 +69,7 @@ pub struct Sample {
     pub moving_partitions: Option<f64>,
 }
 
-/// All that a run left behind. One on separate machines has no samples.
+/// All that a run left behind.
 pub struct Evidence {
     pub plan: Plan,
     pub records: Vec<Record>,
@@ -96,6 +103,11 @@ impl Evidence {
         })
     }
 
+    /// Such as `lyon/0`.
+    fn name_of(&self, (site, number): (usize, usize)) -> String {
+        format!("{}/{number}", self.plan.topology.names[site])
+    }
+
     /// Whether a site's line is cut or choked, or has only just come back.
     fn is_unreachable(&self, site: usize, time: Micros) -> bool {
         self.absences.iter().any(|absence| (absence.site, absence.node) == (site, None) && absence.time.contains(&time))
@@ -119,6 +131,7 @@ pub struct Report {
     /// Why the waits cannot be trusted.
     pub void: Vec<String>,
     pub phases: Vec<PhaseReport>,
+    pub endings: Vec<Ending>,
     pub seconds: Vec<Second>,
     /// By sender, then by receiver.
     pub wan_bytes: Vec<Vec<u64>>,
@@ -129,6 +142,9 @@ pub struct PhaseReport {
     pub name: String,
     /// Of the clients of connected sites.
     pub waits: BTreeMap<Class, Waits>,
+    /// What those clients' small requests waited for, by the nodes' own count.
+    pub causes: Vec<Causes>,
+    pub busy: Option<Busy>,
     pub apart: Option<Apart>,
     pub costs: Option<Costs>,
     pub sites: Vec<Site>,
@@ -207,6 +223,8 @@ impl Report {
                     .into_iter()
                     .map(|(class, records)| (class, Waits::new(evidence, &writes, &records, span.clone())))
                     .collect(),
+                causes: Causes::all(evidence, span),
+                busy: samples.map(|samples| Busy::new(evidence, samples)),
                 apart: (!apart.is_empty()).then(|| Apart::new(apart, span.clone())),
                 costs: Costs::new(evidence, due_in(&sorted, span.clone()).len(), span),
                 lines: samples.and_then(|samples| AllLines::new(&sites, samples)),
@@ -243,6 +261,7 @@ impl Report {
             restarts: evidence.restarts.clone(),
             void: if evidence.has_wan { complaints.collect() } else { vec!["there was no WAN".into()] },
             phases,
+            endings: Ending::all(evidence)?,
             seconds: (0..plan.scenario.end() / SECOND)
                 .map(|second| Second::new(second, &counted, &apart, samples))
                 .collect(),

@@ -42,6 +42,9 @@ pub fn render(report: &Report) -> Result<String> {
                 (plot(report, 360, &waits)?)
             }
             section { h2 { "Waits at connected sites, ms" } (table(&report.wait_rows())) }
+            @if report.cause_rows().len() > 1 {
+                section { h2 { "What answered small requests waited for, ms" } (table(&report.cause_rows())) }
+            }
             section { h2 { "Keys that were being rewritten, in trips" } (table(&report.rewritten_rows())) }
             section { h2 { "Requests a second" } (plot(report, 240, &answers)?) }
             section { h2 { "Clients of a site or node that was away, ms" } (table(&report.apart_rows())) }

@@ -262,6 +262,9 @@ impl fmt::Display for Report {
         writeln!(f, "{}: {}", self.scenario.name, self.setting())?;
         let tables = [
             ("Waits at connected sites, ms", self.wait_rows(), 2),
+            ("What answered small requests waited for, ms", self.cause_rows(), 3),
+            ("How busy the machines were, in %: the median one, 90% of them, and the busiest", self.busy_rows(), 5),
+            ("Work that has an end: seconds until half, 90% and all of its nodes had finished", self.ending_rows(), 2),
             ("Keys that were being rewritten, in trips", self.rewritten_rows(), 2),
             ("Clients of a site or node that was away, ms", self.apart_rows(), 1),
             ("The fullest lines, and their sites' clients", self.site_rows(), 2),

@@ -21,7 +21,7 @@ impl Director<'_> {
     pub(super) fn count_calls(&self) -> BTreeMap<Micros, ByNode> {
         let ask = |node: &Node| {
             let metrics = node.ask_admin(self.cluster.rig, "/metrics/line").ok()?;
-            Some(((node.site, node.number), LineMetrics::from_metrics(&metrics)))
+            Some(((node.site, node.number), LineMetrics::from_metrics(&metrics).with_cpu(node.usage().cpu)))
         };
         let scenario = &self.plan.scenario;
         let has_lines = self.plan.topology.lines.iter().any(|line| line.mbit.is_some());

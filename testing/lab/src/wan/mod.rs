@@ -7,6 +7,7 @@ mod forward;
 mod pipe;
 pub mod router;
 mod topology;
+mod tunnel;
 
 use std::net::Ipv4Addr;
 use std::process::Command;
@@ -200,20 +201,25 @@ impl Drop for Wan {
     }
 }
 
-/// Sets up the network namespace of the calling thread as `site`.
-fn open_port(topology: &Topology, site: usize) -> Result<Port> {
+/// Gives the network namespace of the calling thread a device that leads to all sites.
+fn open_device(address: Ipv4Addr) -> Result<tun_rs::SyncDevice> {
     // Packets carry IPv4 only. The file is missing where the kernel has no IPv6.
     let _ = std::fs::write("/proc/sys/net/ipv6/conf/default/disable_ipv6", "1");
     let device = tun_rs::DeviceBuilder::new()
         .name(DEVICE)
         .mtu(MTU as u16)
-        .ipv4(address_of(site), 8, None)
+        .ipv4(address, 8, None)
         .tx_queue_len(DEVICE_QUEUE)
         .build_sync()
         .map_err(|error| NotAllowed(format!("TUN devices ({error})")))?;
     device.set_nonblocking(true)?;
     output_of(Command::new("ip").args(["link", "set", "lo", "up"]))?;
-    let now = Instant::now();
+    Ok(device)
+}
+
+/// Sets up the network namespace of the calling thread as `site`.
+fn open_port(topology: &Topology, site: usize) -> Result<Port> {
+    let (device, now) = (open_device(address_of(site))?, Instant::now());
     let line = || Pipe::new(topology.lines[site], now);
     let pairs = topology.pairs[site].iter().map(|&pair| (Pipe::new(pair, now), Traffic::default())).collect();
     Ok(Port {
