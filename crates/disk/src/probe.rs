@@ -15,12 +15,14 @@ use rustix::{
     io::Errno,
 };
 
-use crate::watchdog::next_step;
+use crate::{scheduler::Scheduler, watchdog::next_step};
 
 /// A single error may be a cable's, and pass.
 const FAILURES_IN_A_ROW: u32 = 3;
 /// A trial takes about 4 of the 1,500 operations that a spinning disk does in this many seconds.
 const LOOKS_PER_TRIAL: u32 = 10;
+/// A strained disk shows all the time that it works, so it gets only one look in this many.
+const SECONDS_PER_LOOK_UNDER_STRAIN: u32 = 10;
 /// A trial that takes this long is repeated at once, until it is clear whether the disk is slow or was only busy.
 const SLOW_TRIAL: Duration = Duration::from_secs(1);
 /// RocksDB keeps these in every index.
@@ -36,6 +38,7 @@ pub(crate) fn read(path: &Path) -> io::Result<()> {
 pub struct Probe {
     index: PathBuf,
     failures: u32,
+    seconds: u32,
     /// Since the last trial write that did not fail.
     looks: u32,
     last_read: Duration,
@@ -46,7 +49,15 @@ pub struct Probe {
 impl Probe {
     /// For the disk of this index.
     pub fn new(index: &Path) -> Self {
-        Self { index: index.into(), failures: 0, looks: 0, last_read: Duration::ZERO, trials: Default::default() }
+        let (last_read, trials) = Default::default();
+        Self { index: index.into(), failures: 0, seconds: 0, looks: 0, last_read, trials }
+    }
+
+    /// Call it every second. After a failure or a slow trial it always is.
+    pub(crate) fn is_due(&mut self, disk: &Scheduler) -> bool {
+        self.seconds = (self.seconds + 1) % SECONDS_PER_LOOK_UNDER_STRAIN;
+        let is_in_doubt = self.failures > 0 || self.looks >= LOOKS_PER_TRIAL || self.trials[0] >= SLOW_TRIAL;
+        self.seconds == 0 || is_in_doubt || !disk.is_strained()
     }
 
     /// How long reading a page and syncing one have lately taken at best.
@@ -54,7 +65,7 @@ impl Probe {
         self.trials.into_iter().min().unwrap_or_default()
     }
 
-    /// Call it every second, from a thread that may block. It fails once nothing could be read for a while.
+    /// Call it when it is due, from a thread that may block. It fails once nothing could be read for a while.
     pub fn look(&mut self) -> io::Result<()> {
         let began = Instant::now();
         let outcome = read(&self.index.join(FILES[0])).or_else(|_| read(&self.index.join(FILES[1])));
@@ -63,7 +74,7 @@ impl Probe {
         if self.failures < FAILURES_IN_A_ROW { Ok(()) } else { outcome }
     }
 
-    /// Call it every second too. It fails once the disk has refused writes for a while, other than for lack of room.
+    /// Call it after each look. It fails once the disk has refused writes for a while, other than for lack of room.
     pub(crate) fn try_writing(&mut self) -> io::Result<()> {
         self.looks = self.looks.saturating_add(1);
         if self.looks < LOOKS_PER_TRIAL {
@@ -82,4 +93,16 @@ impl Probe {
         }
         if self.looks < LOOKS_PER_TRIAL + FAILURES_IN_A_ROW - 1 { Ok(()) } else { outcome }
     }
+}
+
+#[test]
+fn a_strained_disk_is_probed_less_often_until_a_look_fails() {
+    let (folder, disk) = (tempfile::tempdir().unwrap(), Scheduler::default());
+    let mut probe = Probe::new(folder.path());
+    let due = |probe: &mut Probe| (0..30).filter(|_| probe.is_due(&disk)).count();
+    assert_eq!(due(&mut probe), 30);
+    disk.strain();
+    assert_eq!(due(&mut probe), 3);
+    probe.look().unwrap();
+    assert_eq!(due(&mut probe), 30);
 }

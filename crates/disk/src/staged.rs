@@ -2,7 +2,7 @@
 //!
 //! A sync of a pack costs a spinning disk four operations or more, whatever it carries, and at the peak a node takes a
 //! dozen small blocks a second. So such a block first becomes a row, in a commit that was due anyway, and stays in
-//! memory. Every two seconds all of them go into the packs together.
+//! memory. Every two seconds all of them go into the packs with one sync, and on a strained disk less often.
 //!
 //! Invariant: a block's row is deleted only once a pack holds the block.
 
@@ -14,10 +14,7 @@ use cobble_host::{
     disk::{DiskFuture, DiskHealth},
 };
 use cobble_model::{BlockHash, PartitionId};
-use futures::{
-    FutureExt,
-    future::{join_all, ready},
-};
+use futures::{FutureExt, future::ready};
 use parking_lot::Mutex;
 use tokio::sync::{RwLock, Semaphore};
 
@@ -25,11 +22,16 @@ use crate::{BlockDisks, RocksStore, rows::STAGED_TABLE, vfs::ERRORS_PASS_WITHIN}
 
 /// Larger blocks are rare at the peak, and are not worth writing twice.
 const LARGEST: usize = 64 << 10;
-/// Ten times what the peak brings between two moves. Beyond it blocks go straight into the packs.
+/// But a strained disk lacks operations and not bandwidth. Preparing this much of a log and writing it takes it 9 ms, and
+/// a sync of a pack over 30.
+const LARGEST_UNDER_STRAIN: usize = 512 << 10;
+/// Beyond it blocks go straight into the packs. Half of it is some seconds of the peak, and calls for a move.
 const MAX_BYTES: usize = 8 << 20;
 /// Each may hold a thread while it waits for its commit, and a hung disk must leave threads for the others.
 const MAX_COMMITTING: usize = 128;
 const MOVE_EVERY: Duration = Duration::from_secs(2);
+/// A strained disk skips up to this many moves in a row.
+const MOST_SKIPPED: usize = 7;
 
 type StagedName = (PartitionId, BlockHash);
 
@@ -94,7 +96,12 @@ impl StagedBlocks {
     /// Runs for as long as the node does. What a full or failing disk does not take waits for the next round.
     pub async fn keep_moving(self) {
         loop {
-            tokio::time::sleep(MOVE_EVERY).await;
+            for _ in 0..=MOST_SKIPPED {
+                tokio::time::sleep(MOVE_EVERY).await;
+                if !self.packs.is_strained() || self.staged.lock().1 >= MAX_BYTES / 2 {
+                    break;
+                }
+            }
             let _ = self.move_into_packs().await;
         }
     }
@@ -102,8 +109,8 @@ impl StagedBlocks {
     pub async fn move_into_packs(&self) -> Result<(), DiskError> {
         let _moving = self.moving.lock().await;
         let blocks = self.staged.lock().0.clone();
-        let puts = blocks.iter().map(|(&(partition, hash), bytes)| self.packs.put(partition, hash, bytes.clone()));
-        let outcomes = join_all(puts).await;
+        let puts = Vec::from_iter(blocks.iter().map(|(&(partition, hash), bytes)| (partition, hash, bytes.clone())));
+        let outcomes = self.packs.put_all(&puts).await;
         let moved = blocks.into_iter().zip(&outcomes).filter_map(|(block, outcome)| outcome.is_ok().then_some(block));
         self.unstage(moved.collect()).await?;
         outcomes.into_iter().collect()
@@ -143,7 +150,8 @@ impl StagedBlocks {
 
     async fn stage(&self, name: StagedName, bytes: &Bytes) -> bool {
         let total = self.staged.lock().1 + bytes.len();
-        if bytes.len() > LARGEST || total > MAX_BYTES || total as u64 > self.packs.space().free {
+        let largest = if self.packs.is_strained() { LARGEST_UNDER_STRAIN } else { LARGEST };
+        if bytes.len() > largest || total > MAX_BYTES || total as u64 > self.packs.space().free {
             return false;
         }
         let (this, bytes, turn) = (self.clone(), bytes.clone(), self.committing.clone().acquire_owned().await);

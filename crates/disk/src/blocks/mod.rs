@@ -38,7 +38,10 @@ use cobble_host::{
     disk::{DiskFuture, DiskHealth},
 };
 use cobble_model::{BLOCK_SIZE, BlockHash, PartitionId};
-use futures::{FutureExt, future::join_all};
+use futures::{
+    FutureExt,
+    future::{join_all, ready},
+};
 use tokio::sync::RwLock;
 
 use self::disk::Disk;
@@ -145,6 +148,35 @@ impl BlockDisks {
         (0..disks.len()).filter(is_first_there).map(|at| disks[at].size()).sum()
     }
 
+    /// Whether the blocks share a strained disk with the rows.
+    pub(crate) fn is_strained(&self) -> bool {
+        self.disks.read().iter().all(|disk| disk.scheduler().is_strained())
+    }
+
+    /// Stores the blocks with one sync for each disk, where nothing is amiss. Returns the outcome for each.
+    pub(crate) async fn put_all(&self, blocks: &[(PartitionId, BlockHash, Bytes)]) -> Vec<Result<(), DiskError>> {
+        let homes = Vec::from_iter(blocks.iter().map(|(partition, ..)| self.preferred(*partition).remove(0)));
+        let disks = self.all();
+        let together = async |disk: &Arc<Disk>| {
+            let own = blocks.iter().zip(&homes).filter(|(_, home)| Arc::ptr_eq(home, disk));
+            let own = Vec::from_iter(own.map(|(block, _)| block.clone()));
+            if own.is_empty() || disks.len() > 1 && (disk.faults.crawls() || disk.is_crowded()) {
+                return None;
+            }
+            let locks = Vec::from_iter(own.iter().map(|(_, hash, _)| self.lock_of(*hash).read_owned()));
+            let _stay_put = join_all(locks).await;
+            disk.put_all(own).await.ok().map(|()| disk.clone())
+        };
+        let done = Vec::from_iter(join_all(disks.iter().map(together)).await.into_iter().flatten());
+        let one_by_one = blocks.iter().zip(&homes).map(|((partition, hash, bytes), home)| {
+            match done.iter().any(|disk| Arc::ptr_eq(disk, home)) {
+                true => ready(Ok(())).boxed(),
+                false => self.put(*partition, *hash, bytes.clone()),
+            }
+        });
+        join_all(Vec::from_iter(one_by_one)).await
+    }
+
     fn lock_of(&self, hash: BlockHash) -> Arc<RwLock<()>> {
         self.locks[usize::from(hash.0[0])].clone()
     }
@@ -214,7 +246,7 @@ impl BlockStore for BlockDisks {
         async move {
             let (_stays_put, mut outcome) = (lock.read().await, Ok(false));
             for disk in disks {
-                match disk.run(move |shelf| shelf.has(partition, hash)).await {
+                match disk.has(partition, hash).await {
                     Ok(Some(true)) => return Ok(true),
                     Ok(Some(false)) => {}
                     Ok(None) => outcome = Err(DiskError::Io("the block may lie where the disk cannot be read".into())),

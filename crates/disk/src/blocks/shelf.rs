@@ -148,10 +148,14 @@ impl Shelf {
         if bytes.len() > pack::MAX_LEN as usize {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
-        if self.get(partition, hash).is_ok_and(|held| held.as_ref() == Some(&bytes)) {
+        if self.holds_as_it_is(&(partition, hash, bytes.clone())) {
             return Ok(());
         }
         self.change(pack::name(partition, hash), Some(bytes))
+    }
+
+    pub fn holds_as_it_is(&self, (partition, hash, bytes): &(PartitionId, BlockHash, Bytes)) -> bool {
+        self.get(*partition, *hash).is_ok_and(|held| held.as_ref() == Some(bytes))
     }
 
     /// Stores the blocks with one sync.
@@ -162,7 +166,8 @@ impl Shelf {
             bytes: Some(bytes),
             done: done.clone(),
         };
-        self.apply(&mut self.lock_end(), &blocks.map(wait).collect::<Vec<_>>())
+        let group = Vec::from_iter(blocks.map(wait));
+        self.apply(&mut self.lock_end(), &group)
     }
 
     pub fn remove(&self, partition: PartitionId, hash: BlockHash) -> io::Result<()> {

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::timeout};
 
 use super::{
-    blocking,
+    STAGED_TABLE, blocking,
     cache::ValueCache,
     file_error,
     files::Files,
@@ -42,6 +42,8 @@ const INDEX_SHARE: u64 = 8;
 
 /// Time for the replica's writer to wake up and commit, when a sync is due.
 const WRITERS_LEAD: Duration = Duration::from_millis(3);
+/// On a strained disk the writer is sure to come, and a commit just before its own would be wasted.
+const LEAD_UNDER_STRAIN: Duration = Duration::from_millis(30);
 
 /// Rows that go with the next commit, and who to tell of it.
 type Rider = (Vec<(Bytes, Option<Bytes>)>, oneshot::Sender<Result<(), DiskError>>);
@@ -118,7 +120,10 @@ impl<I: Index> Engine<I> {
         self.index.resume()?;
         self.check_before_commit(log)?;
         let record = self.save(log, batch)?;
-        record.values.iter().for_each(|(_, place, value)| self.values.was_written(*place, value.clone()));
+        // Staged blocks are in memory anyway, and would push out bodies that members are about to read.
+        let is_strained = self.disk.is_strained();
+        let kept = record.values.iter().filter(|(key, ..)| !is_strained || key[0] != STAGED_TABLE);
+        kept.for_each(|(_, place, value)| self.values.was_written(*place, value.clone()));
         let apply = || self.apply(&record.commit, log.checkpoint_at(&record));
         // RocksDB's own work may have met a full disk a moment before the ballast was given up.
         apply().or_else(|error| {
@@ -176,8 +181,10 @@ impl Engine {
         self.riders.lock().push((rows, tell));
         let broken_off = |_| Err(DiskError::Io("a commit was broken off".into()));
         Box::pin(async move {
-            while let Some(wait) = Some(self.disk.until_next_sync()).filter(|wait| !wait.is_zero()) {
-                if let Ok(outcome) = timeout(wait + WRITERS_LEAD, &mut told).await {
+            let mut is_awaited = self.disk.is_strained();
+            let lead = if is_awaited { LEAD_UNDER_STRAIN } else { WRITERS_LEAD };
+            while std::mem::take(&mut is_awaited) || !self.disk.until_next_sync().is_zero() {
+                if let Ok(outcome) = timeout(self.disk.until_next_sync() + lead, &mut told).await {
                     return outcome.unwrap_or_else(broken_off);
                 }
             }

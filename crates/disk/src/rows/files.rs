@@ -8,7 +8,7 @@ use std::{
     io,
     path::{Path, PathBuf},
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
 };
@@ -110,11 +110,29 @@ pub struct ValueFile {
     pub logged: Option<AtomicU64>,
     /// It has been this long, and the store never shortens a file.
     least_size: AtomicU64,
+    /// Known from the first [`Self::locate`] on.
+    extents: OnceLock<Vec<(u64, u64)>>,
 }
 
 impl ValueFile {
     pub fn new(number: u32, kind: Kind, file: File, logged: Option<AtomicU64>) -> Self {
-        Self { least_size: file.stat().map_or(0, |found| found.len).into(), number, kind, file, logged }
+        let least_size = file.stat().map_or(0, |found| found.len).into();
+        Self { least_size, number, kind, file, logged, extents: OnceLock::new() }
+    }
+
+    /// Asks the file system once where the file lies. It may block.
+    pub fn locate(&self) {
+        self.extents.get_or_init(|| self.file.extents());
+    }
+
+    /// About where this offset lies on the disk. Until that is known, files count as lying in the order of their numbers.
+    pub fn position_of(&self, offset: u64) -> u64 {
+        let extents = self.extents.get().map_or(&[][..], Vec::as_slice);
+        let (start, position) = match extents[..extents.partition_point(|&(start, _)| start <= offset)].last() {
+            Some(&extent) => extent,
+            None => (0, u64::from(self.number) * LARGEST_FILE),
+        };
+        position.saturating_add(offset - start)
     }
 
     pub fn note_length(&self, written: u64) {

@@ -41,6 +41,8 @@ pub const NAMES: [&str; 2] = ["mark-even", "mark-odd"];
 
 /// The marks' times are synced this often, so that a claim names only a short range of them.
 const REST: Duration = Duration::from_secs(1);
+/// That commits the file system's journal, at four operations or more. So a strained disk rests this many times as long.
+const RESTS_UNDER_STRAIN: usize = 30;
 /// An error must last a minute to count as a change.
 const TRIES: usize = 600;
 /// After a power cut ZFS makes each synced change again, at a new time. It saves the others as they were, within
@@ -233,13 +235,14 @@ impl Marks {
     }
 
     /// Starts the thread that does so after commits. It ends with the marks.
-    pub fn keep_synced(&self) -> io::Result<()> {
+    pub fn keep_synced(&self, disk: Arc<Scheduler>) -> io::Result<()> {
         if !self.marks[0].is_on_zfs() {
             let ((ask, asked), marks) = (mpsc::sync_channel(1), self.marks.clone());
             let keep_synced = move || {
                 for () in asked {
                     marks.iter().for_each(Mark::sync);
                     thread::sleep(REST);
+                    (1..RESTS_UNDER_STRAIN).take_while(|_| disk.is_strained()).for_each(|_| thread::sleep(REST));
                 }
             };
             thread::Builder::new().name("rows-marks".into()).spawn(keep_synced)?;

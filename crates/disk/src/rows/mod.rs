@@ -159,6 +159,9 @@ impl RocksStore {
 
     /// Call it every second, from a thread that may block. It fails if the disk is dead or read-only.
     pub fn probe(&self, probe: &mut Probe) -> io::Result<()> {
+        if !probe.is_due(&self.engine.disk) {
+            return Ok(());
+        }
         self.engine.reads.watch(|| probe.look())?;
         self.engine.writes.watch(|| probe.try_writing())
     }

@@ -57,7 +57,7 @@ impl Engine {
             ["reading from", "writing to"].map(|it| Watchdog::start(format!("{it} {}", dir.display())));
         let engine =
             Self::recover(Parts { home, index, start, new_salt: rand::random(), disk, reads, writes, upkeep })?;
-        engine.marks.keep_synced().map_err(file_error)?;
+        engine.marks.keep_synced(engine.disk.clone()).map_err(file_error)?;
         Ok(engine)
     }
 }

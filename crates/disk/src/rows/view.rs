@@ -98,7 +98,16 @@ impl View {
     /// A hang fails the reads that have not reached the disk.
     fn schedule<T: Send + 'static>(
         &self,
+        lanes: [Lane; 2],
+        read: impl FnOnce(&Self) -> Result<T, DiskError> + Send + 'static,
+    ) -> DiskFuture<T> {
+        self.schedule_at(lanes, 0, read)
+    }
+
+    fn schedule_at<T: Send + 'static>(
+        &self,
         [for_members, for_background]: [Lane; 2],
+        position: u64,
         read: impl FnOnce(&Self) -> Result<T, DiskError> + Send + 'static,
     ) -> DiskFuture<T> {
         let (view, watchdog) = (self.clone(), self.engine().reads.clone());
@@ -108,7 +117,8 @@ impl View {
         }
         let is_taken = Arc::new(AtomicBool::new(false));
         let take = is_taken.clone();
-        let read = self.engine().disk.run(if self.is_background { for_background } else { for_members }, move || {
+        let lane = if self.is_background { for_background } else { for_members };
+        let read = self.engine().disk.run(lane, position, move || {
             take.store(true, Relaxed);
             view.engine().reads.watch(|| read(&view))
         });
@@ -178,6 +188,7 @@ impl View {
         if let Some(value) = self.engine().values.get(&key, place) {
             return Ok(value);
         }
+        let position = files.get(&place.file).map_or(0, |file| file.position_of(place.offset.into()));
         let read = move |view: &Self| {
             // A read that was ahead in the queue may have brought it.
             if let Some(value) = view.engine().values.get(&key, place) {
@@ -187,10 +198,11 @@ impl View {
             // The value gets a place in the cache. Its pages would only push the index out of the page cache.
             if let Some(file) = files.get(&place.file).filter(|_| view.engine().disk.is_contended()) {
                 drop_pages(&*file.file, place.offset.into(), place.len as usize);
+                file.locate();
             }
             value
         };
-        let value = self.schedule(SEEKS, read).await?;
+        let value = self.schedule_at(SEEKS, position, read).await?;
         if !self.is_background {
             self.engine().values.was_read(place, &value);
         }

@@ -23,6 +23,8 @@ use rustix::fs::{FsWord, Timespec, Timestamps, UTIME_NOW, fadvise, futimens, sta
 const ZFS: FsWord = 0x2fc1_2fc1;
 /// A read error must last this long to count as damage.
 pub const ERRORS_PASS_WITHIN: Duration = Duration::from_secs(2);
+/// It bounds the memory for a file that lies in many pieces.
+const MOST_EXTENTS: usize = 256;
 const TRIES: usize = 20;
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -75,6 +77,10 @@ pub trait OpenFile: Send + Sync {
     fn touch(&self) -> io::Result<()>;
     /// A length of zero reaches to the end.
     fn advise(&self, offset: u64, len: u64, advice: Advice);
+    /// Where each of its extents begins, in the file and on the disk. It is empty if the file system does not tell.
+    fn extents(&self) -> Vec<(u64, u64)> {
+        Vec::new()
+    }
 }
 
 impl dyn FileSystem {
@@ -215,5 +221,10 @@ impl OpenFile for fs::File {
 
     fn advise(&self, offset: u64, len: u64, advice: Advice) {
         let _ = fadvise(self, offset, NonZeroU64::new(len), advice);
+    }
+
+    fn extents(&self) -> Vec<(u64, u64)> {
+        let extents = fiemap::Fiemap::new(self).map_while(Result::ok).take(MOST_EXTENTS);
+        extents.map(|extent| (extent.fe_logical, extent.fe_physical)).collect()
     }
 }

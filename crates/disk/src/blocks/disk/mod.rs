@@ -20,7 +20,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_host::DiskError;
+use cobble_host::{
+    DiskError,
+    priority::{Priority, Urgency},
+};
 use cobble_model::{BlockHash, PartitionId, id::short_hash};
 use futures::future::{Either, select};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
@@ -95,6 +98,8 @@ pub struct Disk {
     pub for_rows: OnceLock<Box<dyn Fn() -> u64 + Send + Sync>>,
     threads: Arc<Semaphore>,
     reads: Semaphore,
+    /// For looks at a block's header. They are apart from the reads, since they may rest.
+    checks: Semaphore,
     /// If the rows lie on this disk too, their syncs leave time for its work.
     scheduler: Mutex<Arc<Scheduler>>,
 }
@@ -127,10 +132,15 @@ impl Disk {
             scheduler: Mutex::default(),
             threads: Arc::new(Semaphore::new(MAX_THREADS)),
             reads: Semaphore::new(MAX_READS),
+            checks: Semaphore::new(MAX_READS),
         });
         let opened = disk.clone();
         let _ = disk.watchdog.wait_for(move || opened.reopen(|_| true));
         disk
+    }
+
+    pub fn scheduler(&self) -> Arc<Scheduler> {
+        self.scheduler.lock().clone()
     }
 
     fn shelf(&self) -> RwLockReadGuard<'_, Option<Shelf>> {
@@ -248,7 +258,25 @@ impl Disk {
         {
             return Err(DiskError::Full);
         }
-        self.run(move |shelf| shelf.put(partition, hash, bytes.clone())).await.inspect_err(|error| {
+        self.write(move |shelf| shelf.put(partition, hash, bytes.clone())).await
+    }
+
+    /// Stores all the blocks with one sync, or fails.
+    pub async fn put_all(self: &Arc<Self>, blocks: Vec<(PartitionId, BlockHash, Bytes)>) -> Result<(), DiskError> {
+        self.refusal().map_or(Ok(()), Err)?;
+        let len = blocks.iter().map(|(.., bytes)| bytes.len() as u64).sum();
+        if self.is_draining() || !self.reserve.take_for_block(len, self.kept_for_rows()) {
+            return Err(DiskError::Full);
+        }
+        self.write(move |shelf| shelf.put_all(blocks.iter().filter(|block| !shelf.holds_as_it_is(block)).cloned()))
+            .await
+    }
+
+    async fn write(
+        self: &Arc<Self>,
+        write: impl Fn(&Shelf) -> io::Result<()> + Send + 'static,
+    ) -> Result<(), DiskError> {
+        self.run(write).await.inspect_err(|error| {
             if !matches!(error, DiskError::Full) && !self.has_hung() {
                 *self.set_aside.lock() = Some(error.clone());
             }
@@ -258,8 +286,23 @@ impl Disk {
     pub async fn get(self: &Arc<Self>, partition: PartitionId, hash: BlockHash) -> Result<Option<Bytes>, DiskError> {
         self.wait_out_reopening().await;
         self.why_closed().map_or(Ok(()), Err)?;
-        let _turn = self.reads.acquire().await;
-        self.run(move |shelf| shelf.get(partition, hash)).await
+        let (_turn, scheduler) = (self.reads.acquire().await, self.scheduler());
+        self.run(move |shelf| scheduler.for_a_member(|| shelf.get(partition, hash))).await
+    }
+
+    /// See [`Shelf::has`]. That may take a seek, which on a strained disk waits for its turn.
+    pub async fn has(self: &Arc<Self>, partition: PartitionId, hash: BlockHash) -> Result<Option<bool>, DiskError> {
+        let (scheduler, has) = (self.scheduler(), move |shelf: &Shelf| shelf.has(partition, hash));
+        if !scheduler.is_strained() {
+            return self.run(has).await;
+        }
+        let is_awaited = ![Priority::VITAL, Priority::BACKGROUND].contains(&Urgency::current().priority);
+        let _turn = if is_awaited { &self.reads } else { &self.checks }.acquire().await;
+        self.run(move |shelf| match is_awaited {
+            true => scheduler.for_a_member(|| has(shelf)),
+            false => scheduler.after_members(|| has(shelf)),
+        })
+        .await
     }
 
     async fn wait_out_reopening(&self) {
@@ -295,7 +338,7 @@ impl Disk {
     /// An index that fails is first opened again, and then made again.
     fn attempt_and_mend<T>(&self, work: impl Fn(&Shelf) -> io::Result<T>) -> Result<T, DiskError> {
         let attempt = || {
-            let (openings, scheduler) = (self.openings.load(Relaxed), self.scheduler.lock().clone());
+            let (openings, scheduler) = (self.openings.load(Relaxed), self.scheduler());
             scheduler.beside_syncs(|| self.attempt(&work)).map_err(|error| (error, openings))
         };
         let again = |(error, openings)| {

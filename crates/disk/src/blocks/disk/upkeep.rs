@@ -65,8 +65,12 @@ impl Disk {
             }
             return;
         }
-        self.check_for_death(probe);
-        if self.refusal().is_none()
+        let is_probed = probe.is_due(&self.scheduler());
+        if is_probed {
+            self.check_for_death(probe);
+        }
+        if is_probed
+            && self.refusal().is_none()
             && let Err(error) = probe.try_writing()
         {
             *self.set_aside.lock() = Some(self.failed(&error));
