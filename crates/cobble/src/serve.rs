@@ -145,7 +145,7 @@ impl Serve {
             cluster.vouch_for_folder(settings.doubt_every_start);
         }
         tokio::spawn(clear_suspicion(cluster.clone(), folder.clone()));
-        tokio::spawn(keep_label(cluster.clone(), folder.clone(), labelled_format));
+        tokio::spawn(keep_label(cluster.clone(), machine.clone(), folder.clone(), labelled_format));
         let (disks, delay) = (machine.disks.clone(), settings.tuning.shrink_after);
         tokio::spawn(crate::share::follow_disks(cluster.clone(), disks, folder.clone(), delay));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
@@ -263,8 +263,14 @@ async fn clear_suspicion(cluster: Arc<Cluster>, folder: Folder) {
 }
 
 /// Raises the folder's label to the format of its store.
-async fn keep_label(cluster: Arc<Cluster>, folder: Folder, mut labelled: Format) {
-    while labelled < cluster.newest_format() {
+async fn keep_label(cluster: Arc<Cluster>, machine: RealMachine, folder: Folder, mut labelled: Format) {
+    loop {
+        if labelled >= Format::RELEASE_0_6 {
+            machine.rows().allow_waivers();
+        }
+        if labelled >= cluster.newest_format() {
+            return;
+        }
         tokio::time::sleep(LABEL_CHECK_EVERY).await;
         let Some(format) = cluster.saved_format().filter(|&saved| saved > labelled) else { continue };
         let (folder, node) = (folder.clone(), cluster.id().to_string());

@@ -101,7 +101,7 @@ fn a_strained_disk_is_probed_less_often_until_a_look_fails() {
     let mut probe = Probe::new(folder.path());
     let due = |probe: &mut Probe| (0..30).filter(|_| probe.is_due(&disk)).count();
     assert_eq!(due(&mut probe), 30);
-    disk.strain();
+    disk.pretend_strain(true);
     assert_eq!(due(&mut probe), 3);
     probe.look().unwrap();
     assert_eq!(due(&mut probe), 30);

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 from support.harness import each, eventually, known_issue, need, slow, with_control
-from support.injector import findings, hold_the_same
+from support.injector import findings, hold_the_same, used_length
 from support.power import LYING, SECTOR, cut_power, on_disks, power_on  # noqa: F401
 from support.steps import add_setting, kill, run
 
@@ -86,14 +86,14 @@ def complaints(node):
     return [line for line in node.log.read_text().splitlines() if re.search(pattern, line)]
 
 
-def cut_power_again_and_again(cluster):
+def cut_power_again_and_again(cluster, least_seconds=1):
     """All three disks lose power at once under load, and at times again while they start. One site often goes
     first, and any two then have to serve every key."""
     members = Members(cluster)
     for cut in range(int(os.environ.get("POWER_CUTS", 10))):
         first, *others = random.sample(cluster.nodes, 3)
         with members:
-            time.sleep(random.uniform(1, 8))
+            time.sleep(least_seconds + random.uniform(0, 7))
             if random.random() < 0.5:
                 cut_power(first)
                 time.sleep(random.uniform(1, 3))
@@ -128,6 +128,18 @@ def test_every_acknowledged_write_survives_power_cuts_at_all_sites(on_disks, ker
 
 
 @slow
+def test_every_acknowledged_write_survives_power_cuts_on_strained_disks(on_disks):
+    """Syncs take as long as on a spinning disk, so that commits soon go without receipts."""
+    cluster = on_disks(tuning='collection_delay = "2s"\nleast_file_size = "16MiB"')
+    library = Path(os.environ["COBBLE_SHIM"]).with_name("slow_syncs.so")
+    for node in cluster.nodes:
+        node.env |= {"LD_PRELOAD": f"{node.env['LD_PRELOAD']} {library}", "SYNC_MS": "12"}
+        node.restart()
+    cut_power_again_and_again(cluster, least_seconds=6)
+    need(all((node.dir / "meta/rows/revoked").exists() for node in cluster.nodes), "each node to waive receipts")
+
+
+@slow
 @pytest.mark.parametrize("files", [".values", ".log"])
 def test_the_power_cuts_show_a_missing_sync(on_disks, files):
     cluster = on_lazy_kernels(on_disks(tuning='collection_delay = "2s"'), SKIP_SYNCS_OF=files)
@@ -138,7 +150,7 @@ def test_the_power_cuts_show_a_missing_sync(on_disks, files):
 def active_log(node):
     """The log that the node was writing to, and where its last record ends."""
     log = max((node.dir / "meta/rows/values").glob("*.log"))
-    return log, -(-len(log.read_bytes().rstrip(b"\0")) // 4096) * 4096
+    return log, -(-used_length(log.read_bytes()) // 4096) * 4096
 
 
 def overwrite(path, offset, data):

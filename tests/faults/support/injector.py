@@ -65,8 +65,7 @@ class Disk:
                 kinds.setdefault(re.sub(r"\d+", "", str(path)), []).append(path)
         path = dice.choice(sorted(kinds[dice.choice(sorted(kinds))]))
         with suppress(FileNotFoundError), path.open("r+b") as file:
-            # Zeros at the end are room for later writes.
-            if not (used := len(file.read().rstrip(b"\0"))):
+            if not (used := used_length(file.read())):
                 return None
             at = dice.randrange(used)
             self.spoiled.append(os.pread(file.fileno(), SAMPLE, at))
@@ -94,6 +93,14 @@ class Disk:
                     if at >= 0 and not is_bad:
                         return True
         return False
+
+
+def used_length(content):
+    """Of a file, without the zeros or the filler at its end, which are room for later writes."""
+    end, unused = len(content), b"(not yet used) \n" * (PAGE // 16)
+    while content.endswith(unused, 0, end):
+        end -= PAGE
+    return len(content[:end].rstrip(b"\0"))
 
 
 def findings(node):

@@ -23,7 +23,12 @@ impl Engine {
                 let fits = self.index.has_room_for_copy(file.size())
                     || second_names::leads_to(files.fs(), &*file.file, &files.path_of(file));
                 outcome = outcome.and(match fits {
-                    true => self.log.lock().keep_named(files, file.number).map_err(file_error),
+                    true => {
+                        let mut log = self.log.lock();
+                        // Without it a crash would only make this folder a copy, and without the name it loses rows.
+                        let _ = self.revoke_waiver(&mut log);
+                        log.keep_named(files, file.number).map_err(file_error)
+                    }
                     false => Err(DiskError::Full),
                 });
             }
@@ -61,6 +66,7 @@ impl<I: Index> Engine<I> {
             return Ok(());
         }
         log.has_gap = true;
+        let _ = self.revoke_waiver(log);
         let recent = self.values.recent_in(file.number);
         let written = recent.iter().try_for_each(|(place, value)| file.file.write(value, place.offset.into()));
         if log.active() == Some(file.number) {

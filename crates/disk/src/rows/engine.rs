@@ -27,7 +27,7 @@ use super::{
     files::Files,
     index::{CHECKPOINT_ROWS, Changes, HAS_LOSSES_ROW, Index},
     is_large,
-    log::{Log, Spare},
+    log::{Log, Spare, Terms},
     lookups::LookupCache,
     marks::Marks,
     record::{Checkpoint, Commit, Record},
@@ -100,26 +100,34 @@ impl<I: Index> Engine<I> {
     }
 
     fn append_with_claim(&self, log: &mut Log, mut batch: Batch) -> Result<(), DiskError> {
-        batch.rows.extend(self.marks.claim().map_err(file_error)?);
-        self.append(log, batch).inspect(|()| self.marks.advance())
+        let terms = self.terms_for(log, &batch)?;
+        batch.rows.extend(self.marks.claim(terms.waiver).map_err(file_error)?);
+        let outcome = self.append(log, batch, terms).inspect(|()| self.marks.advance());
+        // A start may take the failed commit for the last, whose waiver nothing has revoked.
+        if log.ends_in_a_failure && terms.len > 0 && rule("failure_seals_a_waived_log") {
+            log.seal(&self.files);
+        }
+        outcome
     }
 
-    /// The two syncs of a commit: its record, and then its receipt.
-    pub fn save(&self, log: &mut Log, batch: Batch) -> Result<Record, DiskError> {
-        let needs_receipt = !batch.rows.is_empty();
-        let record = log.append(batch, &self.files, &self.spare, &self.disk).map_err(file_error)?;
+    /// The two syncs of a commit: its record, and then its receipt, unless that was waived.
+    pub fn save(&self, log: &mut Log, batch: Batch, terms: Terms) -> Result<Record, DiskError> {
+        let has_claim = !batch.rows.is_empty();
+        let record = log.append(batch, terms, &self.files, &self.spare, &self.disk).map_err(file_error)?;
         self.size.fetch_add(record.size_of_values(), Relaxed);
-        if needs_receipt {
-            self.files.unsettled_log.store(record.commit.at.0, Relaxed);
+        if has_claim {
+            self.files.set_unsettled_log(record.commit.at.0, log.active());
+        }
+        if has_claim && !record.is_own_receipt {
             self.marks.write_receipt(log.checkpoint_at(&record), &self.disk).map_err(file_error)?;
         }
         Ok(record)
     }
 
-    fn append(&self, log: &mut Log, batch: Batch) -> Result<(), DiskError> {
+    fn append(&self, log: &mut Log, batch: Batch, terms: Terms) -> Result<(), DiskError> {
         self.index.resume()?;
         self.check_before_commit(log)?;
-        let record = self.save(log, batch)?;
+        let record = self.save(log, batch, terms)?;
         // Staged blocks are in memory anyway, and would push out bodies that members are about to read.
         let is_strained = self.disk.is_strained();
         let kept = record.values.iter().filter(|(key, ..)| !is_strained || key[0] != STAGED_TABLE);
@@ -130,7 +138,10 @@ impl<I: Index> Engine<I> {
             if let DiskError::Full = error { self.index.resume().and_then(|()| apply()) } else { Err(error) }
         })?;
         log.confirm(&record);
-        self.files.unsettled_log.store(0, Relaxed);
+        log.waiver = terms.waiver;
+        if terms.waiver.is_none() || !rule("waived_log_is_kept") {
+            self.files.set_unsettled_log(0, log.active());
+        }
         self.check_after_commit(log);
         Ok(())
     }
@@ -140,7 +151,9 @@ impl<I: Index> Engine<I> {
     pub fn repeat_last_commit(&self, after: Duration) -> Result<(), DiskError> {
         let log = self.log.try_lock().filter(|log| log.idle_for().is_some_and(|idle| idle >= after));
         let log = log.filter(|log| !log.ends_in_a_failure || !rule("repeat_spares_a_failed_commit"));
-        log.map_or(Ok(()), |mut log| self.writes.watch(|| self.append(&mut log, Batch::default())))
+        let repeat =
+            |log: &mut Log| self.revoke_waiver(log).and_then(|()| self.append(log, Batch::default(), Terms::default()));
+        log.map_or(Ok(()), |mut log| self.writes.watch(|| repeat(&mut log)))
     }
 
     pub fn apply(&self, commit: &Commit, checkpoint: Checkpoint) -> Result<(), DiskError> {

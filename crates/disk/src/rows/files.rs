@@ -23,7 +23,7 @@ use rustix::io::Errno;
 use super::{home::Home, page_cache::drop_pages, second_names};
 use crate::{
     scheduler::{CHUNK, Scheduler},
-    vfs::{Advice, ERRORS_PASS_WITHIN, File, Fs, Mode, OpenFile},
+    vfs::{Advice, ERRORS_PASS_WITHIN, File, Fs, Mode},
 };
 
 /// A new file is a sixteenth of the store, within these bounds. A small store then takes little room, and in a large
@@ -197,7 +197,8 @@ pub struct Files {
     /// The logs that the start has put back, until a survey has shown whether any value lay in them.
     pub restored: Mutex<BTreeMap<u32, PathBuf>>,
     /// The log of a commit that may have a receipt and has not succeeded, or zero. Without that commit a start would
-    /// take the store for an old one, so the log stays until another has succeeded.
+    /// take the store for an old one, so the log stays until another has succeeded. So does a log whose
+    /// [waiver](super::waiver) stands.
     pub unsettled_log: AtomicU32,
     /// Files up to this one may hold values whose rows were lost. They stay until that damage is closed.
     pub kept_up_to: AtomicU32,
@@ -343,6 +344,13 @@ impl Files {
             || number <= self.kept_up_to.load(Relaxed)
     }
 
+    /// Compaction may have passed over the log that was unsettled until now, unless that is the active one.
+    pub fn set_unsettled_log(&self, number: u32, active: Option<u32>) {
+        if ![0, number, active.unwrap_or(0)].contains(&self.unsettled_log.swap(number, Relaxed)) {
+            self.ask_for_survey();
+        }
+    }
+
     pub fn is_suspect(&self, number: u32) -> bool {
         self.suspects.lock().contains(&number)
     }
@@ -437,37 +445,9 @@ pub fn make_folder(fs: Fs, folder: &Path) -> io::Result<()> {
     Ok(())
 }
 
-fn open(fs: Fs, path: &Path) -> io::Result<File> {
+pub fn open(fs: Fs, path: &Path) -> io::Result<File> {
     let file = fs.open(path, Mode::Write)?;
     // Whoever wants more than one value asks for it, so reading ahead would only fill the page cache.
     file.advise(0, 0, Advice::Random);
-    Ok(file)
-}
-
-/// Copies an open file that has lost its name to that name, and returns the copy.
-pub fn copy_to_its_name(fs: Fs, old: &dyn OpenFile, path: &Path) -> io::Result<File> {
-    let (folder, draft) = (path.parent().unwrap_or(path), path.with_file_name("vanished.new"));
-    let copy = || {
-        make_folder(fs, folder)?;
-        let (file, size, mut buffer) = (open(fs, &draft)?, old.stat()?.len, vec![0; CHUNK]);
-        file.set_len(0)?;
-        file.set_len(size)?;
-        for offset in (0..size).step_by(CHUNK) {
-            let chunk = &mut buffer[..CHUNK.min((size - offset) as usize)];
-            old.read_exact(chunk, offset)?;
-            // A log's unused end needs no room, and the disk may be nearly full.
-            if chunk.iter().any(|&byte| byte != 0) {
-                file.write(chunk, offset)?;
-            }
-        }
-        file.sync_data()?;
-        fs.rename(&draft, path)?;
-        fs.sync_folder(folder).map(|()| file)
-    };
-    let file = copy().inspect_err(|_| _ = fs.remove(&draft))?;
-    tracing::error!(
-        "something has deleted or renamed {}, which holds members' data; it is written again",
-        path.display()
-    );
     Ok(file)
 }

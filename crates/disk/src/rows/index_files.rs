@@ -10,7 +10,7 @@ use std::{
 
 use rust_rocksdb::DB;
 
-use super::files::copy_to_its_name;
+use super::vanished::copy_to_its_name;
 use crate::vfs::{File, Mode, REAL};
 
 /// It names the manifest.

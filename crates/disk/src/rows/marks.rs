@@ -20,13 +20,16 @@ use std::{
 };
 
 use bytes::Bytes;
+use cobble_host::DiskError;
 use cobble_model::mutation::rule;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    files::Address,
     home::Home,
     index::decode,
+    page_cache::{PAGE, drop_from_page_cache},
     receipt::{self, Receipts},
     record::{Checkpoint, Commit},
 };
@@ -38,6 +41,8 @@ use crate::{
 /// At both ends of the index, as the checkpoint is.
 pub const CLAIM_ROWS: [&[u8]; 2] = [b"\0marks", b"\xffmarks"];
 pub const NAMES: [&str; 2] = ["mark-even", "mark-odd"];
+/// The file that names the last [`Waiver`] that was revoked.
+pub const REVOKED: &str = "revoked";
 
 /// The marks' times are synced this often, so that a claim names only a short range of them.
 const REST: Duration = Duration::from_secs(1);
@@ -74,14 +79,49 @@ pub struct Claim {
     /// Counts the commits, and so also says which mark is meant.
     pub number: u64,
     times: Times,
+    /// In its row it follows the rest, if there is one.
+    #[serde(skip)]
+    pub waiver: Option<Waiver>,
+}
+
+/// See [`super::waiver`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Waiver {
+    /// Where the next commit's frame begins.
+    pub next: Address,
+    /// The times of change that its log may have, in nanoseconds.
+    pub since: i64,
+    pub until: i64,
 }
 
 cobble_model::fixture!("claim about a mark", type Claim);
+cobble_model::fixture!("waiver after a claim", type Waiver);
+
+impl Waiver {
+    pub fn covers(self, time: i64) -> bool {
+        (self.since..=self.until).contains(&time)
+    }
+}
 
 impl Claim {
     /// A commit that only repeats another has none.
     pub fn of(commit: &Commit) -> Option<Self> {
-        commit.rows.iter().rfind(|(key, _)| key == CLAIM_ROWS[0]).and_then(|(_, claim)| decode(claim.as_ref()?).ok())
+        commit
+            .rows
+            .iter()
+            .rfind(|(key, _)| key == CLAIM_ROWS[0])
+            .and_then(|(_, claim)| Self::decode(claim.as_ref()?).ok())
+    }
+
+    pub fn decode(row: &[u8]) -> Result<Self, DiskError> {
+        let rest = postcard::take_from_bytes::<Self>(row).map_or(&[][..], |(_, rest)| rest);
+        Ok(Self { waiver: (!rest.is_empty()).then(|| decode(rest)).transpose()?, ..decode(row)? })
+    }
+
+    fn encode(self) -> Bytes {
+        let waiver = self.waiver.iter().map(postcard::to_stdvec);
+        let parts: Result<Vec<_>, _> = [postcard::to_stdvec(&self)].into_iter().chain(waiver).collect();
+        parts.expect("numbers can be encoded").concat().into()
     }
 }
 
@@ -150,16 +190,21 @@ impl Mark {
         if self.is_on_zfs() {
             let _ = mark.touch();
         }
-        let mut times = self.times.lock();
-        let found = Times::of(mark.stat());
-        let possible = if rule("claim_names_every_unsynced_time") { times.possible.and(found) } else { found };
-        *times = MarkTimes { possible, after_sync: times.after_sync.and(found) };
-        drop(times);
+        self.note_time(mark);
         written.and_then(|()| match saves_time {
             true => file.sync_all(),
             false if rule("receipt_is_synced") => file.sync_data(),
             false => Ok(()),
         })
+    }
+
+    /// Call it after whatever may have changed the time.
+    fn note_time(&self, mark: &dyn OpenFile) -> Times {
+        let mut times = self.times.lock();
+        let found = Times::of(mark.stat());
+        let possible = if rule("claim_names_every_unsynced_time") { times.possible.and(found) } else { found };
+        *times = MarkTimes { possible, after_sync: times.after_sync.and(found) };
+        found
     }
 
     fn sync(&self) {
@@ -182,6 +227,7 @@ pub struct Marks {
     /// The commit whose receipt the start has failed to write.
     owed: Mutex<Option<Checkpoint>>,
     ask_for_sync: OnceLock<SyncSender<()>>,
+    revoked: LateFile,
 }
 
 impl Marks {
@@ -189,7 +235,47 @@ impl Marks {
     pub fn find(home: &Arc<Home>) -> io::Result<Self> {
         let is_on_zfs = home.fs.patiently(|| home.fs.is_zfs(&home.path))?;
         let marks = Arc::new([0, 1].map(|index| Mark::new(home, index, is_on_zfs)));
-        Ok(Self { home: home.clone(), marks, next: 0.into(), owed: None.into(), ask_for_sync: OnceLock::new() })
+        let (ask_for_sync, revoked) = (OnceLock::new(), LateFile(home.path.join(REVOKED), OnceLock::new()));
+        Ok(Self { home: home.clone(), marks, next: 0.into(), owed: None.into(), ask_for_sync, revoked })
+    }
+
+    pub fn are_on_zfs(&self) -> bool {
+        self.marks[0].is_on_zfs()
+    }
+
+    /// The file system's time. It touches the mark that the next commit will claim, so no commit may be in doubt.
+    pub fn now(&self) -> Option<i64> {
+        let mark = &self.marks[*self.next.lock() as usize % 2];
+        let file = mark.file.get(mark.fs()).ok()?;
+        let (touched, time) = (file.touch(), mark.note_time(file));
+        self.ask_for_sync.get().inspect(|ask| _ = ask.try_send(()));
+        (touched.is_ok() && time != Times::ANY).then_some(time.0)
+    }
+
+    /// Call it before a waiver is given, so that revoking it needs no room.
+    pub fn make_room_to_revoke(&self) -> io::Result<()> {
+        let file = self.revoked.get(&*self.home.fs)?;
+        if file.stat()?.len == 0 { file.write(&[0; PAGE], 0).and_then(|()| file.sync_data()) } else { Ok(()) }
+    }
+
+    pub fn revoke(&self, waiver: Waiver, salt: u64, disk: &Scheduler) -> io::Result<()> {
+        let (file, page) = (self.revoked.get(&*self.home.fs)?, receipt::page(Checkpoint { salt, last: waiver.next }));
+        disk.sync(page.len(), || {
+            file.write(&page, 0)?;
+            if rule("revocation_is_synced") { file.sync_data() } else { Ok(()) }
+        })
+    }
+
+    /// Only what the disk holds counts. A start must not write the note again, since a power cut could then spoil it.
+    pub fn has_revoked(&self, waiver: Waiver, salt: u64) -> bool {
+        let (fs, path) = (&*self.home.fs, &self.revoked.0);
+        if let Ok(file) = fs.patiently(|| fs.open(path, Mode::Read))
+            && rule("revocation_is_read_past_the_cache")
+        {
+            let _ = fs.patiently(|| file.sync_data());
+            drop_from_page_cache(&*file);
+        }
+        receipt::read(fs, path, salt) == Some(waiver.next)
     }
 
     fn unsynced_receipt(&self) -> PathBuf {
@@ -236,7 +322,7 @@ impl Marks {
 
     /// Starts the thread that does so after commits. It ends with the marks.
     pub fn keep_synced(&self, disk: Arc<Scheduler>) -> io::Result<()> {
-        if !self.marks[0].is_on_zfs() {
+        if !self.are_on_zfs() {
             let ((ask, asked), marks) = (mpsc::sync_channel(1), self.marks.clone());
             let keep_synced = move || {
                 for () in asked {
@@ -252,7 +338,7 @@ impl Marks {
     }
 
     /// The rows for the next commit. Commits must come one at a time.
-    pub fn claim(&self) -> io::Result<[(Bytes, Option<Bytes>); 2]> {
+    pub fn claim(&self, waiver: Option<Waiver>) -> io::Result<[(Bytes, Option<Bytes>); 2]> {
         if rule("owed_receipt_precedes_a_commit") {
             self.write_owed_receipt()?;
         }
@@ -263,7 +349,7 @@ impl Marks {
         if times == Times::ANY && rule("claim_excludes_later_times") {
             times.1 = mark.file.get(mark.fs())?.stat()?.ctime;
         }
-        let encoded = Bytes::from(postcard::to_stdvec(&Claim { number, times }).expect("numbers can be encoded"));
+        let encoded = Claim { number, times, waiver }.encode();
         Ok(CLAIM_ROWS.map(|key| (key.into(), Some(encoded.clone()))))
     }
 

@@ -14,6 +14,7 @@ mod clock;
 mod compaction;
 mod engine;
 mod files;
+mod frame;
 mod home;
 mod index;
 mod index_files;
@@ -42,6 +43,7 @@ mod tight;
 mod upkeep;
 mod vanished;
 mod view;
+mod waiver;
 mod warmer;
 
 use std::{
@@ -209,6 +211,11 @@ impl RocksStore {
     /// The bytes of all its files. [`Store::size`] leaves out the logs' room for future commits.
     pub fn size_on_disk(&self) -> u64 {
         self.engine.files.size() + self.engine.spare.size() + self.engine.index.size()
+    }
+
+    /// Lets new logs take [commits of one sync](waiver). Call it once the folder is labelled with format 10.
+    pub fn allow_waivers(&self) {
+        self.engine.spare.uses_filler.store(!self.engine.marks.are_on_zfs(), Relaxed);
     }
 
     /// Lets the caches take this many bytes together.

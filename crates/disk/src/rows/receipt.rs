@@ -3,7 +3,8 @@
 //! The log alone cannot tell a write that a power cut has torn from one that was damaged after its acknowledgement.
 //! Receipts go into the two [marks](super::marks) in turn, so a power cut can spoil only the one under way.
 //!
-//! Invariant: no commit beyond the later receipt was acknowledged, unless the mark for its own receipt is damaged.
+//! Invariant: no commit beyond the later receipt was acknowledged, unless the mark for its own receipt is damaged, or
+//! that receipt was [waived](super::waiver).
 
 use std::path::Path;
 

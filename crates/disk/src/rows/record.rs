@@ -9,7 +9,8 @@
 //!
 //! The [receipts](super::receipt) say which commits were acknowledged. A flaw in one of those is damage, and a flaw
 //! beyond them is none, whatever a power cut has left there. Only if its receipt would be in a damaged mark does replay go by looks: a
-//! torn write leaves zeros in the sectors that it did not reach, so a flaw without such a sector is damage.
+//! torn write leaves zeros in the sectors that it did not reach, so a flaw without such a sector is damage. A commit
+//! whose receipt was [waived](super::waiver) and that this replay drops is judged afterwards, by its frame.
 
 use std::{io, ops::Range};
 
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     files::{Address, Files, Kind, Place, ValueFile, checksum},
+    frame::is_filler,
     is_large,
     marks::Claim,
     page_cache::{PAGE, read_past_the_cache},
@@ -28,7 +30,7 @@ use super::{
 use crate::vfs::ERRORS_PASS_WITHIN;
 
 /// A disk writes this much whole or not at all.
-const SECTOR: usize = 512;
+pub const SECTOR: usize = 512;
 /// Ends every record, so that one whose write was cut short ends in a zero.
 const END_MARK: u8 = 0xff;
 /// The lengths of the values and of the changes, the checksum of the changes, and the checksum of the header.
@@ -47,7 +49,7 @@ pub struct Checkpoint {
 pub struct Commit {
     pub at: Address,
     /// The last commit that had succeeded. Any between that and this one failed.
-    previous: Address,
+    pub previous: Address,
     pub erase: Vec<(Bytes, Bytes)>,
     pub rows: Vec<(Bytes, Option<Bytes>)>,
 }
@@ -70,6 +72,8 @@ pub struct Record {
     pub encoded: Bytes,
     /// The large rows' keys and values.
     pub values: Vec<(Bytes, Place, Bytes)>,
+    /// Whether its frame shows that it was written whole.
+    pub is_own_receipt: bool,
 }
 
 impl Record {
@@ -93,8 +97,38 @@ impl Record {
         bytes[..HEADER].copy_from_slice(&header(after.salt, at, fields));
         bytes.extend(changes);
         bytes.resize(bytes.len().next_multiple_of(PAGE), 0);
-        Ok(Self { bytes, commit, encoded, values })
+        Ok(Self { bytes, commit, encoded, values, is_own_receipt: false })
     }
+}
+
+/// At most how long the record of this batch is, in whole pages, once it has its claim.
+pub fn longest_for(batch: &Batch, repeated: usize) -> usize {
+    /// Two lengths and a tag.
+    const OF_A_ROW: usize = 11;
+    /// Both rows of a claim, and the commit's own numbers.
+    const OF_A_COMMIT: usize = 256;
+    let place = |key: &Bytes| if is_large(key) { size_of::<Place>() } else { 0 };
+    let rows = batch.rows.iter().map(|(key, value)| key.len() + place(key) + value.as_ref().map_or(0, Bytes::len));
+    let erased = batch.erase.iter().map(|(from, until)| from.len() + until.len());
+    (HEADER + OF_A_COMMIT + repeated + rows.chain(erased).map(|len| len + OF_A_ROW).sum::<usize>())
+        .next_multiple_of(PAGE)
+}
+
+fn fields_in(bytes: &[u8], salt: u64, at: Address) -> Option<[u32; 3]> {
+    let found = bytes.first_chunk::<HEADER>()?;
+    let fields = [0, 1, 2].map(|index| u32::from_be_bytes(found.as_chunks().0[index]));
+    (header(salt, at, fields) == found).then_some(fields)
+}
+
+/// Of the record that begins with these bytes, in whole pages, if its header is sound.
+pub fn length_of(bytes: &[u8], salt: u64, at: Address) -> Option<usize> {
+    fields_in(bytes, salt, at)
+        .map(|[values, changes, _]| (HEADER + values as usize + changes as usize).next_multiple_of(PAGE))
+}
+
+/// A record's own commit, unless its header or its changes are flawed.
+pub fn commit_in(record: &[u8], salt: u64, at: Address) -> Option<Commit> {
+    if let PageStart::Record(mut commits, _) = parse(record, salt, at) { commits.pop() } else { None }
 }
 
 fn header(salt: u64, (file, offset): Address, fields: [u32; 3]) -> Vec<u8> {
@@ -113,22 +147,21 @@ enum PageStart {
     Garbage,
 }
 
-/// Whether a whole sector that overlaps `range` is zeros or missing.
+/// Whether a whole sector that overlaps `range` is zeros, filler or missing.
 fn has_unwritten_sector(bytes: &[u8], range: Range<usize>) -> bool {
     let mut sectors = (range.start - range.start % SECTOR..range.end).step_by(SECTOR);
     sectors.any(|start| bytes.get(start..start + SECTOR).is_none_or(is_blank))
 }
 
 fn is_blank(bytes: &[u8]) -> bool {
-    bytes.iter().all(|&byte| byte == 0)
+    bytes.iter().all(|&byte| byte == 0) || is_filler(bytes)
 }
 
 fn parse(bytes: &[u8], salt: u64, at: Address) -> PageStart {
-    let Some((found, rest)) = bytes.split_first_chunk::<HEADER>() else { return PageStart::Torn };
-    let fields = [0, 1, 2].map(|index| u32::from_be_bytes(found.as_chunks().0[index]));
-    if header(salt, at, fields) != found {
+    let Some(rest) = bytes.get(HEADER..) else { return PageStart::Torn };
+    let Some(fields) = fields_in(bytes, salt, at) else {
         return if is_blank(&rest[..rest.len().min(SECTOR - HEADER)]) { PageStart::Torn } else { PageStart::Garbage };
-    }
+    };
     let start = HEADER + fields[0] as usize;
     let end = start + fields[1] as usize;
     let changes =

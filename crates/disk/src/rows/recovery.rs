@@ -22,7 +22,7 @@ use super::{
     file_error,
     files::Files,
     home::Home,
-    index::{ALL_KEYS, Changes, HAS_LOSSES_ROW, Index, LOSSES_ROW, Start, decode},
+    index::{ALL_KEYS, Changes, HAS_LOSSES_ROW, Index, LOSSES_ROW, Start},
     log::{Log, Spare},
     lookups::LookupCache,
     marks::{CLAIM_ROWS, Claim, Marks},
@@ -30,6 +30,7 @@ use super::{
     record::{self, Checkpoint, Commit, Replay},
     rocks::{RocksIndex, SMALLEST_INDEX_CACHE},
     tasks::Task,
+    waiver::{self, Waived},
 };
 use crate::{scheduler::Scheduler, vfs::Real, watchdog::Watchdog};
 
@@ -80,10 +81,12 @@ impl<I: Index> Engine<I> {
         let has_lost_all = found.is_none() && !files.current().is_empty() && rule("values_without_an_index_are_a_loss");
         let marks = Marks::find(&home).map_err(file_error)?;
         let receipts = marks.receipts(salt);
-        let Replay { commits, has_gap, end_is_damaged } =
-            found.map(|found| record::replay(&files, found, receipts)).unwrap_or_default();
+        let mut replay = found.map(|found| record::replay(&files, found, receipts)).unwrap_or_default();
+        let mut claim = last_claim(&index, &replay.commits)?;
+        let waived = waiver::follow((&files, &marks), checkpoint, &mut replay, &mut claim).map_err(file_error)?;
+        let (Replay { commits, has_gap, end_is_damaged }, Waived { standing, is_broken, has_mended }) =
+            (replay, waived);
         checkpoint.last = commits.last().map_or(checkpoint.last, |commit| commit.at);
-        let claim = last_claim(&index, &commits)?;
         let next = claim.map_or(0, |last| last.number + 1);
         let is_log_lost = files.lost_log.is_some_and(|log| log >= first_log);
         let has_gap = has_gap || is_log_lost || end_is_damaged && !receipts.would_show(next);
@@ -91,7 +94,7 @@ impl<I: Index> Engine<I> {
         let is_in_doubt = has_gap || has_lost_all || losses == ALL_KEYS.into();
         // The next commit may have been wiped out without a trace, together with its receipt.
         let may_be_last = receipts.would_show(next) || receipts.may_be_outdated || !rule("lost_receipt_makes_a_copy");
-        let is_current = || may_be_last && claim.is_none_or(|claim| marks.bear_out(claim));
+        let is_current = || may_be_last && !is_broken && claim.is_none_or(|claim| marks.bear_out(claim));
         let was_put_back = !is_in_doubt && found.is_some() && !is_current();
         let may_lack_last_commits = !is_in_doubt && claim.is_some() && !marks.follow_their_receipts();
         marks.begin_at(next);
@@ -138,6 +141,8 @@ impl<I: Index> Engine<I> {
             if rule(if found.is_none() { "salt_is_saved_first" } else { "losses_are_saved_first" }) {
                 engine.index.flush()?;
             }
+        } else if has_mended && rule("mended_commit_is_saved_first") {
+            engine.index.flush()?;
         } else if let Err(error) = engine.index.flush() {
             tracing::warn!("cannot write to the index in {}: {error}", dir.display());
         }
@@ -147,6 +152,12 @@ impl<I: Index> Engine<I> {
         // This comes after the losses have been saved, since it may overwrite the receipt that showed them.
         if let Err(error) = engine.marks.catch_up(checkpoint) {
             tracing::warn!("cannot write to {}: {error}", dir.display());
+        }
+        // A waiver that has shown anything amiss stands until the next commit, so that each start until then finds the same.
+        let is_evidence = (is_in_doubt || was_put_back) && rule("broken_waiver_stands");
+        if let Some(waiver) = standing.filter(|&it| is_evidence || engine.marks.revoke(it, salt, &engine.disk).is_err())
+        {
+            engine.files.set_unsettled_log(waiver.next.0, None);
         }
         engine.measure();
         Ok(engine)
@@ -203,7 +214,7 @@ fn last_claim(index: &impl Index, commits: &[Commit]) -> Result<Option<Claim>, D
     if let Some(claim) = commits.iter().rev().find_map(Claim::of) {
         return Ok(Some(claim));
     }
-    let found = CLAIM_ROWS.map(|key| index.get(key)?.as_deref().map(decode::<Claim>).transpose());
+    let found = CLAIM_ROWS.map(|key| index.get(key)?.as_deref().map(Claim::decode).transpose());
     // A salvage may have left an older one at either end.
     match found.iter().flatten().flatten().max_by_key(|claim| claim.number) {
         Some(&claim) => Ok(Some(claim)),

@@ -174,7 +174,11 @@ impl Worker {
         match task {
             Task::Compact(job) => self.compact(job).inspect_err(|_| self.large_rows = None),
             Task::Reclaim(tell) => {
-                self.engine.log.lock().seal(&self.engine.files);
+                let mut log = self.engine.log.lock();
+                // If this fails, the log is kept for now.
+                let _ = self.engine.revoke_waiver(&mut log);
+                log.seal(&self.engine.files);
+                drop(log);
                 let outcome = self.survey(TOLERANCE_WHEN_FULL);
                 self.engine.index.room.measure();
                 // RocksDB may write all of the index again before it frees any of it.

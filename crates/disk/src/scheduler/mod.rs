@@ -142,12 +142,9 @@ impl Scheduler {
         Self { pace: Pace { ignores_time: true, ..Pace::default() }.into(), ..Self::default() }
     }
 
-    /// Has it count as strained for an hour.
     #[cfg(test)]
-    pub fn strain(&self) {
-        let mut pace = self.pace.lock();
-        (pace.sync_interval, pace.mean_gap) = (pace::LONGEST_SYNC_INTERVAL, Some(Duration::ZERO));
-        pace.last_sync = Some(Instant::now() + Duration::from_secs(3600));
+    pub fn pretend_strain(&self, pretends: bool) {
+        self.pace.lock().pretends_strain = pretends;
     }
 
     /// Runs `read` on a blocking thread when its turn comes. Its `position` on the disk counts only in [`Lane::Seek`].

@@ -23,6 +23,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(2);
 pub struct Pace {
     /// In a simulation, whose steps must not depend on how long they take.
     pub ignores_time: bool,
+    /// For tests.
+    pub pretends_strain: bool,
     pub sync_interval: Duration,
     pub next_sync: Option<Instant>,
     pub last_sync: Option<Instant>,
@@ -41,9 +43,10 @@ impl Pace {
     }
 
     pub fn is_strained(&self, now: Instant) -> bool {
-        self.interval().is_some_and(|interval| interval > LONGEST_SYNC_INTERVAL / 2)
-            && self.mean_gap.is_some_and(|gap| gap < STRAINED_GAP)
-            && self.last_sync.is_some_and(|last| now - last < LONGEST_GAP)
+        self.pretends_strain
+            || self.interval().is_some_and(|interval| interval > LONGEST_SYNC_INTERVAL / 2)
+                && self.mean_gap.is_some_and(|gap| gap < STRAINED_GAP)
+                && self.last_sync.is_some_and(|last| now - last < LONGEST_GAP)
     }
 
     /// Whether a read is likely to want the disk before a sync that began now would end.

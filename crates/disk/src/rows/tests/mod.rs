@@ -11,6 +11,7 @@ mod crashes;
 mod moved;
 mod receipts;
 mod saved;
+mod waivers;
 
 use super::{
     compaction::{compact, survey},
@@ -275,7 +276,7 @@ async fn a_commit_that_failed_after_its_sync_does_not_come_back_behind_a_later_o
     rig.put([0]);
     let Engine { log, files, spare, disk, .. } = &*rig.engine;
     let rows = rows_of(1).map(|(key, value)| (key, Some(value))).to_vec();
-    log.lock().append(Batch { erase: Vec::new(), rows }, files, spare, disk).unwrap();
+    log.lock().append(Batch { erase: Vec::new(), rows }, Default::default(), files, spare, disk).unwrap();
     rig.put([2]);
     assert_eq!(rig.crash_and(|| ()).held().await, (vec![0, 2], vec![]));
 }

@@ -7,7 +7,8 @@ impl Rig {
     fn begin(&self, number: u32) -> u64 {
         let Engine { log, files, spare, disk, .. } = &*self.engine;
         let rows = rows_of(number).map(|(key, value)| (key, Some(value))).to_vec();
-        let record = log.lock().append(Batch { erase: Vec::new(), rows }, files, spare, disk).unwrap();
+        let record =
+            log.lock().append(Batch { erase: Vec::new(), rows }, Default::default(), files, spare, disk).unwrap();
         record.commit.at.1.into()
     }
 }
@@ -79,8 +80,10 @@ async fn a_commit_that_fails_after_its_receipt_makes_no_old_disk() {
         let rig = Rig::new();
         rig.put([0]);
         let rows =
-            rows_of(1).map(|(key, value)| (key, Some(value))).into_iter().chain(rig.engine.marks.claim().unwrap());
-        rig.engine.save(&mut rig.engine.log.lock(), Batch { erase: Vec::new(), rows: rows.collect() }).unwrap();
+            rows_of(1).map(|(key, value)| (key, Some(value))).into_iter().chain(rig.engine.marks.claim(None).unwrap());
+        rig.engine
+            .save(&mut rig.engine.log.lock(), Batch { erase: Vec::new(), rows: rows.collect() }, Default::default())
+            .unwrap();
         let (log, _) = rig.place_of(&rows_of(0)[1].0);
         let torn = is_followed_by_a_torn_one.then(|| rig.begin(2));
         rig.seal();

@@ -56,6 +56,10 @@ impl Image {
         self.clock
     }
 
+    pub fn wait(&mut self, nanoseconds: i64) {
+        self.clock += nanoseconds;
+    }
+
     pub(super) fn inode(&mut self, number: u64) -> &mut Inode {
         Arc::make_mut(self.inodes.get_mut(&number).unwrap())
     }
@@ -104,12 +108,12 @@ impl Image {
     }
 
     /// Damages a file that `is_wanted`, and mostly near its end, where the newest bytes lie.
-    pub fn damage(&mut self, is_wanted: impl Fn(&Path) -> bool, dice: &mut Dice) {
+    pub fn damage(&mut self, is_wanted: impl Fn(&Path) -> bool, is_unused: fn(&[u8]) -> bool, dice: &mut Dice) {
         use Damage::*;
         let files = Vec::from_iter(self.names.iter().filter(|(path, _)| is_wanted(path)));
         let file = if dice.random() { files.last() } else { files.choose(dice) };
         let Some((path, number)) = file.map(|&(path, &number)| (path.clone(), number)) else { return };
-        let sectors = self.inodes[&number].used_sectors();
+        let sectors = self.inodes[&number].used_sectors(is_unused);
         let first = if dice.random() { sectors.len().saturating_sub(dice.random_range(1..12)) } else { 0 };
         let Some(&offset) = sectors[first..].choose(dice) else { return };
         let kind = *[FlippedBit, ZeroedSector, GarbledSector, UnreadablePage, ZerosToTheEnd].choose(dice).unwrap();

@@ -168,10 +168,11 @@ impl Inode {
         !under_way.is_empty()
     }
 
-    /// The offsets of the saved sectors that are not all zeros.
-    pub fn used_sectors(&self) -> Vec<usize> {
+    /// The offsets of the saved sectors that are neither all zeros nor unused otherwise.
+    pub fn used_sectors(&self, is_unused: fn(&[u8]) -> bool) -> Vec<usize> {
         let of_page = |(number, page): (&usize, &Page)| {
-            let used = page.chunks(SECTOR).enumerate().filter(|(_, sector)| *sector != [0; SECTOR]);
+            let used =
+                page.chunks(SECTOR).enumerate().filter(|(_, sector)| *sector != [0; SECTOR] && !is_unused(sector));
             Vec::from_iter(used.map(|(sector, _)| number * PAGE + sector * SECTOR))
         };
         self.saved.iter().flat_map(of_page).collect()

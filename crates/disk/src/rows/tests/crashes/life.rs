@@ -2,7 +2,7 @@
 
 use std::{
     path::Path,
-    sync::{Arc, LazyLock, OnceLock, Weak, mpsc::Receiver},
+    sync::{Arc, LazyLock, OnceLock, Weak, atomic::Ordering::Relaxed, mpsc::Receiver},
     time::Duration,
 };
 
@@ -22,12 +22,14 @@ use crate::{
         engine::Engine,
         file_error,
         files::Place,
+        frame::is_filler,
         home::Home,
         index::{Index, Start},
         is_large,
         page_cache::PAGE,
         recovery::Parts,
         tasks::{self, Job, Task},
+        waiver,
     },
     scheduler::Scheduler,
     vfs::fake::{Dice, FakeFs, Image, Weather},
@@ -42,6 +44,8 @@ const FOLDER: &str = "/rows";
 /// there is another crash. The main line itself also goes on from one step in [`MAIN_CRASHES`].
 const DEPTHS: [(u32, f64); 3] = [(40, 1.0), (2, 0.1), (0, 0.0)];
 const MAIN_CRASHES: u32 = 30;
+/// The third commit of a life is the first that can be framed, so lives under strain last this many times as long.
+const LONGER_UNDER_STRAIN: u32 = 3;
 
 /// All that outlasts a process.
 #[derive(Clone)]
@@ -143,6 +147,9 @@ impl Life {
         match recover() {
             Ok(engine) => {
                 self.world.lock().model.is_disowned |= engine.was_put_back;
+                let is_strained = self.world.lock().faults.strain;
+                engine.spare.uses_filler.store(is_strained && self.chance(0.9), Relaxed);
+                engine.disk.pretend_strain(is_strained);
                 self.engine.get_or_init(|| (engine, tasks.into()));
                 self.judge(true);
                 self.crash();
@@ -217,7 +224,8 @@ impl Life {
         if self.chance(DEPTHS[self.depth].1) {
             self.crashed().run(self.depth + 1);
         }
-        if self.depth == 0 && self.chance(1.0 / f64::from(MAIN_CRASHES)) {
+        let steps = MAIN_CRASHES * if self.world.lock().faults.strain { LONGER_UNDER_STRAIN } else { 1 };
+        if self.depth == 0 && self.chance(1.0 / f64::from(steps)) {
             let next = self.crashed();
             *self.next.lock() = Some(next);
         }
@@ -237,7 +245,9 @@ impl Life {
         if faults.damage && dice.random_bool(0.3) {
             for _ in 0..dice.random_range(1..=3) {
                 let kind = *[".log", ".log", "mark-", ".values"].choose(dice).unwrap();
-                image.damage(|path| is_of_kind(path, kind), dice);
+                let kind = if faults.strain && dice.random_bool(0.1) { "revoked" } else { kind };
+                let spares_filler = !faults.strain || dice.random_bool(0.9);
+                image.damage(|path| is_of_kind(path, kind), if spares_filler { is_filler } else { |_| false }, dice);
             }
             // Without any file of values it would be a new disk, which the node notices by other means.
             if dice.random_bool(0.02) && image.paths().any(|path| is_of_kind(&path, ".log")) {
@@ -247,6 +257,7 @@ impl Life {
             model.is_harmed = true;
         }
         if let Some(backup) = backup.as_ref().filter(|_| dice.random_bool(0.2)) {
+            image.wait(waiver::LASTS);
             image.restore(&backup.0, dice);
             (*index, model.is_harmed) = (backup.1.clone(), true);
         }
@@ -260,17 +271,43 @@ impl Life {
             let weather: Weather = faults.weather(&mut self.dice.lock());
             self.fs.state().weather = weather;
         }
+        if faults.strain {
+            self.vary_the_load();
+        }
         // A backup from before the first acknowledgement need hold no claim.
         if faults.restores && self.chance(0.2) && self.world.lock().model.has_acknowledged {
             self.tell("a backup is made");
             let backup = (self.fs.state().image.clone(), self.index.after_a_crash(&mut self.dice.lock()));
             self.world.lock().backup = Some(backup.into());
         }
-        let threads = [(Thread::Writer, 5), (Thread::Upkeep, 5), (Thread::Marks, 1)];
+        let threads = [(Thread::Writer, if faults.strain { 15 } else { 5 }), (Thread::Upkeep, 5), (Thread::Marks, 1)];
         let thread = threads.choose_weighted(&mut self.dice.lock(), |it| it.1).unwrap().0;
         self.work(thread);
         self.judge(false);
         self.crash();
+    }
+
+    fn vary_the_load(&self) {
+        let engine = &self.engine.get().unwrap().0;
+        engine.disk.pretend_strain(self.chance(0.95));
+        let tenths = *[0, 0, 0, 0, 0, 0, 1, 1, 4, 7, 20].choose(&mut self.dice.lock()).unwrap();
+        if tenths > 0 {
+            self.tell(format!("{tenths}00 ms pass"));
+            self.fs.state().image.wait(waiver::LASTS / 10 * tenths);
+        }
+        // A log that had to grow takes no frames, and would be all that a short life sees.
+        if !engine.spare.is_ready() && self.chance(0.5) {
+            self.busy.lock().push(Thread::Upkeep);
+            let outcome = self.prepare_log(engine, 9);
+            self.busy.lock().pop();
+            outcome.unwrap_or_else(|error| self.expect_failure(&error));
+        }
+    }
+
+    fn prepare_log(&self, engine: &Engine<FakeIndex>, pages: u64) -> Result<(), DiskError> {
+        self.tell("the next log is prepared");
+        let pages = pages * if self.world.lock().faults.strain { 6 } else { 1 };
+        engine.spare.prepare(pages * PAGE as u64, &engine.disk, || Ok(())).map_err(file_error)
     }
 
     fn work(&self, thread: Thread) {
@@ -318,10 +355,7 @@ impl Life {
             (dice.random_range(0..8), dice.random_range(1..10))
         };
         match choice {
-            0 | 1 if !engine.spare.is_ready() => {
-                self.tell("the next log is prepared");
-                engine.spare.prepare(pages * PAGE as u64, &engine.disk, || Ok(())).map_err(file_error)
-            }
+            0 | 1 if !engine.spare.is_ready() => self.prepare_log(engine, pages),
             2 => {
                 self.tell("the last commit is repeated");
                 engine.repeat_last_commit(Duration::ZERO)

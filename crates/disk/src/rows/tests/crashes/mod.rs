@@ -23,13 +23,18 @@ struct Faults {
     fills: bool,
     damage: bool,
     restores: bool,
+    /// Most commits then waive the next one's receipt.
+    strain: bool,
 }
+
+/// The seeds from this one on have a strained disk.
+const STRAINED: u64 = 10_000_000_000;
 
 impl Faults {
     /// Seeds go through all combinations in turn.
     fn of(seed: u64) -> Self {
         let [failing_writes, damage, restores, fills, failing_reads] = [0, 1, 2, 3, 4].map(|bit| seed >> bit & 1 == 1);
-        Self { failing_writes, failing_reads, fills, damage, restores }
+        Self { failing_writes, failing_reads, fills, damage, restores, strain: seed >= STRAINED }
     }
 
     fn weather(self, dice: &mut Dice) -> Weather {
@@ -56,6 +61,7 @@ fn assert_safe(seeds: Range<u64>) {
     println!("seeds {seeds:?}: {counts:?}");
     let runs = seeds.end - seeds.start;
     assert!(counts["starts"] > 300 * runs && counts["commits"] > 50 * runs && counts["compactions"] > 10 * runs);
+    assert!(seeds.start < STRAINED || counts["frames"] > 3 * runs && counts["mended frames"] > 0);
 }
 
 #[test]
@@ -64,10 +70,16 @@ fn no_crash_loses_a_commit_in_silence() {
 }
 
 #[test]
-#[ignore = "takes half an hour"]
+fn nor_does_one_on_a_strained_disk() {
+    let Range { start, end } = seeds(64);
+    assert_safe(STRAINED + start % STRAINED..STRAINED + end % STRAINED);
+}
+
+#[test]
+#[ignore = "takes over an hour"]
 fn no_crash_loses_a_commit_in_silence_with_new_seeds() {
     let first = u64::from(rand::random::<u32>());
-    assert_safe(first..first + 20_000);
+    [first, STRAINED + first].into_iter().for_each(|first| assert_safe(first..first + 20_000));
 }
 
 #[test]
@@ -117,6 +129,10 @@ mod silent_loss_without {
         receipt_is_synced 2,
         record_is_checked 2,
         start_breaks_the_claim_of_a_lost_commit 2311,
+        time_of_a_waived_log_is_checked 10_000_000_000,
+        written_frame_counts_as_a_receipt 10_000_000_000,
+        broken_waiver_stands 10_000_000_000,
+        waiver_ends_before_its_revocation 10_000_000_000,
         value_is_checked 2,
         values_without_an_index_are_a_loss 2
     );
@@ -146,6 +162,20 @@ mod violation_without {
         time_of_a_mark_is_synced 0,
         time_replaces_a_lost_commits_receipt 601_031,
         torn_commit_is_dropped 0,
-        unread_value_keeps_its_file 212
+        unread_value_keeps_its_file 212,
+        failure_ends_waivers 10_000_000_000,
+        failure_seals_a_waived_log 10_000_000_000,
+        filler_is_synced 10_000_000_000,
+        frame_with_filler_is_torn 10_000_000_000,
+        header_stands_in_for_a_spoilt_guard 10_000_000_000,
+        mended_commit_is_saved_first 10_000_000_000,
+        mended_values_are_synced 10_000_000_000,
+        parity_mends_a_spoilt_page 10_000_000_000,
+        revocation_is_read_past_the_cache 10_000_000_000,
+        revocation_is_synced 10_000_000_000,
+        time_of_a_waived_log_is_synced 10_000_000_000,
+        waived_log_is_kept 10_000_000_000,
+        waiver_is_revoked 10_000_000_000,
+        waiver_runs_out 10_000_000_000
     );
 }
