@@ -135,14 +135,13 @@ impl<I: Index> Engine<I> {
         }
         engine.list_losses(&losses)?;
         engine.keep_orphans(&losses)?;
-        // No commit could be found again without the salt, and the losses must be listed only once.
-        if found.is_none() || !losses.is_empty() {
+        // No commit could be found again without the salt, the losses must be listed only once, and a commit is
+        // mended only while it is the last.
+        if found.is_none() || !losses.is_empty() || has_mended {
             engine.index.write(with_checkpoint(I::Changes::default(), checkpoint))?;
             if rule(if found.is_none() { "salt_is_saved_first" } else { "losses_are_saved_first" }) {
                 engine.index.flush()?;
             }
-        } else if has_mended && rule("mended_commit_is_saved_first") {
-            engine.index.flush()?;
         } else if let Err(error) = engine.index.flush() {
             tracing::warn!("cannot write to the index in {}: {error}", dir.display());
         }

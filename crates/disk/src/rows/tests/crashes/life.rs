@@ -68,6 +68,22 @@ impl World {
         Self { faults, seed, image, index: Arc::default(), model, backup: None, dice: seed }
     }
 
+    /// A revocation on a failing disk, one more commit, and many crashes. Random runs hardly ever get there.
+    pub fn run_a_failing_revocation(self) {
+        let depth = DEPTHS.len() - 1;
+        let life = Life::new(self, depth);
+        life.start();
+        let engine = &life.engine.get().unwrap().0;
+        life.busy.lock().extend([Thread::Upkeep, Thread::Marks]);
+        life.prepare_log(engine, 9).unwrap();
+        (0..3).for_each(|_| life.work(Thread::Writer));
+        life.fs.state().weather.failing_writes = 0.5;
+        let _ = engine.revoke_waiver(&mut engine.log.lock());
+        life.fs.state().weather.failing_writes = 0.0;
+        life.work(Thread::Writer);
+        (0..50).for_each(|_| drop(life.crashed().run(depth)));
+    }
+
     /// Panics at the first violation. Returns the story of the main line.
     pub fn run(mut self, depth: usize) -> Vec<Arc<str>> {
         let mut actions = DEPTHS[depth].0;

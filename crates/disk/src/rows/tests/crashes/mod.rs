@@ -92,7 +92,7 @@ fn a_seed_replays_its_run() {
 
 /// Demands a violation without the rule, in a seed that passes with it. The search begins at `first`, which is a seed
 /// that has shown it before.
-fn needs_rule(rule: &str, first: u64, minds_alarms: bool) {
+fn needs_rule<T>(rule: &str, first: u64, minds_alarms: bool, run: fn(u64, bool) -> T) {
     let fails = |&seed: &u64| {
         let _without = without(rule);
         let Err(panic) = catch_unwind(|| run(seed, minds_alarms)) else { return false };
@@ -104,11 +104,20 @@ fn needs_rule(rule: &str, first: u64, minds_alarms: bool) {
     run(seed, true);
 }
 
+#[test]
+fn a_waiver_is_not_used_once_its_revocation_has_failed() {
+    let run = |seed, minds_alarms| {
+        let faults = Faults { damage: true, ..Faults::of(STRAINED) };
+        World::new(seed, faults, minds_alarms).run_a_failing_revocation();
+    };
+    needs_rule("waiver_ends_before_its_revocation", 0, false, run);
+}
+
 macro_rules! needs_rules {
     ($minds_alarms:literal: $($rule:ident $first:literal),*) => {
         $(#[test]
         fn $rule() {
-            super::needs_rule(stringify!($rule), $first, $minds_alarms);
+            super::needs_rule(stringify!($rule), $first, $minds_alarms, super::run);
         })*
     };
 }
@@ -129,10 +138,9 @@ mod silent_loss_without {
         receipt_is_synced 2,
         record_is_checked 2,
         start_breaks_the_claim_of_a_lost_commit 2311,
-        time_of_a_waived_log_is_checked 10_000_000_000,
-        written_frame_counts_as_a_receipt 10_000_000_000,
-        broken_waiver_stands 10_000_000_000,
-        waiver_ends_before_its_revocation 10_000_000_000,
+        time_of_a_waived_log_is_checked 10_000_000_004,
+        written_frame_counts_as_a_receipt 10_000_000_002,
+        broken_waiver_stands 10_000_000_061,
         value_is_checked 2,
         values_without_an_index_are_a_loss 2
     );
@@ -163,19 +171,18 @@ mod violation_without {
         time_replaces_a_lost_commits_receipt 601_031,
         torn_commit_is_dropped 0,
         unread_value_keeps_its_file 212,
-        failure_ends_waivers 10_000_000_000,
-        failure_seals_a_waived_log 10_000_000_000,
-        filler_is_synced 10_000_000_000,
-        frame_with_filler_is_torn 10_000_000_000,
-        header_stands_in_for_a_spoilt_guard 10_000_000_000,
-        mended_commit_is_saved_first 10_000_000_000,
-        mended_values_are_synced 10_000_000_000,
+        failure_ends_waivers 10_000_000_001,
+        failure_seals_a_waived_log 10_000_000_304,
+        filler_is_synced 10_000_000_032,
+        frame_with_filler_is_torn 10_000_000_002,
+        header_stands_in_for_a_spoilt_guard 10_000_000_032,
+        mended_values_are_synced 10_000_000_026,
         parity_mends_a_spoilt_page 10_000_000_000,
-        revocation_is_read_past_the_cache 10_000_000_000,
+        revocation_is_read_past_the_cache 10_000_000_132,
         revocation_is_synced 10_000_000_000,
         time_of_a_waived_log_is_synced 10_000_000_000,
-        waived_log_is_kept 10_000_000_000,
-        waiver_is_revoked 10_000_000_000,
-        waiver_runs_out 10_000_000_000
+        waived_log_is_kept 10_000_000_013,
+        waiver_is_revoked 10_000_000_001,
+        waiver_runs_out 10_000_000_002
     );
 }
