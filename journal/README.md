@@ -105,6 +105,8 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [late-copies.md](decisions/late-copies.md): how much has only two copies, for how long, and what bounds it
 - [rows.md](decisions/rows.md): entries in RocksDB
 - [commits-on-an-idle-disk.md](decisions/commits-on-an-idle-disk.md): winning back most of what a commit's second sync cost
+- [commits-of-one-sync.md](decisions/commits-of-one-sync.md): filler, parity and a waiver in place of a commit's receipt
+- [strained-disks.md](decisions/strained-disks.md): fewer syncs of marks and packs, spaced commits, and seeks in the order of the disk
 - [crash-simulation.md](decisions/crash-simulation.md): the row log on a fake disk that is crashed at every step, and what that found
 - [spinning-disks.md](decisions/spinning-disks.md): a log of our own for small bodies, against RocksDB used well
 - [saved-cache.md](decisions/saved-cache.md): a cache that survives a restart, and what it evicts
