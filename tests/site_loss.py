@@ -94,7 +94,7 @@ def browser_at_lyon(internet):
     """One that is on Ada's website, and that has picked Lyon from the two sites which the name offers."""
     visitor = internet["visitor"]
     # On a crowded machine a new browser's first page outlasts its limit whatever the server does, so curl checks the server.
-    for address in visitor.look_up("www.ada.example"):
+    for address in wait_for("the website's addresses", lambda: visitor.look_up("www.ada.example")):
         page = visitor.out(f"curl -sS --max-time 10 --resolve www.ada.example:443:{address} {WEBSITE} 2>&1")
         assert "<title>Ada</title>" in page, f"{address} answers {page}"
 
