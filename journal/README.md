@@ -45,6 +45,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [dropping-0.4.md](decisions/dropping-0.4.md): the same for format 8
 - [sightings.md](decisions/sightings.md): how an interrupted completion always gets its answer
 - [gossip.md](decisions/gossip.md): bounding what one member's buckets cost every node, and forgetting deleted ones
+- [fewer-trips.md](decisions/fewer-trips.md): the prepare as the read, and the ballot as the token, for versions and aborts
 - [versions.md](decisions/versions.md): versions of objects, behind a head that dictates every write to the archive
 - [fresh-start.md](decisions/fresh-start.md): versioning for a new bucket while a site is away
 - [object-lock.md](decisions/object-lock.md): object lock, and why S3's default retention does not protect a backup

@@ -117,7 +117,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A first pass outlasts its node | `first_pass_is_resumed` | `new_rules_are_applied_although_their_node_restarts_or_dies` |
 | And an outage | `outage_costs_no_pass`, `unregistered_pass_is_owed` | those of `first_passes.rs` |
 | A member is shown what is there | `shown_usage_is_walked` | `a_member_is_shown_her_deletions_amid_a_stalled_move` |
-| A repetition frees what a dead gateway has left | `repeated_abort_removes_the_parts`, `repeated_removal_frees_the_room` | the last two in `counts.rs` |
+| A repetition frees what a dead gateway has left | `repeated_abort_removes_the_parts` | the last but one in `counts.rs` |
 | Nodes hear of each other's uploads | `counts_are_published` | `through_many_nodes_in_turn_a_quota_is_passed_by_a_tenth_at_most` |
 | Failed uploads count | `failed_uploads_count` | `failed_uploads_leave_room_for_one_retry_and_then_count_until_their_blocks_are_freed` |
 | Keys and buckets cost no trip, and a miss asks a quorum | - | `finding_a_key_a_bucket_and_room_under_a_quota_waits_for_no_trip`, `a_node_that_has_not_heard_of_a_new_key_asks_a_quorum` |
@@ -353,7 +353,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Nobody counts before the heir has all that is left | `only_the_heir_joins_from_nobody`, `heir_gathers`, `damaged_range_is_gathered` | those of `accepted_losses.rs` |
 | A loss takes no version that was moving between head and archive | `displaced_version_is_kept`, `removed_copy_is_no_deletion`, `loss_heeds_the_end_of_a_null_version` | those of `versions/accepted_losses.rs` |
 | Nor from a survivor that does not count | `joiner_drops_last`, `full_joiner_keeps_what_it_could_not_replace`, `joiner_drops_what_it_kept_aside`, `resync_keeps_nothing_aside`, `dropped_version_is_displaced`, `heir_gathers_displaced_versions`, `heir_adopts_nothing_dead`, `resync_takes_counterparts_first`, `damaged_heir_puts_versions_back` | those of `versions/recovering_survivors.rs` |
-| A loss hides no version, and leaves none to appear later | `loss_reconciles_heads`, `loss_removes_stray_copies`, `reconciled_token_passes_the_archive`, `missed_head_beats_a_reconciled_one`, `promotion_needs_no_earlier_head`, `moved_copy_is_no_step`, `claims_outlast_the_review_of_a_loss` | those of `versions/reconciling.rs`, and the model `displaced/reconciling.rs` |
+| A loss hides no version, and leaves none to appear later | `loss_reconciles_heads`, `loss_removes_stray_copies`, `loss_believes_a_listed_deletion`, `reconciled_token_passes_the_archive`, `missed_head_beats_a_reconciled_one`, `promotion_needs_no_earlier_head`, `moved_copy_is_no_step`, `claims_outlast_the_review_of_a_loss` | those of `versions/reconciling.rs`, and the model `displaced/reconciling.rs` |
 | Nor amid a bucket's move | `archive_lies_with_its_head`, `loss_looks_beneath_a_new_set`, `moving_key_may_have_its_head_elsewhere` | those of `versions/losses_in_moves.rs`, and the same model |
 | Nor a record that only a stopped node has | `record_newer_than_the_loss_is_put_back` | `a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_deleted_later` |
 | A loss waits for a node that may alone know of a record | `loss_waits_for_who_may_know_more` | `a_loss_waits_for_a_stopped_node_that_may_alone_know_of_a_record` |
@@ -494,6 +494,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A version keeps its blocks, wherever it lies | `current_version_is_archived_first`, `archived_version_claims_its_blocks`, `promoted_version_claims_its_blocks` | `a_versions_blocks_stay_wherever_it_lies_and_go_with_it` |
 | A step replaces only the head that it read | `step_follows_the_head_that_it_read` | `writers_at_every_site_each_get_a_version_and_none_is_lost` |
 | A late write to the archive loses | `token_rises_with_every_step`, `token_is_good_in_one_set`, `token_passes_the_copies_of_a_move`, `archive_ends_below_the_head` | the model |
+| | `token_follows_the_heads_stamp` | `a_deletion_that_is_settled_late_beats_the_copy_of_a_higher_ballot`, and the model |
 | | `promotion_removes_a_stray_copy` | `a_late_copy_does_not_bring_back_a_version_that_was_deleted_as_the_current_one` |
 | | `head_goes_after_its_archive` | `a_late_copy_does_not_bring_back_a_keys_last_version` |
 | A copy and a tombstone never share a stamp | `token_stamps_each_entry_once` | `a_version_that_was_promoted_is_archived_again` |

@@ -211,3 +211,16 @@ def test_a_bucket_made_again_is_empty_and_belongs_to_its_new_owner(cluster, s3, 
     assert keys(other, bucket) == [] and "Uploads" not in other.list_multipart_uploads(Bucket=bucket)
     with refused("AccessDenied"):
         s3.put_object(Bucket=bucket, Key="k")
+
+
+@pytest.mark.parametrize("size", [100, 6 * MIB])
+def test_a_node_that_has_taken_a_part_takes_none_for_another_key_or_after_an_abort_elsewhere(s3, far, bucket, size):
+    upload = {"Bucket": bucket, "Key": "film"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    part = {**upload, "PartNumber": 1, "Body": bytes(size)}
+    s3.upload_part(**part)
+    with refused("NoSuchUpload"):
+        s3.upload_part(**{**part, "Key": "other", "Body": b"x"})
+    far.abort_multipart_upload(**upload)
+    with refused("NoSuchUpload"):
+        s3.upload_part(**part)

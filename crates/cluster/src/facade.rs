@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use crate::{
     BlockBacklog, Cluster, Decided, Direction, EntryBacklog, Found, Link, ListQuery, Listing, NodeRecord, Outcome,
-    Rank, Restamp, Result, Room, ShardTally, Swap, SwapProgress, Times, Upload, Write, Written,
+    Promise, Rank, Restamp, Result, Room, ShardTally, Swap, SwapProgress, Times, Upload, Write, Written,
 };
 
 impl Cluster {
@@ -160,6 +160,10 @@ impl Cluster {
 
     pub async fn read_final(&self, key: &Key) -> Result<Found> {
         self.table.read_final(key).await
+    }
+
+    pub async fn read_to_swap(&self, key: &Key, least: Watermark) -> Result<Option<(Found, Option<Promise>)>> {
+        self.table.read_to_swap(key, least).await
     }
 
     pub async fn swap(&self, key: &Key, swap: &Swap<'_>, progress: &mut SwapProgress) -> Result<Outcome<Decided>> {

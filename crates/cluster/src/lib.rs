@@ -44,7 +44,7 @@ pub use cobble_table::{
     EntryBacklog,
     coordinator::{
         Decided, Doubt, Found, LastLook, ListQuery, Listed, Listing, Obstacle, Outcome, Progress as SwapProgress,
-        Record, Remake, Restamp, ShardIs, ShardTally, Start, Swap, Swapped, Test, Write, Written,
+        Promise, Record, Remake, Restamp, ShardIs, ShardTally, Start, Swap, Swapped, Test, Write, Written,
     },
     replica::{Rank, Tally, rows::LAYOUT_ROW},
 };

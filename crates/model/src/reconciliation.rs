@@ -39,7 +39,8 @@ impl HeldHead {
     /// version. If so, it has got that write, or none will come, once it has resolved the result.
     pub fn awaits(&self, number: Number, archived: Option<Version>) -> Option<Watermark> {
         let awaited = self.last_step().max(Watermark::at(archived.map_or(0, |it| it.stamp.time)));
-        let is_promoted_later = awaited > self.last_step() && self.history().is_none_or(|it| it.current != number);
+        let is_promoted_later = awaited > self.last_step()
+            && self.history().is_none_or(|it| it.current != number && !it.has_deleted(number));
         let exists = self.history().is_some_and(|it| it.shows(number))
             || (is_promoted_later && rule("promotion_needs_no_earlier_head"));
         (exists && archived.is_none_or(is_removed_copy)).then_some(awaited)
@@ -73,7 +74,9 @@ impl Reconciliation {
         if is_later {
             self.latest = self.latest.max(Watermark::at(entry.stamp.time));
         }
-        let exists = is_later || self.head.history().is_some_and(|it| it.shows(number) || number == it.current);
+        let history = self.head.history();
+        let exists = (is_later && history.is_none_or(|it| !it.has_deleted(number)))
+            || history.is_some_and(|it| it.shows(number) || number == it.current);
         if entry.live && is_readable && exists {
             self.newest = self.newest.max(Some(number));
         }

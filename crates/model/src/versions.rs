@@ -5,6 +5,9 @@
 //!
 //! Invariant: the head dictates every write to the archive, and its stamp. So anybody may make such a write, any number
 //! of times and however late: it loses to those of every later step.
+//!
+//! Since [`RELEASE_0_6`](crate::Format::RELEASE_0_6) the head's own ballots count as tokens too. Whatever follows a head is
+//! chosen above all of them, so its writes still win.
 
 use std::ops::Range;
 
@@ -112,6 +115,20 @@ impl Token {
         Self { time: Stamp::after(Stamp { time: passed.max(least.time), writer: 0 }, now, 0).time, set }
     }
 
+    /// The token by which to write for a head that was read under this stamp, in this set. A ballot that was promised
+    /// on the head before may be above its own token, and is below the stamp.
+    pub fn raised_to(self, head: Stamp, set: BucketId) -> Self {
+        let is_raised = self.set == set && head.is_swapped() && rule("token_follows_the_heads_stamp");
+        if is_raised { Self { time: self.time.max(head.time), set } } else { self }
+    }
+
+    /// A ballot that a quorum has promised on the head, as its token in place of a renewal. An object from before
+    /// versioning gets none, since it [ends](History::may_end) as if it had no copy.
+    pub fn of_promise(self, head: Stamp, (set, ballot): (BucketId, u64)) -> Option<Self> {
+        let least = Self::after(Some((self, head)), set, Watermark::default(), 0);
+        (self.time > 0 && ballot >= least.time).then_some(Self { time: ballot, set })
+    }
+
     /// A move leaves tombstones behind, so a late write must not follow the bucket to its new set.
     pub fn is_good_in(self, set: BucketId) -> bool {
         self.set == set || !rule("token_is_good_in_one_set")
@@ -179,6 +196,11 @@ impl<A: Clone> History<A> {
     pub fn shows(&self, number: Number) -> bool {
         (number < self.current || !rule("archive_ends_below_the_head"))
             && !(self.removed.contains(&number) && rule("head_hides_removed_versions"))
+    }
+
+    /// Whether this very step has deleted the version. A rival's write for it may be stamped above the token.
+    pub fn has_deleted(&self, number: Number) -> bool {
+        number != self.current && self.removed.contains(&number) && rule("loss_believes_a_listed_deletion")
     }
 
     /// Whether the current version of an `earlier` head is an old one now, as far as the two heads can tell.

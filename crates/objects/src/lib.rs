@@ -112,6 +112,7 @@ pub struct Objects {
     uses: accounts::Uses,
     skipped_time: skipped_time::Skips,
     enforced: buckets::enforcing::Enforced,
+    recent_uploads: uploads::multipart::Recent,
 }
 
 impl Objects {
@@ -139,6 +140,7 @@ impl Objects {
             uses: Default::default(),
             skipped_time: Default::default(),
             enforced: Default::default(),
+            recent_uploads: uploads::multipart::Recent::new(uploads::multipart::MAX_RECENT),
         });
         objects.cluster.gossip().watch(|name, value| {
             upkeep::moving::is_moving(name, value) || upkeep::last_count::is_being_counted(name, value)

@@ -123,6 +123,16 @@ impl State {
         (self.stores <= MAX_STORES).then_some(())
     }
 
+    /// An abort's swap tests only the content, which it may have read before the upload. It then stands for a read.
+    fn spend(&mut self, upload: Upload, read: Key) -> Option<Step> {
+        let [read, held] =
+            [read, self.key].map(|it| if it.holds == Holds::Nothing { Holds::Tombstone } else { it.holds });
+        if read != held {
+            return Some(Step::ReadsUpload);
+        }
+        self.store(held, 0).map(|()| Step::Reviews { upload, key: self.key })
+    }
+
     fn restamp(&mut self, read: Key) -> Option<Step> {
         if self.key == read {
             self.store(if read.holds == Holds::Nothing { Holds::Tombstone } else { read.holds }, 0)?;
@@ -145,6 +155,9 @@ impl Completions {
                 let (set, until) = (SETS[usize::from(set)], Watermark::at(until.into()));
                 let permit = Permit { id: UploadId(id.into()), set, until };
                 if !permit.is_spent(found_in, key.stamp(), SETS[usize::from(state.key.set)]) {
+                    if aborts && key.set == state.key.set {
+                        return state.spend(from, key);
+                    }
                     let would_be_refused = key == state.key && u64::from(key.time) > until.time;
                     let tries = !aborts && permit.may_cover(found_in, key.stamp()) && !would_be_refused;
                     return if tries { Some(Step::Swaps(from)) } else { state.restamp(key) };

@@ -5,13 +5,16 @@
 //! stall at any point for any time, which includes dying, and every clock says 0. Meanwhile the watermarks pass all
 //! that is stored and tombstones are purged, or the bucket moves and leaves its tombstones behind.
 //!
+//! From some moment on the head's ballots count as tokens. A client then reads by a promise, and its step is stamped above
+//! every promise so far: it may have been accepted below one, and settled later.
+//!
 //! Other clients set and lift legal holds, or lock the version that they replace. No version goes while it is locked, even
 //! if a client believes that versioning is suspended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_model::{
-    BucketId, Date, Stamp, Watermark,
+    BucketId, Date, Stamp, UploadId, Watermark,
     lock::{Authority, Lock},
     mutation::{self, rule},
     shard_move,
@@ -73,10 +76,12 @@ impl Request {
 enum Client {
     Idle,
     /// It has read the head, and is about to read the version that it would change or remove.
-    Judging(Option<Head>),
+    Judging(Option<Head>, Option<Token>),
     /// It has read the head, and made so many of the writes that it dictates.
     Settling {
         seen: Option<Head>,
+        /// The one that it writes by.
+        token: Option<Token>,
         done: usize,
         judged: Option<Tag>,
     },
@@ -102,6 +107,8 @@ struct State {
     head: Option<Head>,
     /// The time of the stamp under which the head was moved.
     moved_at: Option<u64>,
+    /// The time of the head's stamp, if a swap has given it that, and of the highest promise.
+    ballots: Option<(Option<u64>, u64)>,
     archive: BTreeMap<Number, (u64, Option<Tag>)>,
     closed: u64,
     /// Steps that ended no request. Two clients can undo each other's for ever.
@@ -122,6 +129,8 @@ enum Action {
     Read,
     Collect,
     Move,
+    /// To the format in which ballots count.
+    Switch,
 }
 
 struct Versions {
@@ -136,10 +145,38 @@ impl State {
         SETS[usize::from(self.moved_at.is_some())]
     }
 
-    fn token(&self, seen: &Option<Head>) -> Token {
+    fn token(&self, last: Option<Token>) -> Token {
         let stamp = Stamp { time: self.moved_at.unwrap_or(0), writer: 0 };
-        let last = seen.as_ref().map(|seen| (seen.history.token, stamp));
-        Token::after(last, self.set(), Watermark::at(self.closed), 0)
+        Token::after(last.map(|last| (last, stamp)), self.set(), Watermark::at(self.closed), 0)
+    }
+
+    fn is_good(&self, token: Token) -> bool {
+        token.is_good_in(self.set()) && token.time > self.closed
+    }
+
+    /// Has a quorum promise a ballot that passes `least`.
+    fn promise(&mut self, least: u64) -> Option<u64> {
+        let (_, promised) = self.ballots.as_mut()?;
+        *promised = Stamp::after(Stamp { time: least.max(self.closed).max(*promised), writer: 0 }, 0, 0).time;
+        Some(*promised)
+    }
+
+    /// The token by which a client that reads the head now will write. Its ballot may be far ahead of all tokens.
+    fn read_token(&mut self) -> Option<Token> {
+        let token = self.head.as_ref()?.history.token;
+        let Some((time, _)) = self.ballots else { return Some(token) };
+        let stamp = time.map(|time| Stamp::swapped(time, UploadId(0))).unwrap_or_default();
+        let token = token.raised_to(stamp, self.set());
+        if self.is_good(token) {
+            return Some(token);
+        }
+        let ballot = self.promise(self.token(Some(token)).time + 10)?;
+        token.of_promise(stamp, (self.set(), ballot)).or(Some(token))
+    }
+
+    fn replace_head(&mut self, head: Option<Head>) {
+        self.head = head;
+        self.ballots = self.promise(0).map(|time| (Some(time), time));
     }
 
     /// The old version with this number, as one who has read `history` sees it.
@@ -166,8 +203,8 @@ impl State {
     }
 
     /// Fails if the write is refused.
-    fn write(&mut self, Head { history, tag }: &Head, write: Write<Tag>) -> Option<()> {
-        let Token { time, .. } = Some(history.token).filter(|it| it.is_good_in(self.set()) && it.time > self.closed)?;
+    fn write(&mut self, (Head { history, tag }, token): (&Head, Option<Token>), write: Write<Tag>) -> Option<()> {
+        let Token { time, .. } = token.filter(|&it| self.is_good(it))?;
         let (number, content) = match write {
             Write::CopyCurrent => (history.current, Some(*tag)),
             Write::Remove(number) => (number, None),
@@ -185,10 +222,10 @@ impl State {
         &self,
         request: Request,
         who: usize,
-        seen: &Option<Head>,
+        (seen, token): (&Option<Head>, Option<Token>),
         judged: Option<Tag>,
     ) -> Option<(Option<Head>, bool)> {
-        let (token, is_null, own_tag) = (self.token(seen), request == Request::PutNull, who as Tag + 1);
+        let (token, is_null, own_tag) = (self.token(token), request == Request::PutNull, who as Tag + 1);
         let head = |history, tag| Some(Head { history, tag });
         let Some(Head { history, tag }) = seen else {
             let first = History::beginning(Number { time: token.time, random: own_tag.into() }, is_null, token);
@@ -242,11 +279,12 @@ impl State {
 
     fn act(&mut self, request: Request, who: usize) -> Option<Client> {
         Some(match self.clients[who].clone() {
-            Client::Idle => Client::Judging(self.head.clone()),
-            Client::Judging(seen) => {
-                Client::Settling { judged: seen.as_ref().and_then(|head| self.subject(request, head)), seen, done: 0 }
+            Client::Idle => Client::Judging(self.head.clone(), self.read_token()),
+            Client::Judging(seen, token) => {
+                let judged = seen.as_ref().and_then(|head| self.subject(request, head));
+                Client::Settling { judged, seen, token, done: 0 }
             }
-            Client::Settling { seen, done, judged } => {
+            Client::Settling { seen, token, done, judged } => {
                 let is_stale = judged.is_some_and(|tag| tag & HELD != 0) && rule("null_version_heeds_the_lock");
                 let request = if request == Request::PutNull && is_stale { Request::Put } else { request };
                 if let Some(head @ Head { history, tag }) = &seen {
@@ -255,25 +293,26 @@ impl State {
                     if !rule("step_completes_pending_writes") {
                         writes.iter_mut().for_each(|writes| writes.retain(|write| *write == Write::CopyCurrent));
                     }
-                    match writes.map(|writes| writes.get(done).map(|write| self.write(head, *write))) {
+                    match writes.map(|writes| writes.get(done).map(|write| self.write((head, token), *write))) {
                         Some(None) => {}
-                        Some(Some(Some(()))) => return Some(Client::Settling { seen, done: done + 1, judged }),
+                        Some(Some(Some(()))) => return Some(Client::Settling { seen, token, done: done + 1, judged }),
                         None | Some(Some(None)) => {
-                            let next = Some(Head { history: history.renewed(self.token(&seen), with_copy), tag: *tag });
+                            let next = Some(Head { history: history.renewed(self.token(token), with_copy), tag: *tag });
                             return Some(Client::Stepping { seen, next, ends: false });
                         }
                     }
                 }
-                let plan = self.plan(request, who, &seen, judged);
+                let plan = self.plan(request, who, (&seen, token), judged);
                 plan.map_or(Client::Ended, |(next, ends)| Client::Stepping { seen, next, ends })
             }
             Client::Stepping { seen, .. } if seen != self.head => Client::Idle,
             Client::Stepping { next, ends: false, .. } => {
-                (self.head, self.detours) = (next, self.detours + 1);
+                self.replace_head(next);
+                self.detours += 1;
                 Client::Idle
             }
             Client::Stepping { next, .. } => {
-                self.head = next;
+                self.replace_head(next);
                 self.take_effect(request, who);
                 Client::Ended
             }
@@ -315,6 +354,7 @@ impl Model for Versions {
             versions: [(OLD, 0), (history.current, 0)].into(),
             head: Some(Head { history, tag: 0 }),
             moved_at: None,
+            ballots: None,
             archive,
             closed: 0,
             detours: 0,
@@ -329,6 +369,7 @@ impl Model for Versions {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend((0..self.requests.len()).map(Action::Client));
         actions.extend((self.requests.len() == 2).then_some(Action::Read));
+        actions.extend(state.ballots.is_none().then_some(Action::Switch));
         if state.closed == 0 && state.moved_at.is_none() {
             actions.extend([Action::Collect, Action::Move]);
         }
@@ -340,14 +381,16 @@ impl Model for Versions {
         match action {
             Action::Client(who) => state.clients[who] = state.act(self.requests[who], who)?,
             Action::Read => state.reader = state.read()?,
+            Action::Switch => state.ballots = Some((None, 0)),
             Action::Collect => {
                 let token = state.head.as_ref().map_or(0, |head| head.history.token.time);
-                state.closed = state.archive.values().map(|(time, _)| *time).fold(token, u64::max);
+                let promised = state.ballots.map_or(0, |(_, promised)| promised);
+                state.closed = state.archive.values().map(|(time, _)| *time).fold(token.max(promised), u64::max);
                 state.archive.retain(|_, (_, content)| content.is_some());
             }
             // The new set's stamps owe nothing to the old one's. Of its copies, the head's has the least.
             Action::Move => {
-                state.moved_at = Some(0);
+                (state.moved_at, state.ballots) = (Some(0), state.ballots.map(|_| (None, 0)));
                 state.archive.retain(|_, (_, content)| content.is_some());
                 state.archive.values_mut().for_each(|(time, _)| *time = shard_move::above_copies(0).time);
             }
@@ -442,6 +485,7 @@ fn every_rule_of_versions_is_needed() {
     for rule in [
         "current_version_is_archived_first",
         "token_rises_with_every_step",
+        "token_follows_the_heads_stamp",
         "token_stamps_each_entry_once",
         "token_is_good_in_one_set",
         "token_passes_the_copies_of_a_move",

@@ -53,6 +53,14 @@ fn claim_of(key: &Key, stamp: Stamp) -> Claim {
     Claim { object: key.clone(), upload: stamp.upload(), deadline: stamp.time }
 }
 
+async fn unless_cut_off<T>(work: impl Future<Output = Result<T>>, cut_off: impl Future<Output = Error>) -> Result<T> {
+    tokio::select! {
+        biased;
+        done = work => done,
+        error = cut_off, if mutation::rule("cut_off_upload_gives_up") => Err(error),
+    }
+}
+
 impl Blocks {
     /// The write's first trip runs beside the blocks. `salt` is that of the bucket's owner.
     pub fn begin_upload(self: &Arc<Self>, key: Key, salt: Salt) -> Upload {
@@ -218,34 +226,62 @@ impl Upload {
         Ok((block, sent.map_or(Start::Fast, |sent| Start::Sent(sent.into()))))
     }
 
+    /// Stores the one block of a [movable](Self::movable) upload beside a `commit`, which is told where it is to lie and
+    /// sends its entry only afterwards. If the block ends up elsewhere, that counts as a move.
+    pub async fn put_beside<F: Future>(&self, bytes: Bytes, commit: impl FnOnce(BlockRef) -> F) -> Result<F::Output> {
+        let UploadClaims { blocks, adopting, moves, .. } = &*self.claims;
+        let (block, adopting) = (self.encode(bytes).await?, adopting.lock().await);
+        let (tell, told) = oneshot::channel();
+        let place = async {
+            let (mut expected, cut_off) = (None, blocks.until_cut_off(!blocks.peers.health.is_cut_off(false)));
+            let begins = |at| _ = tell.send(*expected.insert(at));
+            let placed = unless_cut_off(self.place_in_turn(&block, None, begins), cut_off).await?;
+            let is_followed = expected.is_some_and(|expected| expected == placed || moves.lock().add(expected, placed));
+            drop(adopting);
+            if is_followed { Ok(()) } else { Err(Error::Overloaded) }
+        };
+        tokio::select! {
+            biased;
+            Err(error) = place => Err(error),
+            Ok(outcome) = async { Ok::<_, oneshot::error::RecvError>(commit(told.await?).await) } => Ok(outcome),
+        }
+    }
+
+    async fn encode(&self, bytes: Bytes) -> Result<Verified> {
+        assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
+        self.claims.blocks.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)
+    }
+
     async fn put_with(
         &self,
         bytes: Bytes,
         piggyback: Option<&mut Piggyback<'_>>,
         cut_off: impl Future<Output = Error>,
     ) -> Result<BlockRef> {
-        assert!(bytes.len() <= BLOCK_SIZE, "a block of {} bytes is too large", bytes.len());
-        let block = self.claims.blocks.encode_block(self.salt, bytes).await.ok_or(Error::Overloaded)?;
+        let block = self.encode(bytes).await?;
         if let Some(placed) = self.job.as_ref().and_then(|_| self.claims.place_of(block.hash)) {
             return Ok(placed);
         }
-        tokio::select! {
-            biased;
-            placed = self.place_in_turn(&block, piggyback) => placed,
-            error = cut_off, if mutation::rule("cut_off_upload_gives_up") => Err(error),
-        }
+        unless_cut_off(self.place_in_turn(&block, piggyback, drop), cut_off).await
     }
 
-    async fn place_in_turn(&self, block: &Verified, piggyback: Option<&mut Piggyback<'_>>) -> Result<BlockRef> {
+    /// Once the block has its turn on the line, `begins` is told of the place that is tried first.
+    async fn place_in_turn(
+        &self,
+        block: &Verified,
+        piggyback: Option<&mut Piggyback<'_>>,
+        begins: impl FnOnce(BlockRef),
+    ) -> Result<BlockRef> {
         let blocks = &self.claims.blocks;
         let _turn = {
             let _only_one = self.queueing.lock().await;
             blocks.peers.lines.admit_block(Direction::Out, block.plain.len()).await?
         };
         let (claim, seen) = (self.claim().await?, Instant::now());
-        let placed = blocks
-            .place_with(block, &claim, &blocks.rank_candidates(block.hash, block.stored.len(), &self.near), piggyback)
-            .await?;
+        let candidates = blocks.rank_candidates(block.hash, block.stored.len(), &self.near);
+        let partition = *candidates.first().ok_or(Error::NoLayout)?;
+        begins(BlockRef { hash: block.hash, partition, len: block.plain.len() as u32 });
+        let placed = blocks.place_with(block, &claim, &candidates, piggyback).await?;
         self.claims.note_sent(placed, seen, &claim);
         Ok(placed)
     }

@@ -1,6 +1,6 @@
 //! What a [commit](super::commit) is to do to one entry, and how that ended.
 
-use cobble_cluster::{Remake, Start, Test, Upload};
+use cobble_cluster::{Promise, Remake, Start, Test, Upload};
 use cobble_model::{Content, Stamp, UploadId, Watermark};
 
 use crate::{Error, Result};
@@ -18,6 +18,8 @@ pub(crate) struct Change<'a> {
     pub keeps_turn: bool,
     /// How a plain write begins.
     pub start: Start,
+    /// A swap's first trip, if the request has [read by that](crate::Objects::read_to_swap).
+    pub promise: Option<&'a Promise>,
 }
 
 #[derive(Clone)]
@@ -49,6 +51,7 @@ impl<'a> Change<'a> {
             sighted: None,
             keeps_turn: false,
             start: Start::Fast,
+            promise: None,
         }
     }
 

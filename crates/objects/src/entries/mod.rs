@@ -22,7 +22,7 @@ use std::{borrow::Cow, collections::BTreeSet, time::Duration};
 
 use cobble_cluster::{
     Error::{DiskFull, Moved},
-    Found,
+    Found, Promise,
 };
 use cobble_model::{
     BucketId, Entry, Key, PartitionId, Seal, Watermark,
@@ -86,14 +86,41 @@ impl Objects {
 
     /// The key's newest entry, and where that lies.
     pub(crate) async fn read_entry(&self, bucket: &Bucket, key: &Key) -> Result<(Key, Option<Entry>)> {
-        self.read_with_record(bucket, key).await.map(|(_, _, key, entry)| (key, entry))
+        self.read_with_record(bucket, key, None).await.map(|(_, _, key, entry)| (key, entry))
     }
 
     /// The same, after a record that is no older than any seal which the read met.
     pub(crate) async fn read_to_change(&self, bucket: &Bucket, key: &Key) -> Result<(Bucket, Key, Option<Entry>)> {
-        let mut bucket = self.latest(bucket).into_owned();
+        self.read_past_seals(self.latest(bucket).into_owned(), key, None).await
+    }
+
+    /// The same by the first trip of the swap that is to follow, unless the bucket is moving. The promise is for the very
+    /// entry that it returns.
+    pub(crate) async fn read_to_swap(
+        &self,
+        bucket: &Bucket,
+        key: &Key,
+    ) -> Result<((Bucket, Key, Option<Entry>), Option<Promise>)> {
+        let bucket = self.latest(bucket).into_owned();
+        let asked = bucket.current_place(key);
+        let (found, promise) = match bucket.overlay() {
+            None => Box::pin(self.cluster.read_to_swap(&asked, bucket.least_stamp())).await?.unzip(),
+            Some(_) => (None, None),
+        };
+        let promised = found.as_ref().map(|found| found.entry.as_ref().map(|entry| entry.stamp));
+        let (bucket, place, entry) = self.read_past_seals(bucket, key, found).await?;
+        let holds = bucket.overlay().is_none() && place == asked && promised == Some(entry.as_ref().map(|it| it.stamp));
+        Ok(((bucket, place, entry), promise.flatten().filter(|_| holds)))
+    }
+
+    async fn read_past_seals(
+        &self,
+        mut bucket: Bucket,
+        key: &Key,
+        mut found: Option<Found>,
+    ) -> Result<(Bucket, Key, Option<Entry>)> {
         loop {
-            let (used, step, place, entry) = self.read_with_record(&bucket, key).await?;
+            let (used, step, place, entry) = self.read_with_record(&bucket, key, found.take()).await?;
             if step <= used.state.step() || !rule("writer_heeds_a_change_of_versioning") {
                 return Ok((used.into_owned(), place, entry));
             }
@@ -101,23 +128,23 @@ impl Objects {
         }
     }
 
-    /// Also returns the record by which it read, and the number of the latest seal.
+    /// Also returns the record by which it read, and the number of the latest seal. `found` stands in for the first read.
     async fn read_with_record<'a>(
         &self,
         bucket: &'a Bucket,
         key: &Key,
+        mut found: Option<Found>,
     ) -> Result<(Cow<'a, Bucket>, u64, Key, Option<Entry>)> {
         let (mut bucket, mut sighted) = (Cow::Borrowed(bucket), None);
         loop {
             let key = bucket.current_place(key);
-            let read = match bucket.overlay() {
-                Some(moving) => Box::pin(self.read_both(&bucket, moving, key.clone())).await,
-                None => self
-                    .cluster
-                    .read_homed(&key, bucket.home.as_deref())
-                    .await
-                    .map_err(Error::from)
-                    .map(|Found { entry, seal, .. }| (key.clone(), entry, Signs { seal, ..Signs::default() })),
+            let at_rest = |Found { entry, seal, .. }| (key.clone(), entry, Signs { seal, ..Signs::default() });
+            let read = match (bucket.overlay(), found.take()) {
+                (Some(moving), _) => Box::pin(self.read_both(&bucket, moving, key.clone())).await,
+                (None, Some(found)) => Ok(at_rest(found)),
+                (None, None) => {
+                    self.cluster.read_homed(&key, bucket.home.as_deref()).await.map(at_rest).map_err(Error::from)
+                }
             };
             if let Err(Error::Cluster(Moved)) = read {
                 bucket = Cow::Owned(Box::pin(self.record_after_freezing(&bucket, &key)).await?);

@@ -135,6 +135,7 @@ impl Commit<'_> {
                 .then(|| self.made_by.state.step()),
             keeps_turn: self.change.keeps_turn,
             requester: self.requester,
+            promise: self.change.promise,
             ..Swap::new(self.change.new.content(), &test_if_sighted)
         };
         // A set of shards that is newer than a change of the lock has no seal that tells of it.

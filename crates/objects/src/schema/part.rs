@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, Etag, Objects, Result, Segment, schema::table::Table};
 
 /// The time at which the upload began, then 64 random bits. So a key's uploads list in order of age.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MultipartId(pub(crate) [u8; 16]);
 
 impl MultipartId {

@@ -63,6 +63,8 @@ pub struct Multipart {
     pub(crate) metadata: u64,
     /// What its key held, if that was read together with it.
     pub(crate) glimpse: Option<Box<(Bucket, Key, Option<Entry>)>>,
+    /// The first trip of the next swap, of its key or of its entry.
+    pub(crate) promise: Option<cobble_cluster::Promise>,
 }
 
 impl Multipart {

@@ -46,7 +46,7 @@ const MAX_FAILED_BYTES: usize = 16 << 10;
 type HalfClaimed = Mutex<BTreeMap<Key, Stamp>>;
 
 pub(crate) async fn run(objects: Arc<Objects>) {
-    let (objects, half_claimed) = (&*objects, &HalfClaimed::default());
+    let (objects, half_claimed) = (&objects, &HalfClaimed::default());
     while rule("revived_version_is_claimed") {
         let (due, began) = (objects.cluster.due_for_review().await, Instant::now());
         let holds = &Ranges::from(names_of_holds());
@@ -82,7 +82,7 @@ impl Objects {
     /// Goes through this replica's entries at these names, and returns those that need no other try. No replica can tell
     /// which of them had been replaced.
     async fn review_revived(
-        &self,
+        self: &Arc<Self>,
         partition: PartitionId,
         names: Ranges,
         half_claimed: &HalfClaimed,
@@ -106,7 +106,7 @@ impl Objects {
         Ok(names.without(&failed))
     }
 
-    async fn claim_again(&self, key: &Key, half_claimed: &HalfClaimed) -> Result<()> {
+    async fn claim_again(self: &Arc<Self>, key: &Key, half_claimed: &HalfClaimed) -> Result<()> {
         let Some(entry) = self.cluster.read_final(key).await?.entry else { return Ok(()) };
         if matches!(key.kind(), Kind::OBJECT | ARCHIVED)
             && rule("freed_version_is_not_revived")
@@ -139,7 +139,7 @@ impl Objects {
     }
 
     /// Returns whether it was deleted.
-    async fn delete_again(&self, place: &Key, object: &Object) -> Result<bool> {
+    async fn delete_again(self: &Arc<Self>, place: &Key, object: &Object) -> Result<bool> {
         let has_it = |bucket: &Bucket| bucket.sets().any(|set| Some(set.prefix) == place.bucket());
         let Some(bucket) = self.all_cached::<Bucket>().find(|bucket| has_it(bucket)) else { return Ok(false) };
         let (key, id) = if place.kind() == ARCHIVED {

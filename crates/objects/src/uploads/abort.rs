@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use cobble_model::{Key, PartitionId, mutation::rule};
+use futures::future::try_join;
 use tokio::time::Instant;
 
 use crate::{
@@ -14,6 +15,7 @@ use crate::{
         upload::{Progress, is_half_completed},
     },
     uploads::review::{MIN_TURNS, Outcome, or_next_turn},
+    versions::archive::Seen,
 };
 
 impl Objects {
@@ -54,12 +56,16 @@ impl Objects {
     /// Ends the upload if it has made its object. Otherwise it stops every completion that is under way, changes the
     /// upload's entry, and says whether it did.
     pub(super) async fn change_unless_made(&self, mut upload: Multipart, to: Option<Progress>) -> Result<bool> {
-        let began = Instant::now();
+        let (began, key) = (Instant::now(), upload.key.clone());
         for _ in (0..).take_while(|&turns| turns < MIN_TURNS || began.elapsed() < CONTENTION_TIMEOUT) {
-            let (seen, mut has_tried) = (self.read_head(&upload.bucket, &upload.key).await?, false);
-            match self.review(&upload, &seen).await {
-                Ok(Outcome::Pending) if rule("abort_spends_the_permit") => self.spend_permit(&upload, &seen).await?,
-                Ok(Outcome::Pending | Outcome::NotMade) => match self.change_upload(&upload, to.clone()).await? {
+            let (seen, mut has_tried) = (self.read_key_of(&mut upload, &key).await?, false);
+            let outcome = match self.review(&upload, &seen).await {
+                Ok(Outcome::Pending) if !rule("abort_spends_the_permit") => Ok(Outcome::NotMade),
+                Ok(Outcome::Pending) => self.stop_completions(&mut upload, seen).await,
+                outcome => outcome,
+            };
+            match outcome {
+                Ok(Outcome::NotMade) => match self.change_upload(&upload, to.clone()).await? {
                     true => return Ok(true),
                     false => has_tried = true,
                 },
@@ -73,6 +79,18 @@ impl Objects {
             }
         }
         Err(Error::Contended)
+    }
+
+    /// Spends the permit. That swap is as good as a read of the key, so only the sighting is left to read, beside the first
+    /// trip of the swap of the upload's entry. Any other outcome than `NotMade` calls for another review.
+    async fn stop_completions(&self, upload: &mut Multipart, seen: Seen<'_>) -> Result<Outcome> {
+        let (stamp, set) = (self.spend_permit(upload, &seen).await?, seen.set());
+        let permit = upload.permit().filter(|it| it.set == set && stamp.is_some() && it.is_spent(set, stamp, set));
+        let Some(permit) = permit else { return Ok(Outcome::Pending) };
+        let (sighting, (_, promise)) =
+            try_join(self.sighting(&seen.bucket, permit.id), self.read_to_swap(&seen.bucket, &upload.place)).await?;
+        upload.promise = promise;
+        Ok(sighting.map_or(Outcome::NotMade, Outcome::Made))
     }
 
     /// Ends the uploads in one of this node's partitions whose gateways have died amid their completion. Its own disk

@@ -141,12 +141,7 @@ impl<'a> Completion<'a> {
         let (objects, began) = (self.objects, Instant::now());
         let (bucket, key, id) = (self.upload.bucket.clone(), self.upload.key.clone(), self.upload.summary.id);
         for _ in (0..).take_while(|&turns| turns < MIN_TURNS || began.elapsed() < CONTENTION_TIMEOUT) {
-            // A read that did not follow the upload's is good only as a base, which the swap tests again.
-            let glimpse = self.upload.glimpse.take().and_then(|it| Objects::decode_head(it.0, &key, it.1, it.2).ok());
-            let seen = match glimpse.filter(|seen| self.has_permit_for(seen)) {
-                Some(seen) => seen,
-                None => objects.read_head(&bucket, &key).await?,
-            };
+            let seen = objects.read_key_of(&mut self.upload, &key).await?;
             if let Some(receipt) = or_next_turn(self.take_turn(&seen).await)? {
                 return Ok(receipt);
             } else if !objects.read_again(&mut self.upload).await? {
@@ -156,10 +151,6 @@ impl<'a> Completion<'a> {
             }
         }
         Err(Error::Contended)
-    }
-
-    fn has_permit_for(&self, seen: &Seen<'_>) -> bool {
-        self.upload.permit().is_some_and(|it| it.may_cover(seen.set(), seen.stamp)) && !seen.is_frozen()
     }
 
     /// With `None` the upload and the key have to be read again.
@@ -187,7 +178,7 @@ impl<'a> Completion<'a> {
         }
         // The key's tombstone may have been purged since the permit's time.
         let has_run_out = seen.stamp.is_none() && self.failed_permit.is_some();
-        if has_run_out || !self.has_permit_for(seen) {
+        if has_run_out || !seen.is_covered_for(&self.upload) {
             // A request that is refused changes neither the upload's entry nor the key's stamp.
             last_look(seen.stamp.map_or(Duration::MAX, |stamp| objects.cluster.age_of(stamp))).await?;
             let Some(renewed) = self.renewed(seen, is_pending) else {
@@ -216,7 +207,7 @@ impl<'a> Completion<'a> {
         if !is_pending && upload.progress != Progress::NONE {
             return objects.change_upload(upload, Some(Progress::NONE)).await.map(drop);
         }
-        objects.spend_permit(upload, seen).await
+        objects.spend_permit(upload, seen).await.map(drop)
     }
 
     /// `made` is the version, if the bucket has turned out to have versions.
@@ -282,7 +273,6 @@ impl<'a> Completion<'a> {
     /// Clears away an upload that has its answer.
     async fn wind_up(&self, receipt: Receipt, provisional: Option<Arc<Provisional>>) {
         let (objects, Multipart { bucket, key, summary, .. }) = (self.objects.clone(), self.upload.clone());
-        let has_quota = objects.reservation(&bucket).has_quota();
         let work = async move {
             let end = async {
                 if provisional.is_some() {
@@ -293,6 +283,6 @@ impl<'a> Completion<'a> {
             let (ended, removed) = futures::join!(end, objects.remove_parts(&bucket, summary.id));
             ended.and(removed)
         };
-        self.objects.clear_up(has_quota, work).await;
+        self.objects.clear_up(&self.upload.bucket, work).await;
     }
 }

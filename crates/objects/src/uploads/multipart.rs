@@ -6,7 +6,8 @@ use std::{sync::Arc, time::Duration};
 
 use cobble_cluster::requester;
 use cobble_model::{
-    BucketId, Content, Date, Entry, Stamp, UploadId, Watermark, completion::Permit, format::encoded_len, mutation::rule,
+    BucketId, Content, Date, Entry, Key, Stamp, UploadId, Watermark, completion::Permit, format::encoded_len,
+    mutation::rule,
 };
 
 use crate::{
@@ -32,6 +33,12 @@ const MAX_ROLLED_UP: u64 = 1 << 20;
 
 /// Stamps that are less ahead than this are as good as dates.
 const LEAST_LEAD: Duration = Duration::from_secs(1);
+
+/// Each takes twice its attributes. Forgetting one costs its next part a trip.
+pub(crate) const MAX_RECENT: usize = 256;
+
+/// The uploads that this gateway has lately seen under way.
+pub(crate) type Recent = quick_cache::sync::Cache<(BucketId, MultipartId), Multipart>;
 
 /// A part's body on its way in.
 pub struct PartDraft {
@@ -81,8 +88,8 @@ impl Objects {
         let jump = self.cluster.recent_jump_of_stamps();
         let lead = Some((stamp_time - jump).since(date)).filter(|lead| *lead >= LEAST_LEAD).unwrap_or_default();
         let id = MultipartId(Stamp { time: date.micros(), writer: self.cluster.random() }.into());
-        let (key, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
-        let mut room = self.reserve(bucket, Usage::of_entry(&key, 0, metadata)).await?;
+        let (place, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
+        let mut room = self.reserve(bucket, Usage::of_entry(&place, 0, metadata)).await?;
         // While the bucket moves, only a read of the key tells in which set a permit would have to hold.
         let progress = match bucket.overlay().is_none() {
             true => self.new_permit(bucket.shards.prefix, self.cluster.stamp_time()),
@@ -95,7 +102,9 @@ impl Objects {
             0,
         );
         let content = Content { head, body: encode_body(attributes) };
-        room.spend(self.commit(bucket, &key, Change::put(content), requester::current())).await?;
+        let made = room.spend(self.commit(bucket, &place, Change::put(content.clone()), requester::current())).await?;
+        let upload = decode_upload((Arc::new(bucket.clone()), key), place, made.stamp()?, content)?;
+        self.recent_uploads.insert((bucket.id, id), upload);
         Ok(id)
     }
 
@@ -167,7 +176,27 @@ impl Objects {
 
     /// An id finds its upload only together with the bucket and key that it was made for.
     pub async fn multipart(&self, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
-        self.find_multipart(bucket, key, id).await?.filter(|it| !it.progress.is_answered()).ok_or(Error::NoSuchUpload)
+        let upload = self.find_multipart(bucket, key, id).await?.filter(|it| !it.progress.is_answered());
+        match &upload {
+            Some(upload) => self.recent_uploads.insert((bucket.id, id), upload.clone()),
+            None => _ = self.recent_uploads.remove(&(bucket.id, id)),
+        }
+        upload.ok_or(Error::NoSuchUpload)
+    }
+
+    /// The same without a trip, if this gateway has lately seen it. Its terms never change, so a part's body can come by
+    /// them. But it may have ended, and must be read before the part is committed.
+    pub fn recent_multipart(&self, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Option<Multipart> {
+        let upload = self.recent_uploads.get(&(bucket.id, id)).filter(|upload| upload.key == key)?;
+        Some(Multipart { bucket: bucket.clone(), ..upload })
+    }
+
+    /// The upload. In the same trip it prepares the swap of the key with which an abort begins.
+    pub async fn multipart_to_abort(&self, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<Multipart> {
+        let object = bucket.object_key(key);
+        let (upload, read) = futures::join!(self.multipart(bucket, key, id), self.read_to_swap(bucket, &object));
+        let (upload, (glimpse, promise)) = (upload?, read?);
+        Ok(Multipart { glimpse: Some(glimpse.into()), promise, ..upload })
     }
 
     /// The upload and its [parts](Self::parts) with these ascending numbers. In the same trip it reads the key, for the
@@ -195,9 +224,14 @@ impl Objects {
         id: MultipartId,
     ) -> Result<Option<Multipart>> {
         let (place, entry) = self.read_entry(bucket, &bucket.multipart_key(key, id)).await?;
-        let Some(Entry { stamp, content: Some(Content { head, body }) }) = entry else { return Ok(None) };
-        let (Counted { metadata, head: summary, .. }, progress) = decode_head(&head)?;
-        let (bucket, key, attributes) = (bucket.clone(), key.to_owned(), decode_body(&body)?);
-        Ok(Some(Multipart { bucket, key, summary, attributes, progress, place, stamp, body, metadata, glimpse: None }))
+        let Some(Entry { stamp, content: Some(content) }) = entry else { return Ok(None) };
+        decode_upload((bucket.clone(), key), place, stamp, content).map(Some)
     }
+}
+
+fn decode_upload((bucket, key): (Arc<Bucket>, &str), place: Key, stamp: Stamp, content: Content) -> Result<Multipart> {
+    let Content { head, body } = content;
+    let (Counted { metadata, head: summary, .. }, progress) = decode_head(&head)?;
+    let (key, attributes, (glimpse, promise)) = (key.to_owned(), decode_body(&body)?, Default::default());
+    Ok(Multipart { bucket, key, summary, attributes, progress, place, stamp, body, metadata, glimpse, promise })
 }

@@ -83,12 +83,16 @@ impl Objects {
     /// For an upload that has ended.
     pub(crate) async fn clear_parts(self: &Arc<Self>, bucket: &Arc<Bucket>, id: MultipartId) {
         let (objects, bucket) = (self.clone(), bucket.clone());
-        self.clear_up(true, async move { objects.remove_parts(&bucket, id).await }).await;
+        self.clear_up(&bucket.clone(), async move { objects.remove_parts(&bucket, id).await }).await;
     }
 
-    /// An upload's parts count toward a quota until they are gone, so there its answer `waits` for the work that removes
+    /// An upload's parts count toward a quota until they are gone, so there its answer waits for the work that removes
     /// them, if that is quick. What this node fails to remove is left to housekeeping.
-    pub(super) async fn clear_up(&self, waits: bool, work: impl Future<Output = Result<()>> + Send + 'static) {
+    pub(super) async fn clear_up(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        work: impl Future<Output = Result<()>> + Send + 'static,
+    ) {
         let (ends, ended) = oneshot::channel::<()>();
         self.cluster.spawn(async move {
             if let Err(error) = work.await {
@@ -96,12 +100,13 @@ impl Objects {
             }
             drop(ends);
         });
-        if waits {
+        if self.reservation(bucket).has_quota() {
             _ = timeout(REMOVAL_PATIENCE, ended).await;
         }
     }
 
     pub(crate) async fn remove_parts(&self, bucket: &Bucket, id: MultipartId) -> Result<()> {
+        self.recent_uploads.remove(&(bucket.id, id));
         let mut scan = self.scan_bucket(bucket, PART, &id.0);
         while let Some(rows) = scan.page().await? {
             let remove = |key: Key| async move {

@@ -45,6 +45,11 @@ impl Seen<'_> {
     pub(super) fn is_frozen(&self) -> bool {
         self.bucket.has_frozen(&self.place)
     }
+
+    /// Whether the upload's permit may let a completion replace it.
+    pub(super) fn is_covered_for(&self, upload: &Multipart) -> bool {
+        upload.permit().is_some_and(|it| it.may_cover(self.set(), self.stamp)) && !self.is_frozen()
+    }
 }
 
 /// For a step that may have lost to a rival, or lost track of itself. The next turn reads what became of it.
@@ -56,6 +61,15 @@ pub(super) fn or_next_turn<T: Default>(outcome: Result<T>) -> Result<T> {
 }
 
 impl Objects {
+    /// A read that did not follow the upload's is good only as a base, which the swap tests again.
+    pub(super) async fn read_key_of<'k>(&self, upload: &mut Multipart, key: &'k str) -> Result<Seen<'k>> {
+        let glimpse = upload.glimpse.take().and_then(|it| Self::decode_head(it.0, key, it.1, it.2).ok());
+        match (glimpse.filter(|seen| seen.is_covered_for(upload)), upload.promise.take()) {
+            (Some(seen), promise) => Ok(Seen { promise, ..seen }),
+            (None, _) => self.read_head(&upload.bucket, key).await,
+        }
+    }
+
     /// If the upload has made its object, this also tries to end it. Its entry must then be read again.
     pub(super) async fn review(&self, upload: &Multipart, seen: &Seen<'_>) -> Result<Outcome> {
         let (bucket, name) = (&seen.bucket, (seen.key, upload.summary.id));
@@ -103,7 +117,7 @@ impl Objects {
             held.is_some_and(|(_, head)| decode_head(head).is_ok_and(|(_, held)| held == upload.progress))
                 || !rule("upload_changes_as_it_was_read")
         };
-        let change = Change::of(new, Claims::Kept).only_if(&is_as_read);
+        let change = Change { promise: upload.promise.as_ref(), ..Change::of(new, Claims::Kept).only_if(&is_as_read) };
         or_next_turn(self.commit(&upload.bucket, &upload.place, change, requester).await.map(Committed::is_made))
     }
 
@@ -114,11 +128,11 @@ impl Objects {
     }
 
     /// Spends the upload's permit by giving the key a new stamp, unless somebody else changes it. A key that has no entry
-    /// gets a tombstone.
-    pub(super) async fn spend_permit(&self, upload: &Multipart, seen: &Seen<'_>) -> Result<()> {
+    /// gets a tombstone. Returns that stamp.
+    pub(super) async fn spend_permit(&self, upload: &Multipart, seen: &Seen<'_>) -> Result<Option<Stamp>> {
         if let Progress::Permitted(permit) = upload.progress {
             sleep(permit.until.last_stamp().date().since(self.cluster.stamp_time()).min(MAX_LEAD)).await;
         }
-        or_next_turn(regardless(self.store_again(seen)).await).map(drop)
+        or_next_turn(regardless(self.store_again(seen)).await.map(|stored| stored.stamp().ok()))
     }
 }

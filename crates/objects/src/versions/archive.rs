@@ -7,11 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use cobble_cluster::{
     Error::Expired,
-    Rank,
+    Promise, Rank,
     requester::{self, regardless},
 };
 use cobble_model::{
-    Content, Date, Entry, Key, Stamp, Watermark,
+    BucketId, Content, Date, Entry, Format, Key, Stamp, Watermark,
     format::encoded_len,
     mutation::{reached, rule},
     versions::{Number, Token, Write},
@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use crate::{
     Bucket, Error, Object, Objects, Result, Summary, VersionId,
-    entries::change::{Change, Claims, New},
+    entries::change::{Change, Claims, Committed, New},
     schema::{
         body,
         names::{self, ARCHIVED},
@@ -41,6 +41,7 @@ pub(crate) struct Version {
 }
 
 /// A key's head, as one read found it.
+#[derive(Clone)]
 pub(crate) struct Seen<'a> {
     /// No seal that the read met is later than this record.
     pub bucket: Bucket,
@@ -53,6 +54,17 @@ pub(crate) struct Seen<'a> {
     pub head: Option<Bytes>,
     /// How long the request has been trying.
     pub age: Duration,
+    /// The first trip of its next step.
+    pub promise: Option<Promise>,
+}
+
+/// Whether the writes that a head dictates are done.
+pub(crate) enum Archive {
+    IsUpToDate,
+    /// The head has been replaced.
+    IsAhead,
+    /// The next token must pass this watermark.
+    NeedsRenewal(Watermark),
 }
 
 impl Version {
@@ -170,6 +182,52 @@ impl Objects {
         Self::decode_head(bucket, key, place, entry)
     }
 
+    /// Reads the head for a request that makes its writes, and gives its history the token for those. If the request is
+    /// likely to take a step, it `prepares` that in the same trip.
+    pub(crate) async fn read_to_write<'a>(&self, bucket: &Bucket, key: &'a str, prepares: bool) -> Result<Seen<'a>> {
+        // Whoever reads a later head must go by its stamp too. Its quorum hears of the format from this read, and tells it.
+        let counts_ballots = || self.cluster.has_format(Format::RELEASE_0_6);
+        loop {
+            let (counted_ballots, place) = (counts_ballots(), &bucket.object_key(key));
+            let ((bucket, place, entry), promise) = match prepares {
+                true => self.read_to_swap(bucket, place).await?,
+                false => (self.read_to_change(bucket, place).await?, None),
+            };
+            let mut seen = Seen { promise, ..Self::decode_head(bucket, key, place, entry)? };
+            if counted_ballots {
+                self.count_ballots(&mut seen)?;
+            }
+            if counted_ballots == counts_ballots() {
+                return Ok(seen);
+            }
+        }
+    }
+
+    /// Raises the token to the head's stamp, and to the promised ballot if that saves a renewal.
+    fn count_ballots(&self, Seen { current, stamp, place, promise, .. }: &mut Seen<'_>) -> Result<()> {
+        let (Some((version, history)), Some(stamp), Some(set)) = (current, *stamp, place.bucket()) else {
+            return Ok(());
+        };
+        history.token = history.token.raised_to(stamp, set);
+        let promise = promise.as_ref().filter(|_| !self.is_usable(history.token, set));
+        let Some(token) = promise.and_then(|it| history.token.of_promise(stamp, (set, it.time()))) else {
+            return Ok(());
+        };
+        // Claiming very many blocks may take several requests, which needs a token that stays.
+        let is_short = body::decode(&version.body)?.1.is_none_or(|manifest| manifest.blocks.pages().is_empty());
+        if is_short && history.amended.is_none() {
+            reached("ballot_is_the_token");
+            history.token = token;
+        }
+        Ok(())
+    }
+
+    /// Whether the archive in this set can be expected to take writes under it.
+    fn is_usable(&self, token: Token, set: BucketId) -> bool {
+        token.is_good_in(set)
+            && self.cluster.stamp_time() < Date::from_micros(token.time) + self.cluster.stamp_lifetime()
+    }
+
     pub(crate) fn decode_head(bucket: Bucket, key: &str, place: Key, entry: Option<Entry>) -> Result<Seen<'_>> {
         let mut seen = Seen {
             bucket,
@@ -179,6 +237,7 @@ impl Objects {
             current: None,
             head: None,
             age: Duration::ZERO,
+            promise: None,
         };
         if let Some(Entry { stamp, content: Some(content) }) = entry {
             seen.head = Some(dated_head(&content.head, stamp)?);
@@ -229,34 +288,41 @@ impl Objects {
     /// Makes the writes that this head dictates, and with `with_copy` archives its version too. Where its token is no
     /// longer good for that, the head is renewed instead. The result says whether the writes are done.
     pub(crate) async fn update_archive(&self, seen: &Seen<'_>, with_copy: bool) -> Result<bool> {
-        let Some((current, history)) = &seen.current else { return Ok(true) };
+        self.renew_unless_done(seen, with_copy, self.make_writes(seen, with_copy).await?).await
+    }
+
+    /// The part of [`Self::update_archive`] that takes no step.
+    pub(crate) async fn make_writes(&self, seen: &Seen<'_>, with_copy: bool) -> Result<Archive> {
+        let Some(history) = seen.history() else { return Ok(Archive::IsUpToDate) };
         let mut writes = history.writes(with_copy);
         if with_copy && !rule("step_completes_pending_writes") {
             writes.iter_mut().for_each(|writes| writes.retain(|write| *write == Write::CopyCurrent));
         }
-        let is_fresh =
-            self.cluster.stamp_time() < Date::from_micros(history.token.time) + self.cluster.stamp_lifetime();
-        let mut least = Watermark::default();
-        match writes {
-            Some(writes) if writes.is_empty() => return Ok(true),
-            Some(writes) if is_fresh && history.token.is_good_in(seen.set_of_archive().prefix) => {
-                match try_join_all(writes.into_iter().map(|write| self.write_archive(seen, write))).await {
-                    Ok(_) => return Ok(true),
-                    // Or its set is frozen, which the renewal sees to.
-                    Err(Error::Cluster(Expired)) => {
-                        least = self.cluster.announced(&seen.place_in_archive(history.current)).await?
-                    }
-                    // The version has been deleted since, and its blocks freed.
-                    Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
-                        if self.read_head(&seen.bucket, seen.key).await?.head != seen.head =>
-                    {
-                        return Ok(false);
-                    }
-                    Err(error) => return Err(error),
-                }
+        let is_usable = self.is_usable(history.token, seen.set_of_archive().prefix);
+        let Some(writes) = writes.filter(|writes| is_usable || writes.is_empty()) else {
+            return Ok(Archive::NeedsRenewal(Watermark::default()));
+        };
+        match try_join_all(writes.into_iter().map(|write| self.write_archive(seen, write))).await {
+            Ok(_) => Ok(Archive::IsUpToDate),
+            // Or its set is frozen, which the renewal sees to.
+            Err(Error::Cluster(Expired)) => {
+                Ok(Archive::NeedsRenewal(self.cluster.announced(&seen.place_in_archive(history.current)).await?))
             }
-            _ => {}
+            // The version has been deleted since, and its blocks freed.
+            Err(Error::Cluster(cobble_cluster::Error::MissingBlock))
+                if self.read_head(&seen.bucket, seen.key).await?.head != seen.head =>
+            {
+                Ok(Archive::IsAhead)
+            }
+            Err(error) => Err(error),
         }
+    }
+
+    /// The rest of it.
+    pub(crate) async fn renew_unless_done(&self, seen: &Seen<'_>, with_copy: bool, archive: Archive) -> Result<bool> {
+        let (Archive::NeedsRenewal(least), Some((current, history))) = (&archive, &seen.current) else {
+            return Ok(matches!(archive, Archive::IsUpToDate));
+        };
         reached("head_renewed");
         // If one renewal has not lasted until the writes were done, the next lasts longer.
         let least = Watermark::at(
@@ -299,14 +365,18 @@ impl Objects {
     }
 
     /// Stores the head again under a new stamp, if it is still the one `seen`. That buries every write which has failed so far.
-    pub(crate) async fn store_again(&self, seen: &Seen<'_>) -> Result<bool> {
+    pub(crate) async fn store_again(&self, seen: &Seen<'_>) -> Result<Committed> {
         let current = seen.head.clone().zip(seen.current.as_ref());
         let content = current.map(|(head, (version, _))| Content { head, body: version.body.clone() });
-        self.step(seen, content.map_or(Change::delete(), |it| Change::of(New::Put(it), Claims::Kept))).await
+        self.commit_step(seen, content.map_or(Change::delete(), |it| Change::of(New::Put(it), Claims::Kept))).await
     }
 
     /// Replaces the head, if it is still the one `seen`, and says whether it did.
     pub(crate) async fn step(&self, seen: &Seen<'_>, change: Change<'_>) -> Result<bool> {
+        self.commit_step(seen, change).await.map(Committed::is_made)
+    }
+
+    async fn commit_step(&self, seen: &Seen<'_>, change: Change<'_>) -> Result<Committed> {
         let is_seen = |held: Option<(Stamp, &Bytes)>| {
             let held = held.map(|(stamp, head)| dated_head(head, stamp)).transpose();
             held.is_ok_and(|held| held == seen.head) || !rule("step_follows_the_head_that_it_read")
@@ -318,9 +388,10 @@ impl Objects {
             Box::pin(self.finish_upload_of(seen)).await?;
         }
         let key = seen.bucket.object_key(seen.key);
-        match self.commit(&seen.bucket, &key, change.only_if(&is_seen), requester::current()).await {
-            Err(Error::Conflict) => Ok(false),
-            committed => Ok(committed?.is_made()),
+        let change = Change { promise: seen.promise.as_ref(), ..change.only_if(&is_seen) };
+        match self.commit(&seen.bucket, &key, change, requester::current()).await {
+            Err(Error::Conflict) => Ok(Committed::Refused),
+            committed => committed,
         }
     }
 
@@ -337,7 +408,7 @@ impl Objects {
     pub(crate) async fn complete_writes(&self, bucket: &Bucket, key: &str, drops_them: bool) -> Result<()> {
         let began = Instant::now();
         for _ in 0..3 {
-            let seen = Seen { age: began.elapsed(), ..self.read_head(bucket, key).await? };
+            let seen = Seen { age: began.elapsed(), ..self.read_to_write(bucket, key, false).await? };
             if self.update_archive(&seen, false).await? {
                 let is_long = |history: &History| history.removed.len() > 2 || history.amended.is_some();
                 let is_due = |history: &History| is_long(history) || (drops_them && !history.removed.is_empty());

@@ -1,7 +1,7 @@
-//! Adding and deleting versions. Each request reads the key's head, [updates its archive](Objects::update_archive), and takes
-//! effect at one [step](Objects::step). If another request's step comes first, it begins again.
+//! Adding and deleting versions. Each request reads the key's head by a prepare, [updates its archive](Objects::update_archive),
+//! and takes effect at one [step](Objects::step). If another request's step comes first, it begins again.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use cobble_cluster::{Upload, requester::note_progress};
 use cobble_model::{
@@ -10,7 +10,10 @@ use cobble_model::{
     mutation::{Limit, reached, rule},
     versions::{Number, Token},
 };
-use futures::future::try_join_all;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared, join, pending, ready, try_join_all, try_join3},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::OwnedMutexGuard,
@@ -21,8 +24,8 @@ use crate::{
     Attributes, Bucket, CONTENTION_TIMEOUT, Error, Etag, Object, Objects, Origin, Result, SourceId, Summary, VersionId,
     Versioning,
     entries::change::{Change, Claims, New},
-    schema::{body, object::Head, versioning::History},
-    versions::archive::{Seen, Version},
+    schema::{body, names::ARCHIVED, object::Head, versioning::History},
+    versions::archive::{Archive, Seen, Version},
 };
 
 /// How many versions one step deletes. The head lists them until the next step.
@@ -42,6 +45,14 @@ pub enum Removal {
     Kept,
     Locked(Locked),
     Absent,
+}
+
+/// A guess at whether a key has no old versions. It only chooses the order of a deletion's trips.
+type SeemsAlone<'a> = Shared<BoxFuture<'a, bool>>;
+
+/// Whether the archive has yet to show one of these.
+fn may_take_room(outcomes: &[Removal]) -> bool {
+    outcomes.iter().any(|outcome| matches!(outcome, Removal::Removed { .. }))
 }
 
 /// How one attempt at a change ended.
@@ -82,7 +93,7 @@ impl Objects {
         let attempts = async move {
             let (mut bucket, mut turn, mut attempts) = (bucket.clone(), self.queue_for(bucket, key).await?, 0);
             while attempts <= MIN_ATTEMPTS || turn.queued.elapsed() <= CONTENTION_TIMEOUT {
-                let seen = Seen { age: turn.began.elapsed(), ..self.read_head(&bucket, key).await? };
+                let seen = Seen { age: turn.began.elapsed(), ..self.read_to_write(&bucket, key, true).await? };
                 bucket = seen.bucket.clone();
                 let place = seen.place.clone();
                 let outcome = attempt(seen).await;
@@ -162,16 +173,9 @@ impl Objects {
         (new, claims): (&Version, Claims<'_>),
         awaited: &Mutex<Option<&'u Upload>>,
     ) -> Result<Attempt<'u, (Option<Summary>, bool)>> {
-        // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
-        let now =
-            if rule("version_is_dated_by_the_later_time") { self.times().await?.of_new_objects() } else { self.now() };
         // An imported version keeps its date and its lock, and is the null version if it was.
         let imported = new.head.origin.filter(Origin::is_a_copy);
-        let mut new = Version {
-            head: Head { modified: imported.and(new.head.modified).or(Some(now)), ..new.head.clone() },
-            ..new.clone()
-        };
-        let settings = self.settings_to_add(seen, &new).await?;
+        let settings = self.settings_to_add(seen, new).await?;
         // If the fence is up, the attempt to enable versioning has not ended, or has failed.
         let is_plain = settings.versioning.is_none() && seen.history().is_none_or(|it| *it == History::unversioned());
         let is_null = imported.map_or(settings.versioning != Some(Versioning::Enabled), |it| it.id == SourceId::Null);
@@ -183,7 +187,13 @@ impl Objects {
             return Ok(Attempt::Again);
         } else if let Some(upload) = Box::pin(self.gives_way(seen, awaited)).await? {
             return Ok(Attempt::GivesWay(upload));
-        } else if is_plain {
+        }
+        // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
+        let now =
+            if rule("version_is_dated_by_the_later_time") { self.times().await?.of_new_objects() } else { self.now() };
+        let mut new = new.clone();
+        new.head.modified = imported.and(new.head.modified).or(Some(now));
+        if is_plain {
             let plain = Some(&new).filter(|new| !new.head.is_marker);
             let is_made =
                 self.step(seen, Change::of(plain.map_or(New::Delete, |it| New::Put(it.content())), claims)).await?;
@@ -228,7 +238,7 @@ impl Objects {
         }
         match self.store_again(seen).await {
             Err(Error::Contended) => Ok(Attempt::Again),
-            is_stored => Ok(Attempt::done_if(is_stored?, outcome)),
+            is_stored => Ok(Attempt::done_if(is_stored?.is_made(), outcome)),
         }
     }
 
@@ -248,6 +258,46 @@ impl Objects {
         count: usize,
         condition: impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync,
     ) -> Result<Vec<Removal>> {
+        let outcomes =
+            self.remove_from_head(bucket, key, (ids, ready(false).boxed().shared()), count, condition).await?;
+        if may_take_room(&outcomes) {
+            self.follow_up(bucket, key).await;
+        }
+        Ok(outcomes)
+    }
+
+    /// The same for a member who waits. Only under a quota does the answer wait for the room to be freed.
+    pub(crate) async fn remove_versions_soon(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &str,
+        ids: &[(VersionId, Authority)],
+        condition: impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync,
+    ) -> Result<Vec<Removal>> {
+        let mut archive = self.scan_bucket(bucket, ARCHIVED, &[key.as_bytes(), &[0]].concat()).bounded();
+        let seems_alone = async move { archive.take(1).await.is_ok_and(|it| it.is_empty()) }.boxed().shared();
+        let outcomes = tokio::select! {
+            biased;
+            outcomes = self.remove_from_head(bucket, key, (ids, seems_alone.clone()), 0, condition) => outcomes?,
+            never = seems_alone.clone().then(|_| pending()) => never,
+        };
+        if may_take_room(&outcomes) {
+            let (objects, bucket, key) = (self.clone(), bucket.clone(), key.to_owned());
+            let has_quota = self.reservation(&bucket).has_quota();
+            let follow_up = Box::pin(async move { objects.follow_up(&bucket, &key).await });
+            if has_quota { follow_up.await } else { self.cluster.spawn(follow_up) }
+        }
+        Ok(outcomes)
+    }
+
+    async fn remove_from_head(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        (ids, seems_alone): (&[(VersionId, Authority)], SeemsAlone<'_>),
+        count: usize,
+        condition: impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync,
+    ) -> Result<Vec<Removal>> {
         let (ids, authorities): (Vec<_>, Vec<_>) = ids.iter().copied().unzip();
         // Oldest first, so that no version is promoted only to be deleted.
         let mut order: Vec<_> = ids.iter().copied().enumerate().collect();
@@ -256,10 +306,11 @@ impl Objects {
         for some in order.chunks(REMOVALS_IN_STEP.get()) {
             let left = || Vec::from_iter(some.iter().copied().filter(|(index, _)| outcomes.lock()[*index].is_none()));
             let (doubted, authorities, condition) = (&Mutex::default(), &authorities, &condition);
+            let seems_alone = &seems_alone;
             let attempt = |seen| async move {
                 let ids = left();
                 let Attempt::Done(removals) =
-                    self.try_removal(seen, (&ids, doubted), authorities, count, condition).await?
+                    self.try_removal(seen, (&ids, doubted), (authorities, seems_alone), count, condition).await?
                 else {
                     return Ok(Attempt::Again);
                 };
@@ -269,13 +320,7 @@ impl Objects {
             };
             self.change_versions(bucket, key, attempt).await?;
         }
-        let outcomes: Vec<_> = outcomes.lock().iter().flatten().copied().collect();
-        // An earlier attempt may have deleted it, and died before it freed the room.
-        let may_repeat = outcomes.contains(&Removal::Absent) && rule("repeated_removal_frees_the_room");
-        if may_repeat || outcomes.iter().any(|outcome| matches!(outcome, Removal::Removed { .. })) {
-            self.follow_up(bucket, key).await;
-        }
-        Ok(outcomes)
+        Ok(outcomes.lock().iter().flatten().copied().collect())
     }
 
     /// A version without an outcome needs another attempt. `doubted` are those that an earlier step may have removed.
@@ -283,7 +328,7 @@ impl Objects {
         &self,
         seen: Seen<'_>,
         (ids, doubted): (&[(usize, VersionId)], &Mutex<Vec<Summary>>),
-        authorities: &[Authority],
+        (authorities, seems_alone): (&[Authority], &SeemsAlone<'_>),
         count: usize,
         condition: &(impl Fn(usize, &Object, &History, &[Number]) -> bool + Sync),
     ) -> Result<Attempt<'static, Vec<Option<Removal>>>> {
@@ -318,7 +363,9 @@ impl Objects {
                 None => (Removal::Removed { was_marker: object.summary.is_marker }, Some((number, object.summary))),
             })
         };
-        let judged = try_join_all(ids.iter().copied().map(judge)).await?;
+        // These writes also free the room of a version whose deletion is being repeated.
+        let (judged, archive) = join(try_join_all(ids.iter().copied().map(judge)), self.make_writes(seen, false)).await;
+        let judged = judged?;
         let outcomes: Vec<_> = judged.iter().map(|(outcome, _)| Some(*outcome)).collect();
         let mut numbers: Vec<Number> = judged.iter().filter_map(|(_, version)| Some(version.as_ref()?.0)).collect();
         numbers.dedup();
@@ -328,14 +375,16 @@ impl Objects {
                 false => self.unless_moved(seen, outcomes).await,
             };
         }
-        if !self.update_archive(seen, false).await? {
+        if !self.renew_unless_done(seen, false, archive?).await? {
             return Ok(Attempt::Again);
         }
         let token = self.token_after(seen);
-        let without = || current.as_head(history.without(token, &numbers), Claims::Kept);
+        let without = history.without(token, &numbers);
         let (stepped, outcomes) = if !numbers.contains(&history.current) {
-            (self.step(seen, without()).await, outcomes)
-        } else if let Some(next) = self.newest_old(seen, 1, &numbers).await?.pop() {
+            (self.step(seen, current.as_head(without, Claims::Kept)).await, outcomes)
+        } else if (history.may_end(&numbers) || !seems_alone.clone().await)
+            && let Some(next) = self.newest_old(seen, 1, &numbers).await?.pop()
+        {
             (self.promote(seen, history.promoted(token, &numbers, next)).await, outcomes)
         } else if history.may_end(&numbers) {
             (self.step(seen, Change::delete()).await, outcomes)
@@ -343,7 +392,13 @@ impl Objects {
             let is_old = |version: Option<(Number, _)>| version.is_none_or(|(number, _)| number != history.current);
             let of_old = judged.iter().map(|&(outcome, version)| is_old(version).then_some(outcome)).collect();
             // A key's last version goes in two steps.
-            (self.step(seen, Change { keeps_turn: true, ..without() }).await, of_old)
+            match self.step(seen, Change { keeps_turn: true, ..current.as_head(without.clone(), Claims::Kept) }).await {
+                Ok(true) => match Box::pin(self.end_key(seen, (current.clone(), without))).await {
+                    Ok(false) => (Ok(true), of_old),
+                    has_ended => (has_ended, outcomes),
+                },
+                stepped => (stepped, of_old),
+            }
         };
         match stepped {
             // The step has been made or never will be, and the next head shows whether the versions are gone.
@@ -353,6 +408,22 @@ impl Objects {
             }
             is_made => Ok(Attempt::done_if(is_made?, outcomes)),
         }
+    }
+
+    /// Deletes the `head` that a step from `seen` has just made, if it is still there and has no old versions. It takes two
+    /// trips, since the prepare shows only afterwards whether the writes and the listing beside it were for that head.
+    async fn end_key(&self, seen: &Seen<'_>, head: (Version, History)) -> Result<bool> {
+        let made = Seen { current: Some(head), ..seen.clone() };
+        let (read, archive, older) = try_join3(
+            self.read_to_write(&seen.bucket, seen.key, true),
+            self.make_writes(&made, false),
+            self.newest_old(&made, 1, &[]),
+        )
+        .await?;
+        let is_unchanged = (&read.place, read.history()) == (&made.place, made.history());
+        let may_end = is_unchanged && matches!(archive, Archive::IsUpToDate) && older.is_empty();
+        // The version's lock was judged by the earlier record.
+        Ok(may_end && self.step(&Seen { bucket: made.bucket, ..read }, Change::delete()).await?)
     }
 
     /// For an answer that takes no step, and may rest on a version's absence from the archive.

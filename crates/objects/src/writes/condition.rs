@@ -158,7 +158,7 @@ impl Objects {
 
     /// Deletes versions of one key for good, each on its condition. The outcomes are in the same order.
     pub async fn delete_versions(
-        &self,
+        self: &Arc<Self>,
         bucket: &Bucket,
         key: &str,
         versions: &[(VersionId, &Condition)],
@@ -169,7 +169,7 @@ impl Objects {
 
     /// The same, with the authority to override some locks.
     pub async fn delete_versions_with(
-        &self,
+        self: &Arc<Self>,
         bucket: &Bucket,
         key: &str,
         versions: &[(VersionId, &Condition, Authority)],
@@ -182,7 +182,7 @@ impl Objects {
 
     /// `versions` have Cobble's own ids.
     async fn remove_by_id(
-        &self,
+        self: &Arc<Self>,
         bucket: &Bucket,
         key: &str,
         versions: &[(VersionId, &Condition, Authority)],
@@ -202,7 +202,7 @@ impl Objects {
         let ids: Vec<_> = versions.iter().map(|&(id, _, authority)| (id, authority)).collect();
         let holds =
             |index: usize, object: &Object, _: &_, _: &[_]| versions[index].1.check(Some(&object.summary)).is_ok();
-        self.admit(Box::pin(self.remove_versions(bucket, key, &ids, 0, holds))).await
+        self.admit(Box::pin(self.remove_versions_soon(bucket, key, &ids, holds))).await
     }
 
     /// Puts or deletes the key's object, with or without versions. `change` has no test but the `condition`.
@@ -223,6 +223,7 @@ impl Objects {
     }
 
     /// Stores the one block of an upload, and its entry. While the bucket is at rest, the two may take one trip.
+    /// With versions, all but the step's accept runs beside the block.
     pub(crate) async fn replace_with_block(
         self: &Arc<Self>,
         bucket: &Bucket,
@@ -234,7 +235,14 @@ impl Objects {
         let (latest, key, requester) = (self.latest(bucket), &upload.key().clone(), requester::current());
         let is_moving =
             bucket.overlay().is_some() || latest.route() != bucket.route() || self.expects_seal(&latest, key);
-        let (block, start) = if condition.is_none() && latest.fence.is_none() && !is_moving {
+        if latest.fence.is_some() {
+            let (upload, content) = (&upload, &content);
+            let replace = move |stored: Vec<BlockRef>| {
+                self.replace(bucket, key, Change::put(content(stored[0])).naming(upload), condition)
+            };
+            return Box::pin(upload.put_beside(bytes, |block| following_moves(upload, vec![block], replace))).await?;
+        }
+        let (block, start) = if condition.is_none() && !is_moving {
             let record = || self.judge_plain_write(bucket, key, requester.as_deref());
             upload
                 .put_with_entry(bytes, &content, LastLook { requester: requester.as_deref(), record: Some(&record) })

@@ -5,7 +5,7 @@ use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use cobble_cluster::{Direction, Upload, outlasting_its_stamps, requester::note_progress};
-use cobble_model::{BLOCK_SIZE, BlockRef, Key, Site};
+use cobble_model::{BLOCK_SIZE, BlockRef, Key, Kind, Site};
 use parking_lot::Mutex;
 
 use crate::{
@@ -152,9 +152,12 @@ impl Draft {
         Ok(())
     }
 
-    /// Ends the body, and waits until it is stored, if it has filled a block. Unlike a commit, this may be given up.
-    /// The draft must then be dropped.
+    /// Ends the body, and waits until it is stored, if it has filled a block or is a part's. Unlike a commit, this may
+    /// be given up. The draft must then be dropped.
     pub async fn drain(&mut self) -> Result<()> {
+        if self.transfer.is_none() && self.key.kind() == Kind::PART {
+            self.transfer = Some(self.begin_transfer());
+        }
         let Some(transfer) = &mut self.transfer else { return Ok(()) };
         self.room.in_blocks = self.size;
         transfer.drain(mem::take(&mut self.buffer)).await

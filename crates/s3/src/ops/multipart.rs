@@ -107,15 +107,22 @@ fn key_headers(key: Option<&CustomerKey>) -> Result<HeaderMap> {
 /// A new part, before its body.
 pub(super) struct PartDestination {
     upload: Multipart,
+    /// Whether this request has read the upload. Otherwise it does so beside the body.
+    is_read: bool,
     number: u16,
     customer_key: Option<CustomerKey>,
 }
 
 impl PartDestination {
-    pub(super) async fn new(call: &Call<'_>, name: (&str, &str), id: &str, number: i32) -> Result<Self> {
-        let upload = find(call, Action::PUT, name, id).await?;
+    pub(super) async fn new(call: &Call<'_>, (bucket, key): (&str, &str), id: &str, number: i32) -> Result<Self> {
+        let (bucket, id) = (call.bucket(bucket, Action::PUT, Some(key)).await?, id.parse()?);
+        let (upload, is_read) = match call.objects().recent_multipart(&bucket, key, id) {
+            Some(upload) => (upload, false),
+            None => (call.objects().multipart(&bucket, key, id).await?, true),
+        };
+        let upload = permitted(call, upload)?;
         let customer_key = encryption::OF_OBJECT.unlock(&call.headers, upload.attributes.encryption)?;
-        Ok(Self { upload, number: part_number(number)?, customer_key })
+        Ok(Self { upload, is_read, number: part_number(number)?, customer_key })
     }
 
     pub(super) async fn store(
@@ -127,10 +134,19 @@ impl PartDestination {
         let claims = claims.with_algorithm(self.upload.summary.checksum.map(|plan| plan.algorithm))?;
         let intake = Intake { claims, key: self.customer_key.as_ref(), wants_hash: false };
         let mut draft = call.objects().draft_part(&self.upload, self.number);
-        let received = intake.receive(call, body, &mut draft.body).await?;
+        let (confirmed, received) = futures::join!(self.confirm(call), intake.receive(call, body, &mut draft.body));
+        let received = confirmed.and(received)?;
         let part = draft.commit(received.etag, received.checksum, received.nonce).await;
         call.objects().clear_late_parts(&self.upload);
         Ok(part?)
+    }
+
+    async fn confirm(&self, call: &Call<'_>) -> Result<()> {
+        let Multipart { bucket, key, summary, .. } = &self.upload;
+        if !self.is_read {
+            permitted(call, call.objects().multipart(bucket, key, summary.id).await?)?;
+        }
+        Ok(())
     }
 
     pub(super) fn headers(&self) -> Result<HeaderMap> {
@@ -193,7 +209,7 @@ pub(crate) async fn abort_multipart_upload(
     input: AbortMultipartUploadInput,
 ) -> Reply<AbortMultipartUploadOutput> {
     let (bucket, id) = (call.bucket(&input.bucket, Action::ABORT, Some(&input.key)).await?, input.upload_id.parse()?);
-    let upload = call.objects().multipart(&bucket, &input.key, id).await;
+    let upload = call.objects().multipart_to_abort(&bucket, &input.key, id).await;
     if matches!(upload, Err(cobble_objects::Error::NoSuchUpload)) {
         call.objects().repeat_abort(&bucket, &input.key, id).await?;
     }

@@ -46,7 +46,7 @@ pub use self::{
     quorum::Fanout,
     read::Found,
     register::{Agreed, Changed, Known},
-    swap::{Decided, Progress, Remake, Restamp, ShardIs, Swap, Swapped, Test},
+    swap::{Decided, Progress, Promise, Remake, Restamp, ShardIs, Swap, Swapped, Test},
     tally::ShardTally,
     votes::{Vote, Votes},
     write::{Heard, References, Start, Write},

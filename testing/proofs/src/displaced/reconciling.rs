@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_model::{
-    Stamp, mutation,
+    Stamp, UploadId, mutation,
     reconciliation::Reconciliation,
     shard_move::copy_stamp,
     versions::{Write, archived_key},
@@ -155,7 +155,8 @@ impl Replica {
 
     /// Makes the writes that its head dictates.
     fn complete(&mut self, with_copy: bool) -> Vec<Written> {
-        let Some(history) = self.history().cloned() else { return Vec::new() };
+        let Some(mut history) = self.history().cloned() else { return Vec::new() };
+        history.token = history.token.raised_to(self.head.0, history.token.set);
         let entry = |write| {
             let (number, live) =
                 if let Write::Remove(number) = write { (number, false) } else { (history.current, true) };
@@ -190,6 +191,23 @@ impl Replica {
         written
     }
 
+    /// Deletes the current version by a step that a rival outbids. The rival writes for that version by its ballot, and the
+    /// step is settled afterwards.
+    fn delete_outbid(&mut self) -> Option<Vec<Written>> {
+        let (last, next) = (self.history()?.clone(), self.shown().into_iter().nth_back(1)?);
+        let time = self.archive.values().map(|it| it.stamp).fold(self.head.0, Stamp::max).time + 10;
+        let ([token, ballot], key) = ([time, time + 2].map(|time| Token { time, ..last.token }), place(last.current));
+        let live = last.writes(true).is_some();
+        let stamp = if live { ballot.stamp(&key) } else { ballot.stamp_to_remove_copy(&key) };
+        let promoted = HeldHead::Live(last.promoted(token, &[last.current], next));
+        let written = vec![
+            Written::Entry(last.current, Version { stamp, live }),
+            Written::Head(Stamp::swapped(time + 4, UploadId(0)), promoted),
+        ];
+        written.iter().for_each(|it| self.take(it));
+        Some([written, self.complete(false)].concat())
+    }
+
     /// The same in a new set of shards. The copy of a version whose deletion is pending comes along.
     fn moved(&self) -> Vec<Written> {
         let (base, pending) = (self.head.0.time + 10, self.history().into_iter().flat_map(|it| it.removed.clone()));
@@ -216,6 +234,7 @@ struct Run {
 enum Event {
     Add { is_null: bool },
     Delete(Number),
+    DeleteOutbid,
     Move,
     Take(usize),
 }
@@ -237,6 +256,7 @@ impl Model for Reconciling {
         if run.steps < MAX_STEPS && run.replica == Replica::empty() {
             events.extend([true, false].map(|is_null| Event::Add { is_null }));
             events.extend(run.quorum.shown().into_iter().map(Event::Delete));
+            events.push(Event::DeleteOutbid);
             events.extend((run.quorum.history().is_some() && run.quorum.head.0.time < MOVED).then_some(Event::Move));
         }
         events.extend((0..run.missed.len()).map(Event::Take));
@@ -247,6 +267,7 @@ impl Model for Reconciling {
         let written = match event {
             Event::Add { is_null } => run.quorum.add(is_null),
             Event::Delete(number) => run.quorum.delete(number),
+            Event::DeleteOutbid => run.quorum.delete_outbid()?,
             Event::Move => {
                 let mut written = run.quorum.moved();
                 run.old = Some(run.quorum);
@@ -282,6 +303,9 @@ impl Model for Reconciling {
             }),
             Property::always(NO_RETURN, |model: &Self, it: &Run| {
                 let _broken = model.0.map(mutation::without);
+                // Either rule keeps out the moved copy of a deleted version.
+                let _both = (model.0 == Some("moved_copy_is_no_step"))
+                    .then(|| mutation::without("loss_believes_a_listed_deletion"));
                 let Some(history) = it.replica.history() else { return true };
                 let is_deleted = |number: &Number| {
                     *number != history.current && number.time <= history.token.time && !history.shows(*number)
@@ -321,6 +345,7 @@ fn each_of_its_rules_is_needed() {
         ("promotion_needs_no_earlier_head", NO_LOSS),
         ("loss_looks_beneath_a_new_set", KEEPS_THE_OLD_SET),
         ("moved_copy_is_no_step", NO_RETURN),
+        ("loss_believes_a_listed_deletion", NO_RETURN),
         ("loss_removes_stray_copies", IS_STABLE),
         ("reconciled_token_passes_the_archive", IS_STABLE),
     ] {

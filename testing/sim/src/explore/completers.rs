@@ -133,8 +133,9 @@ impl Completers {
     async fn abort(&self, world: &World, upload: &mut Open) -> bool {
         let (&mut Open { key, id, .. }, node) = (&mut *upload, world.dice().pick(&world.nodes()));
         let bucket = world.known_record(node, &self.bucket);
-        let aborted =
-            world.as_member(node, |it| async move { it.end_multipart(it.multipart(&bucket, key, id).await?).await });
+        let aborted = world.as_member(node, |it| async move {
+            it.end_multipart(it.multipart_to_abort(&bucket, key, id).await?).await
+        });
         upload.may_be_aborted = true;
         let is_aborted = matches!(timeout(PROMPT, aborted).await, Ok(Ok(())));
         if is_aborted {

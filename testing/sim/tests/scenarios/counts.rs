@@ -277,22 +277,20 @@ fn a_repeated_abort_removes_the_parts_that_a_dead_gateway_has_left() {
 
 #[test]
 fn a_repeated_deletion_of_a_version_frees_the_room_that_a_dead_gateway_has_left() {
-    needs_rule("repeated_removal_frees_the_room", || {
-        Setup { partitions: 1, ..Setup::default() }.run(async |w| {
-            let [a, b, _] = w.replicas("");
-            let bucket = w.create_bucket(a, "photos").await.unwrap();
-            let bucket = &w.set_versioning(a, &bucket, Versioning::Enabled).await.unwrap();
-            w.put_large_version(a, bucket, "k").await.unwrap();
-            let current = w.put_large_version(a, bucket, "k").await.unwrap();
+    Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+        let [a, b, _] = w.replicas("");
+        let bucket = w.create_bucket(a, "photos").await.unwrap();
+        let bucket = &w.set_versioning(a, &bucket, Versioning::Enabled).await.unwrap();
+        w.put_large_version(a, bucket, "k").await.unwrap();
+        let current = w.put_large_version(a, bucket, "k").await.unwrap();
 
-            let removal_of_the_copy = w.net().lose(Calls::named("Store"));
-            let _deletion = w.delete_versions(b, bucket, "k", &[current]);
-            removal_of_the_copy.catches(1).await;
-            w.crash(b);
-            assert_eq!(usage(w, a, bucket).await.objects, 2);
-            removal_of_the_copy.release();
-            w.delete_versions(a, bucket, "k", &[current]).await.unwrap();
-            assert_eq!(usage(w, a, bucket).await.objects, 1);
-        })
-    });
+        let removal_of_the_copy = w.net().lose(Calls::named("Store"));
+        let _deletion = w.delete_versions(b, bucket, "k", &[current]);
+        removal_of_the_copy.catches(1).await;
+        w.crash(b);
+        assert_eq!(usage(w, a, bucket).await.objects, 2);
+        removal_of_the_copy.release();
+        w.delete_versions(a, bucket, "k", &[current]).await.unwrap();
+        assert_eq!(usage(w, a, bucket).await.objects, 1);
+    })
 }

@@ -6,6 +6,7 @@
 //! Invariant: a swap takes effect at most once, directly after a version that passed its test. It is said to be refused
 //! only if none of its attempts has taken effect or ever will.
 
+mod promise;
 mod proposer;
 mod survey;
 
@@ -20,6 +21,7 @@ use cobble_model::{
 use cobble_peers::{Error, Result, requester::Requester};
 use futures::FutureExt;
 
+pub use self::promise::Promise;
 use self::proposer::Proposer;
 use super::{Doubt, Found, Obstacle, Outcome, References, ticket::Ticket};
 use crate::{Table, replica::Rank};
@@ -59,12 +61,14 @@ pub struct Swap<'a> {
     /// It gets a [last look](cobble_peers::requester) before each attempt.
     pub requester: Option<&'a dyn Requester>,
     pub references: Option<&'a dyn References>,
+    /// Its first trip, if the request has [read by that](Table::read_to_swap).
+    pub promise: Option<&'a Promise>,
 }
 
 impl<'a> Swap<'a> {
     pub fn new(content: Option<Content>, test: Test<'a>) -> Self {
         let (remake, base, keeps_blocks, frees_room, passes_fence, least, latest_step) = Default::default();
-        let (keeps_turn, requester, references) = Default::default();
+        let (keeps_turn, requester, references, promise) = Default::default();
         Self {
             content,
             test,
@@ -78,6 +82,7 @@ impl<'a> Swap<'a> {
             keeps_turn,
             requester,
             references,
+            promise,
         }
     }
 

@@ -75,7 +75,9 @@ impl<'a> Proposer<'a> {
         let upload = swap.references.map_or_else(|| UploadId::new(table.peers.random()), |it| it.upload());
         let wants_body = swap.remake.is_some() || progress.purpose == Purpose::Read;
         let ticket = progress.ticket.get_or_insert_with(|| match progress.purpose {
-            Purpose::Change | Purpose::Explain | Purpose::Restamp(_) | Purpose::Close(_) => table.ticket_for(key),
+            Purpose::Change | Purpose::Explain | Purpose::Restamp(_) | Purpose::Close(_) => {
+                swap.promise.and_then(|it| it.ticket_for(key)).unwrap_or_else(|| table.ticket_for(key))
+            }
             Purpose::Finish => table.new_ticket(Precedence::Urgent),
             Purpose::Read => table.new_ticket(Precedence::Reader),
         });
@@ -278,7 +280,12 @@ impl Decision for Proposer<'_> {
         if !is_final {
             self.ticket.enter(key);
         }
-        let mut votes = self.gather_promises((!is_final).then_some(time)).await?;
+        let is_untouched = self.progress.shard == ShardIs::Current && self.progress.attempts.is_empty();
+        let (time, mut votes) =
+            match self.swap.promise.filter(|_| is_untouched).and_then(|it| it.redeem(key, self.swap.least)) {
+                Some(promised) => promised,
+                None => (time, self.gather_promises((!is_final).then_some(time)).await?),
+            };
         let is_outbid = votes.answers().any(|answer| answer.outbid_by.is_some());
         let mut base = self.survey(&votes)?;
         if self.needs_the_rest(&base) {
@@ -286,9 +293,7 @@ impl Decision for Proposer<'_> {
             base = if votes.is_quorum() { self.survey(&votes)? } else { return Err(self.outbid(&votes)) };
         }
         self.is_overtaken |= base.stamp().is_some_and(|stamp| stamp.is_plain() && stamp.time >= time);
-        let has_promises = !is_outbid
-            && votes.is_quorum_of(|vote| vote.answer.outbid_by.is_none())
-            && base.stamp().is_none_or(|stamp| stamp.time < time);
+        let has_promises = !is_outbid && base.is_promised(&votes, time);
         if self.progress.shard == ShardIs::Current {
             if base.seal.turns_writes_away() && rule("swap_heeds_the_move") {
                 return Err(Stop::Done(self.progress.moved()));

@@ -99,6 +99,11 @@ impl Survey {
         })
     }
 
+    /// Whether a ballot of this time may go on to its accept.
+    pub(super) fn is_promised(&self, votes: &Votes<Prepared>, time: u64) -> bool {
+        votes.is_quorum_of(|vote| vote.answer.outbid_by.is_none()) && self.stamp().is_none_or(|stamp| stamp.time < time)
+    }
+
     /// Whether this swap has not taken effect and never will, whatever becomes of the present ballot.
     pub(super) fn rules_out(&self, swap: Stamp) -> bool {
         let chosen = if self.is_chosen { Some(&self.sure_lineage) } else { self.accepted.as_ref() };

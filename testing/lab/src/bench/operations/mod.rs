@@ -13,7 +13,7 @@ use anyhow::{Result, anyhow, ensure};
 
 use self::meter::{Cost, Meter};
 use self::step::{Ids, Row, Step};
-use self::stories::{HEAVY, LIGHT, Story};
+use self::stories::{HEAVY, LIGHT, OF_OLD_KEYS, Story};
 use super::blocks::{MIB, Probe, new_body, scenario};
 use super::{Bench, Figure};
 use crate::report::table;
@@ -25,6 +25,8 @@ const STAGGER: Duration = Duration::from_millis(5);
 /// Each site first uploads what its line carries in this many seconds, and the next site reads it.
 const WARM_UP_SECONDS: f64 = 0.7;
 const MOST_WARM_UP: u64 = 16 * MIB;
+/// A key is old after half of this collection delay, and a late step waits that out.
+const AGING: (&str, Duration) = ("tuning.collection_delay='20s'", Duration::from_secs(11));
 /// On home lines, a bar allows this many times the bytes' own time besides its trips.
 const BYTES_ALLOWANCE: f64 = 1.2;
 
@@ -91,17 +93,23 @@ pub fn operations(bench: &Bench) -> Result<Vec<Figure>> {
         let is_wanted = |story: &Story| story("", "").iter().any(|step| selection.row_of(step).is_some());
         stories.iter().copied().filter(is_wanted).collect()
     };
-    let (light, heavy, beside) = (wanted(&LIGHT), wanted(&HEAVY), selection.has(beside::ROW));
-    ensure!(beside || light.len() + heavy.len() > 0, "no row's name contains that: try --only 'PutObject 450 kB'");
+    let mut clusters = vec![
+        ("", None, wanted(&LIGHT), wanted(&HEAVY), selection.has(beside::ROW)),
+        ("-old-keys", Some(AGING.0), wanted(&OF_OLD_KEYS[0]), wanted(&OF_OLD_KEYS[1]), false),
+    ];
+    clusters.retain(|(_, _, light, heavy, beside)| *beside || light.len() + heavy.len() > 0);
+    ensure!(!clusters.is_empty(), "no row's name contains that: try --only 'PutObject 450 kB'");
     let mut figures = Vec::new();
-    for &lines in &selection.on {
+    for (lines, (suffix, tuning, light, heavy, beside)) in
+        selection.on.iter().flat_map(|&lines| clusters.iter().map(move |cluster| (lines, cluster.clone())))
+    {
         let links: &[&str] = match lines {
             Lines::Wide => &["links.round_trip_ms=100", "links.mbit=1000", "links.loss_percent=0"],
             Lines::Home => &["links.round_trip_ms=100"],
             Lines::World => &[],
         };
-        let links = [links, &["links.limit='lines'"]].concat();
-        let scenario = scenario(&format!("operations-{lines}"), bench.asked_nodes.unwrap_or(NODES), &links)?;
+        let links = [links, &["links.limit='lines'"], tuning.as_slice()].concat();
+        let scenario = scenario(&format!("operations-{lines}{suffix}"), bench.asked_nodes.unwrap_or(NODES), &links)?;
         bench.lab.with_cluster(&scenario, |cluster, plan| {
             let probe = &Probe { cluster, plan };
             if beside || !heavy.is_empty() {
@@ -196,6 +204,9 @@ impl Run<'_> {
         let mut is_quiet = false;
         for step in 0..lanes[0].steps.len() {
             let is_timed = self.selection.row_of(&lanes[0].steps[step]).is_some();
+            if is_timed && lanes[0].steps[step].is_late {
+                std::thread::sleep(AGING.1);
+            }
             let send = |(lane, number)| {
                 std::thread::sleep(STAGGER * number);
                 self.send(lane, step)

@@ -20,6 +20,8 @@ pub struct Step {
     expected: Vec<Expected>,
     /// Whether it is sent in another site than the story's writes.
     pub is_elsewhere: bool,
+    /// Whether it waits until the key's last change is too old to dictate a stamp.
+    pub is_late: bool,
     /// Without one it only prepares or checks another step.
     pub row: Option<Row>,
 }
@@ -54,8 +56,8 @@ impl Step {
     /// `target` is `/bucket/key?query`.
     pub fn new(method: Method, target: &str) -> Self {
         let (path, query) = target.split_once('?').unwrap_or((target, ""));
-        let (header, body, expected, is_elsewhere, row) = Default::default();
-        Self { method, path: path.into(), query: query.into(), header, body, expected, is_elsewhere, row }
+        let (header, body, expected, is_elsewhere, is_late, row) = Default::default();
+        Self { method, path: path.into(), query: query.into(), header, body, expected, is_elsewhere, is_late, row }
     }
 
     pub fn header(self, name: &'static str, value: impl Into<String>) -> Self {
@@ -68,6 +70,10 @@ impl Step {
 
     pub fn elsewhere(self) -> Self {
         Self { is_elsewhere: true, ..self }
+    }
+
+    pub fn late(self) -> Self {
+        Self { is_late: true, ..self }
     }
 
     pub fn expect(mut self, expected: Expected) -> Self {

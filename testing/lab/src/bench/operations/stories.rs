@@ -18,9 +18,11 @@ const VERSIONING: &str = "<VersioningConfiguration><Status>Enabled</Status></Ver
 pub type Story = fn(&str, &str) -> Vec<Step>;
 
 /// Many of these run side by side, so that their bytes and CPU stand out from an idle cluster's.
-pub const LIGHT: [Story; 7] = [small, conditions, listings, versions, uploads, buckets, settings];
+pub const LIGHT: [Story; 8] = [small, conditions, listings, versions, only_version, uploads, buckets, settings];
 /// These have the cluster to themselves.
 pub const HEAVY: [Story; 6] = [thumbnail, photo, large, ranges, versioned_photo, parts];
+/// The same two kinds, for a cluster in which keys grow old within seconds. By default that takes half an hour.
+pub const OF_OLD_KEYS: [[Story; 1]; 2] = [[old_versions], [old_photo]];
 
 fn about(size: u64) -> Bytes {
     new_body(rand::random_range(size - size / 10..=size + size / 10)).whole()
@@ -116,15 +118,47 @@ fn versions(_: &str, name: &str) -> Vec<Step> {
         create,
         enable.row("PutBucketVersioning, first", 3),
         get(&format!("/{name}?versioning=")).shows("Enabled", 1).row("GetBucketVersioning", 1),
-        put(key, &first).row("PutObject 5 kB, first version", 2),
-        put(key, &second).row("PutObject 5 kB, second version", 2),
+        put(key, &first).row("PutObject 5 kB, first version", 2).bar(2.2),
+        put(key, &second).row("PutObject 5 kB, second version", 2).bar(3.0),
         read(old, &first).row("GetObject 5 kB, old version", 1),
         list(2).row("ListObjectVersions", 1),
         delete(key).row("DeleteObject, leaving a marker", 2),
         absent(key),
-        delete(old).row("DeleteObject, old version", 2),
+        delete(old).row("DeleteObject, old version", 2).bar(3.0),
         list(1),
     ]
+}
+
+fn only_version(_: &str, name: &str) -> Vec<Step> {
+    let key = &format!("/{name}/key");
+    let steps = [
+        put(key, &about(SMALL)),
+        delete(&format!("{key}?versionId={VERSION}")).row("DeleteObject, only version", 2).bar(4.0),
+        get(&format!("/{name}?versions=")).shows("<Version>", 0),
+    ];
+    versioned_bucket(name).into_iter().chain(steps).collect()
+}
+
+fn overwrite_old_key(name: &str, (label, size): (&str, u64), bar: f64) -> Vec<Step> {
+    let (key, [first, second]) = (&format!("/{name}/key"), [size; 2].map(about));
+    let steps = [
+        put(key, &first),
+        put(key, &second).late().row(format!("PutObject {label}, version of an old key"), 2).bar(bar),
+        read(key, &second),
+        read(&format!("{key}?versionId={VERSION}"), &first),
+    ];
+    versioned_bucket(name).into_iter().chain(steps).collect()
+}
+
+fn old_versions(_: &str, name: &str) -> Vec<Step> {
+    let mut steps = overwrite_old_key(name, ("5 kB", SMALL), 3.0);
+    let key = &format!("/{name}/key");
+    steps.extend([delete(key).late().row("DeleteObject, marker version on an old key", 2).bar(3.0), absent(key)]);
+    steps
+}
+
+fn old_photo(_: &str, name: &str) -> Vec<Step> {
+    overwrite_old_key(name, ("450 kB", PHOTO), 4.0)
 }
 
 fn begin(key: &str) -> Step {
@@ -149,10 +183,11 @@ fn uploads(bucket: &str, name: &str) -> Vec<Step> {
     let upload = &format!("{key}?uploadId={UPLOAD}");
     vec![
         begin(key).row("CreateMultipartUpload", 1),
-        put(&part(key, 1), &about(SMALL)).row("UploadPart 5 kB", 1),
+        put(&part(key, 1), &about(SMALL)).row("UploadPart 5 kB", 1).bar(2.0),
+        put(&part(key, 1), &about(SMALL)).elsewhere().row("UploadPart 5 kB, first through its node", 1),
         get(upload).shows("<Part>", 1).row("ListParts", 1),
         get(&format!("{bucket}?prefix={name}&uploads=")).shows("<Upload>", 1).row("ListMultipartUploads", 1),
-        delete(upload).row("AbortMultipartUpload", 2),
+        delete(upload).row("AbortMultipartUpload", 2).bar(4.0),
         get(upload).expect(Expected::Refusal("NoSuchUpload")),
     ]
 }
@@ -254,7 +289,7 @@ fn versioned_photo(_: &str, name: &str) -> Vec<Step> {
     let (key, [first, second]) = (&format!("/{name}/key"), [PHOTO; 2].map(about));
     let steps = [
         put(key, &first).row("PutObject 450 kB, first version", 2).bar(3.0),
-        put(key, &second).row("PutObject 450 kB, second version", 2).bar(3.0),
+        put(key, &second).row("PutObject 450 kB, second version", 2).bar(4.0),
         read(key, &second),
         read(&format!("{key}?versionId={VERSION}"), &first),
     ];

@@ -112,7 +112,7 @@ impl Scene<'_> {
     fn abort(&self, node: NodeId, upload: &Upload) -> impl Started<()> + use<> {
         let Upload { key, id } = upload.clone();
         self.at(node, move |objects, bucket| async move {
-            objects.end_multipart(objects.multipart(&bucket, &key, id).await?).await
+            objects.end_multipart(objects.multipart_to_abort(&bucket, &key, id).await?).await
         })
     }
 

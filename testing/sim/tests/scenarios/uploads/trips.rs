@@ -64,6 +64,24 @@ fn a_completion_takes_four_trips_with_or_without_a_site_away() {
 }
 
 #[test]
+fn an_abort_takes_four_trips_and_its_parts_go_afterwards() {
+    for (mode, replaces) in MODES.into_iter().flat_map(|mode| [(mode, false), (mode, true)]) {
+        scene(Setup { fast_writes: true, ..calm() }, mode, async |s| {
+            if replaces {
+                s.put(&s.uploads("k", 1).await[0], "earlier").await;
+                s.w.wait(1).await;
+            }
+            let (before, upload) = (s.usage().await, &s.uploads("k", 1).await[0]);
+            s.move_apart().await;
+            let began = s.w.elapsed();
+            s.abort(s.far, upload).await.unwrap();
+            assert_eq!((s.w.elapsed() - began).div_duration_f64(TRIP) as u32, 4);
+            assert_eq!((s.usage().await, &*s.held(upload).await), (before, if replaces { "earlier" } else { "" }));
+        });
+    }
+}
+
+#[test]
 fn the_most_parts_take_no_call_each() {
     scene(Setup { fast_writes: true, ..calm() }, None, async |s| {
         let upload = s.upload_of(MAX_PARTS).await;

@@ -142,13 +142,18 @@ fn a_new_default_holds_through_a_gateway_that_has_not_heard_of_it() {
     });
 }
 
-/// A deletion and a write have read their heads, and stall at this call while the bucket gets a rolling default.
-fn stalls_over_the_switch(call: &'static str) {
+/// Where a request stalls before its step is sent: before its head is read, just after that, and last of all.
+fn before_the_step() -> [fn() -> Calls; 3] {
+    [|| Calls::named("PrepareSwap"), || Calls::named("PrepareSwap").replies(), || Calls::named("InheritBlocks")]
+}
+
+/// A deletion and a write stall at these calls while the bucket gets a rolling default.
+fn stalls_over_the_switch(calls: fn() -> Calls) {
     for deletes in [true, false] {
         scene_in(calm(), async |s| {
             let [_, id] = [s.put().await, s.put().await];
             s.w.converge().await;
-            let stalled = s.w.net().hold(Calls::named(call).from(s.far));
+            let stalled = s.w.net().hold(calls().from(s.far));
             let request = async {
                 match deletes {
                     true => drop(s.w.delete_versions(s.far, &s.bucket, "k", &[id]).await),
@@ -168,12 +173,12 @@ fn stalls_over_the_switch(call: &'static str) {
 
 #[test]
 fn a_step_that_read_its_head_before_a_rolling_default_goes_by_it() {
-    needs_rule("step_heeds_a_later_seal", || stalls_over_the_switch("PrepareSwap"));
+    needs_rule("step_heeds_a_later_seal", || before_the_step().into_iter().for_each(stalls_over_the_switch));
 }
 
 #[test]
 fn so_does_one_that_had_been_sent_already() {
-    needs_rule("new_default_buries_stale_steps", || stalls_over_the_switch("AcceptSwap"));
+    needs_rule("new_default_buries_stale_steps", || stalls_over_the_switch(|| Calls::named("AcceptSwap")));
 }
 
 #[test]
@@ -232,10 +237,10 @@ fn so_does_one_in_the_old_shards_of_a_move() {
 
 #[test]
 fn so_does_one_that_goes_on_in_shards_which_are_newer_than_the_default() {
-    needs_rule("step_heeds_a_later_record", || {
+    let scenario = |calls: fn() -> Calls| {
         scene_in(calm(), async |s| {
             let [_, id] = [s.put().await, s.put().await];
-            let stalled = s.w.net().hold(Calls::named("PrepareSwap").from(s.far));
+            let stalled = s.w.net().hold(calls().from(s.far));
             let switch = async {
                 stalled.catches(2).await;
                 s.set_default(Some(ROLLING)).await;
@@ -248,7 +253,8 @@ fn so_does_one_that_goes_on_in_shards_which_are_newer_than_the_default() {
             drop(join(s.w.delete_versions(s.far, &s.bucket, "k", &[id]), switch).await);
             assert!(s.is_kept(id).await, "the version that was current is unprotected");
         })
-    });
+    };
+    needs_rule("step_heeds_a_later_record", || before_the_step().into_iter().for_each(scenario));
 }
 
 #[test]

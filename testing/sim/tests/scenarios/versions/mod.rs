@@ -15,6 +15,7 @@ mod lost_blocks;
 mod races;
 mod reconciling;
 mod recovering_survivors;
+mod trips;
 
 use std::{sync::Arc, time::Duration};
 
@@ -229,33 +230,6 @@ fn full_disks_let_members_delete_versions() {
             s.delete(&[id]).await;
         }
         assert_eq!(s.versions().await, []);
-    })
-}
-
-#[test]
-fn each_request_takes_the_trips_that_the_guide_says() {
-    scene_in(calm(), async |s| {
-        let trip = Duration::from_millis(400);
-        for (a, b) in s.w.nodes().into_iter().flat_map(|a| s.w.nodes_except(&[a]).into_iter().map(move |b| (a, b))) {
-            s.w.net().set_round_trip(&s.w.site_of(a), &s.w.site_of(b), trip);
-        }
-        s.w.wait(60).await;
-        let (objects, mut last) = (s.w.objects(s.far), Instant::now());
-        // Jitter adds up to a tenth to each trip, and takes nothing off.
-        let mut trips = || std::mem::replace(&mut last, Instant::now()).elapsed().div_duration_f64(trip).floor() as u32;
-        let put = async || objects.put(&s.bucket, "k", "body".into()).await.unwrap().version;
-        let first = put().await;
-        assert_eq!(trips(), 3);
-        put().await;
-        assert_eq!(trips(), 4);
-        objects.get(&s.bucket, "k").await.unwrap().unwrap();
-        assert_eq!(trips(), 1);
-        objects.get_version(&s.bucket, "k", Some(first)).await.unwrap().unwrap();
-        assert_eq!(trips(), 2);
-        s.w.wait(1900).await;
-        trips();
-        put().await;
-        assert_eq!(trips(), 7);
     })
 }
 

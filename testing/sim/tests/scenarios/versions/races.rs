@@ -91,15 +91,18 @@ fn a_late_copy_does_not_bring_back_a_keys_last_version() {
 
 #[test]
 fn a_deletion_that_never_reached_the_archive_holds() {
-    for (rule, is_old) in [
-        ("head_hides_removed_versions", false),
-        ("step_completes_pending_writes", false),
-        ("renewal_carries_pending_writes", true),
+    // After a promotion the next PUT renews the head.
+    for (rule, is_old, promotes) in [
+        ("head_hides_removed_versions", false, false),
+        ("step_completes_pending_writes", false, false),
+        ("step_completes_pending_writes", true, false),
+        ("renewal_carries_pending_writes", true, true),
     ] {
         needs_rule(rule, || {
             scene_in(calm(), async |s| {
                 let [first, second] = [s.put().await, s.put().await];
-                s.without_its_writes(|| s.w.delete_versions(s.far, &s.bucket, "k", &[first])).await;
+                let ids = if promotes { vec![first, s.put().await] } else { vec![first] };
+                s.without_its_writes(|| s.w.delete_versions(s.far, &s.bucket, "k", &ids)).await;
                 assert_eq!(s.versions().await, [second]);
                 s.w.wait(if is_old { 1900 } else { 0 }).await;
                 assert_eq!([s.put().await, second][..], s.versions().await);

@@ -112,7 +112,7 @@ fn a_version_that_the_survivors_head_shows_to_be_deleted_does_not_return_with_th
 /// The survivor's head has a token that is still good, and its archive has the later removal of that version's copy.
 #[test]
 fn the_next_write_after_a_loss_keeps_a_version_that_was_promoted_just_before() {
-    needs_rule("reconciled_token_passes_the_archive", || {
+    crate::staging::needs_rule_without("token_follows_the_heads_stamp", "reconciled_token_passes_the_archive", || {
         scene_in(calm(), async |s| {
             let first = s.add().await;
             s.w.converge().await;
