@@ -27,11 +27,12 @@ The first three columns are computed for the even disk, with commits 60 ms apart
 | The record twice | 2 | 17 | 73 | It doubles the bytes, and says nothing of restores |
 | **Filler, parity and a waiver** | 2 | 17 | 73 | About 400 lines |
 
-So for the same 33 operations a second, a write waits half as long. In [cobblenet](strained-disks.md#measured) 94% of the commits had no receipt. The waits were not measured, since the machine was crowded.
+So for the same 33 operations a second, a write waits half as long. In [cobblenet](strained-disks.md#measured) 94% of the commits had no receipt. What that gains in waits over spacing alone was not measured.
 
 ## What it costs
 
 - Each such commit writes 8 kB more, and is padded to a length that is known beforehand. At the peak a commit has about 75 kB.
+- A member's body can be the filler itself, as in a backup of a log. A frame with such a sector gets a receipt too.
 - The first two commits in each log have receipts. A pause of half a second costs a revocation and a receipt, so four operations more.
 - Two new assumptions. No restore comes within a second of its backup's last commit. And a disk that drops a flushed write leaves filler, which now passes for a torn write; with a receipt it was noticed. Such a disk [lies about its syncs](../bugs/bug-72-lying-disk.md), and was not trusted before either.
 - A node that stops while a waiver stands counts as a copy if its log is then linked, renamed or written, or if its last write came over a second late. That is safe, and costs a wait for both other replicas.

@@ -23,6 +23,26 @@ We chose that over "slow" alone, since a lone client on a slow disk should not w
 
 ## Measured
 
+On an idle machine, one run each: `dc9d984f`, in which the home's replica sends the bodies, without and with this change and commits of one sync. No request failed in these phases. Waits are small GET and PUT p99 in ms.
+
+| Caches, disks | Phase | Operations a second | Waits |
+|---|---|---|---|
+| Cold | healthy | 146 → 115 | |
+| | cut | | 1,035 / 729 → 388 / 533 |
+| | choked | | 996 / 673 → 382 / 560 |
+| Warm | healthy | 141 → 81, and 103 on the busiest | 365 / 519 → 362 / 466 |
+| | choked | | 370 / 550 → 343 / 437 |
+| Warm, 7,200 rpm | healthy | 113 → 79 | 581 / 943 → 350 / 499 |
+
+On fast disks, 0.5.0 had 361 / 390 in `cut` and 354 / 401 in `choked`. So **cold PUTs miss the bar of 120 ms more, by 23 and 39 ms.** They wait for two busy disks, whose commits move up to 120 ms apart while reads queue.
+
+Three worse runs of the same code were on a crowded machine, slowed by 1.7. Warm, they had 87 and 89 operations, 116 and 122 on the busiest, and a p99 of 0.7 to 2.2 s, which came in bursts of some seconds.
+In one of them every disk was sampled, and flushed in almost every quarter of a second. At 7,200 rpm 0.07% failed. The cause of the bursts was not found.
+
+The sweep was not measured by itself. In the run below at 7,200 rpm the busiest disks took 10.3 ms for a positioning, where the model gives 12 without any order.
+
+### By kind of file
+
 Warm caches, the phase `healthy`, a second on the mean disk. The run of 0.5.0 is W of the baseline, on an idle machine. The others are **one run each on a crowded machine, slowed by 1.7, so their waits say nothing.**
 They are of this change on top of `d894dba2`, before the home's replica sent the bodies.
 

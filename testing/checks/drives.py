@@ -16,6 +16,8 @@ from rig import SETTINGS, ZONES, Node, Rig, Stuck, wait_for
 FAULTS = ("read error", "write error", "sync error", "no space", "flipped write", "lost write", "torn write")
 CHANCE, STRUCK, BAD, MAX_BAD = 1, 9, 19, 64
 DISK, SECTOR, PAGE = 8 << 30, 512, 4096
+# A page of a log that is not in use yet.
+FILLER = b"(not yet used) \n" * 256
 ON_EXT4 = ("full_", "bad_month")  # These need a disk of a real size, which a sparse image fills at no cost.
 SCRUB = 10  # seconds
 NOTICE = 5  # seconds in which `status` must have heard of a site that is away
@@ -100,14 +102,14 @@ class DiskNode(Node):
         return sum(int(row[9]) for row in rows if row[0] != "lo:")
 
     def written(self, pattern):
-        """The files that match, each with the offsets of its pages that are not all zeros, and its last such byte."""
+        """The files that match, each with the offsets of its pages that are in use, and its last byte that is."""
         found = []
         for path in sorted(self.dir.glob(pattern)):
             if path.is_file() and not path.name.startswith(("LOG", "ballast", "spare")):
                 with contextlib.suppress(FileNotFoundError), open(path, "rb") as file:
                     pages, end = [], 0
                     for number, page in enumerate(iter(lambda: file.read(PAGE), b"")):
-                        if page != bytes(len(page)):
+                        if page not in (bytes(len(page)), FILLER):
                             pages.append(number * PAGE)
                             end = number * PAGE + len(page.rstrip(b"\0"))
                     found += [(path, pages, end)] * bool(pages)
