@@ -110,6 +110,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [strained-disks.md](decisions/strained-disks.md): fewer syncs of marks and packs, spaced commits, and seeks in the order of the disk
 - [crash-simulation.md](decisions/crash-simulation.md): the row log on a fake disk that is crashed at every step, and what that found
 - [spinning-disks.md](decisions/spinning-disks.md): a log of our own for small bodies, against RocksDB used well
+- [full-node.md](decisions/full-node.md): 10 million objects on a spinning disk and 2 GB, with heads in the page cache and places in a table
 - [saved-cache.md](decisions/saved-cache.md): a cache that survives a restart, and what it evicts
 - [old-desktops.md](decisions/old-desktops.md): dividing the keys between the replicas' caches, keeping the index in memory, and what old desktops then carry
 - [block-files.md](decisions/block-files.md): one file for each block, or packs

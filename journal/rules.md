@@ -305,6 +305,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 |---|---|---|
 | A replica abstains where it may have forgotten, until two sound peers have spoken | `damaged_range_abstains`, `lost_rows_leave_a_damaged_range`, `damaged_range_needs_two_sound_peers` | `a_damaged_range_is_not_taken_for_absence` |
 | A saved cache gives no value that its row does not name | `cached_value_is_checked` | `another_rows_value_in_the_same_place_is_not_returned`, in `disk` |
+| The place table has only what the index has | `changing_place_is_forgotten`, `erased_places_are_forgotten`, `changed_place_is_not_loaded` | `a_place_from_the_table_is_the_one_in_the_index`, in `disk` |
 | Its earlier votes are void | `damaged_range_takes_a_new_incarnation` | `a_vote_from_before_a_damaged_range_completes_no_quorum` |
 | Different damage on two replicas needs no command | `items_name_what_is_missing` | `two_replicas_that_have_lost_the_same_heads_and_different_versions_resync_themselves` |
 | Scattered gaps are fetched hundreds of entries at a time | `scattered_gaps_are_one_fetch` | `gaps_that_are_scattered_through_a_partition_take_few_calls` |

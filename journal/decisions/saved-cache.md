@@ -8,7 +8,7 @@ objects wants 109 seeks a second for bodies, or 128 if all three replicas serve 
 `crates/disk/examples/rows.sh 1200000 1536 60 saved saved cold` runs the real row store, alone, on the lab's disk of 150 operations a second and
 in 1.5 GiB. Its rows have a replica's keys and sizes. Each second it gets 200 reads of bodies and 300 further votes (Zipf 0.9, all of old keys), 200 writes and
 8 listings. It is warmed by two hours of that load, killed, and started with an empty page cache, as after a reboot. The load begins the moment that the store is open.
-The machine was crowded, so counts are usable and waits are not.
+The script has since taken 200 MiB of that for the rest of a node. The machine was crowded, so counts are usable and waits are not.
 
 | The first minute, a second | Misses | Refused, of 708 requests | Misses in its last 10 s | Refused then |
 |---|---|---|---|---|
@@ -37,7 +37,7 @@ would have to match two checksums of 32 bits, in the same place and with the sam
 
 ## Reading it back
 
-The patrol reads a megabyte at a time, and so gets one turn in seven on a disk that cold requests have filled. The warmer keeps eight in the disk's queue. It begins only when the node serves, so that
+The patrol reads a megabyte at a time, and so gets one turn in seven on a disk that cold requests have filled. The warmer keeps eight in the disk's queue, and since these runs 32 for the index. It begins only when the node serves, so that
 a start's own reads never wait behind it, and reads the index first, since every vote needs that.
 
 ## What to evict

@@ -277,6 +277,7 @@ async fn main() -> Result<(), Box<dyn Error>> {
     let caches = numbers.first().map_or(1 << 30, |mebibytes| mebibytes << 20);
     let store = Arc::new(RocksStore::open_with(dir, Sizes { caches, ..Sizes::default() })?);
     println!("opened in {:.1?}", began.elapsed());
+    store.allow_waivers();
     store.keep_warm();
     match (mode.as_str(), &numbers[..]) {
         ("fill", []) => fill(&store, dir, objects).await?,

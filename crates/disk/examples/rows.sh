@@ -12,10 +12,10 @@ if [ -z "${SCRATCH:-}" ]; then
     SCRATCH=$(mktemp -d) && export SCRATCH
     trap 'rm -rf "$SCRATCH"' EXIT
 fi
-# The disk is slow from this time on.
+# The disk is slow from this time on. The rest of a node would take 200 MiB.
 plan() {
     AWS_ACCESS_KEY_ID=none AWS_SECRET_ACCESS_KEY=none "$lab" plan old-desktops --start "$1" --seconds 3600 \
-        --set "desktops.memory_mib=$memory" > "$SCRATCH/draft"
+        --set "desktops.memory_mib=$((memory - 200))" > "$SCRATCH/draft"
     mv "$SCRATCH/draft" "$SCRATCH/plan"
 }
 if [ ! -d "$SCRATCH/disk" ]; then
@@ -26,6 +26,7 @@ if [ ! -d "$SCRATCH/disk" ]; then
 fi
 
 # From here on it runs on the desktop. A node gives its caches half of its memory, less 256 MiB.
+export MALLOC_ARENA_MAX=1
 store=$SCRATCH/disk/rows caches=$((memory / 2 - 256)) second=7200
 mv "$SCRATCH/rows" "$store"
 "$rows" "$store" "$objects" warm "$caches" 0 "$second"

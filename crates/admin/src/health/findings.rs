@@ -80,6 +80,19 @@ fn of_missing_blocks(status: &Status, vitals: &BTreeMap<String, Vitals>, refusin
     })
 }
 
+/// For a node whose disk is its limit. `docs/lines-and-machines.md` has the same figures.
+fn what_it_needs(vitals: &Vitals) -> String {
+    const GB: u64 = 1_000_000_000;
+    let memory = (GB / 2 + vitals.entries.saturating_mul(150)).div_ceil(GB);
+    // Up to a third of the files may be dead, and they need room to be written again.
+    let ssd = (2 * vitals.disks.first().map_or(0, |meta| meta.used)).div_ceil(GB).max(4);
+    format!(
+        "Other replicas take what reads they can, and the rest are refused with SlowDown. After a start this passes as \
+         the caches fill. On a spinning disk its entries need {memory} GB of memory, or more if keys are long. If it has \
+         that and this lasts, move `meta/` to an SSD of at least {ssd} GB, or add nodes."
+    )
+}
+
 fn names(nodes: &[(&NodeStatus, &Vitals)]) -> String {
     listed(nodes.iter().map(|(node, _)| format!("{} in {}", short(&node.id), node.site)))
 }
@@ -239,8 +252,7 @@ impl Findings {
                 Severity::Warning,
                 format!("disk_overloaded:{id}"),
                 format!("The disk of {who} is the limit: a read waits {:.0} ms for it.", vitals.read_ms),
-                "Other replicas take what reads they can, and the rest are refused with SlowDown. After a start this \
-                 passes as the caches fill. If it lasts, move `meta/` to an SSD, add memory, or add nodes.",
+                what_it_needs(vitals),
             );
         }
         let errors = vitals.disks.iter().filter_map(|disk| {

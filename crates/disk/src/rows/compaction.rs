@@ -24,6 +24,8 @@ use crate::scheduler::CHUNK;
 const MAX_KEYS: u64 = 250_000;
 /// Rows that are looked up or switched at once. A commit waits for at most one such step, about a millisecond.
 const KEYS_PER_STEP: Limit = Limit::new(256, 2);
+/// About 8 MB of the index, which is a second of background work.
+const ROWS_PER_PAUSE: u64 = 1 << 17;
 /// A file is too small to keep apart if it is under this fraction of a new one.
 const SMALL_FILE: u64 = 8;
 /// Compaction leaves one part in this many of a nearly full disk.
@@ -48,13 +50,29 @@ struct Live {
     in_index: u64,
 }
 
-pub fn visit_places(engine: &Engine<impl Index>, mut visit: impl FnMut(&[u8], Place)) -> Result<(), DiskError> {
-    engine.index.visit(&[LARGE_TABLE, STAGED_TABLE], &mut |key, place| Place::decode(place).map(|it| visit(key, it)))
+/// It gives up as soon as `go_on` says no.
+pub fn visit_places(
+    engine: &Engine<impl Index>,
+    go_on: &impl Fn() -> io::Result<()>,
+    mut visit: impl FnMut(&[u8], Place),
+) -> Result<(), DiskError> {
+    let mut rows = 0u64;
+    engine.index.visit(&[LARGE_TABLE, STAGED_TABLE], &mut |key, place| {
+        rows += 1;
+        if rows.is_multiple_of(ROWS_PER_PAUSE) {
+            go_on().map_err(file_error)?;
+        }
+        Place::decode(place).map(|it| visit(key, it))
+    })
 }
 
 /// Counts what is live in each file, by reading the index. Counting at each deletion would make commits read.
 /// A file is to be emptied if it is a log or suspect, or if more than one part in `tolerance` of it is dead.
-pub fn survey(engine: &Engine<impl Index>, tolerance: u64) -> Result<Survey, DiskError> {
+pub fn survey(
+    engine: &Engine<impl Index>,
+    tolerance: u64,
+    go_on: &impl Fn() -> io::Result<()>,
+) -> Result<Survey, DiskError> {
     // No commit is under way now, so none will ever name a place in any of these files but the active one.
     let (files, active) = {
         let log = engine.log.lock();
@@ -62,7 +80,7 @@ pub fn survey(engine: &Engine<impl Index>, tolerance: u64) -> Result<Survey, Dis
         (engine.files.current(), log.active())
     };
     let mut live = BTreeMap::<u32, Live>::new();
-    visit_places(engine, |key, place| {
+    visit_places(engine, go_on, |key, place| {
         let live = live.entry(place.file).or_default();
         live.in_index += key.len() as u64 + INDEX_ROW;
         (live.rows, live.bytes) = (live.rows + 1, live.bytes + u64::from(place.len));
@@ -112,7 +130,7 @@ pub fn survey(engine: &Engine<impl Index>, tolerance: u64) -> Result<Survey, Dis
     let files_of = |(index, job): (usize, &Job)| job.files.iter().map(|file| (file.number, index)).collect::<Vec<_>>();
     let job_of: BTreeMap<u32, usize> = jobs.iter().enumerate().flat_map(files_of).collect();
     if !job_of.is_empty() {
-        visit_places(engine, |key, place| {
+        visit_places(engine, go_on, |key, place| {
             job_of.get(&place.file).into_iter().for_each(|&index| jobs[index].keys.push(Bytes::copy_from_slice(key)));
         })?;
     }
@@ -241,12 +259,13 @@ fn switch<I: Index>(engine: &Engine<I>, moves: &[(Bytes, Place, Place)]) -> Resu
     // Any wait for the disk happens here, and not while commits are locked out.
     engine.disk.in_background(|| places(engine, keys()))?;
     engine.index.resume()?;
-    let (_alone, mut changes) = (engine.changing_index.lock(), I::Changes::default());
+    let (_alone, mut changes, mut moved) = (engine.changing_index.lock(), I::Changes::default(), Vec::new());
     for ((key, from, to), now) in moves.iter().zip(places(engine, keys())?) {
         if now == Some(*from) || !rule("changed_row_is_not_moved") {
             changes.put(key, &to.encode());
             engine.values.was_moved(*from, *to);
+            moved.push((key, Some(*to)));
         }
     }
-    engine.index.write(changes)
+    engine.places.around(&[], moved.into_iter(), || engine.index.write(changes))
 }

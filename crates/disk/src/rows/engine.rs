@@ -24,12 +24,13 @@ use super::{
     STAGED_TABLE, blocking,
     cache::ValueCache,
     file_error,
-    files::Files,
+    files::{Files, Place},
     index::{CHECKPOINT_ROWS, Changes, HAS_LOSSES_ROW, Index},
     is_large,
     log::{Log, Spare, Terms},
     lookups::LookupCache,
     marks::Marks,
+    places::PlaceTable,
     record::{Checkpoint, Commit, Record},
     rocks::{RocksIndex, SMALLEST_INDEX_CACHE},
 };
@@ -60,6 +61,7 @@ pub struct Engine<I = RocksIndex> {
     pub values: ValueCache,
     /// Only for small rows, which nothing but a commit changes once the store is open.
     pub lookups: LookupCache,
+    pub places: PlaceTable,
     pub cache_size: AtomicU64,
     /// Held for the whole of a commit.
     pub log: Mutex<Log>,
@@ -174,7 +176,9 @@ impl<I: Index> Engine<I> {
         }
         let _alone = self.changing_index.lock();
         let keys = commit.erase.is_empty().then(|| commit.rows.iter().map(|(key, _)| key));
-        self.lookups.around(keys, || self.index.write(with_checkpoint(changes, checkpoint)))?;
+        let write = || self.lookups.around(keys, || self.index.write(with_checkpoint(changes, checkpoint)));
+        let places = commit.rows.iter().map(|(key, value)| (key, value.as_ref().and_then(|it| Place::decode(it).ok())));
+        self.places.around(&commit.erase, places, write)?;
         self.removed.fetch_add(removed, Relaxed);
         Ok(())
     }
@@ -212,11 +216,18 @@ impl Engine {
     }
 
     pub fn set_cache_size(&self, bytes: u64) {
-        let bytes = bytes.max(SMALLEST_CACHES);
+        self.cache_size.store(bytes.max(SMALLEST_CACHES), Relaxed);
+        self.divide_caches();
+    }
+
+    /// A place saves more seeks for its bytes than any but the most popular values, which keep a third.
+    pub fn divide_caches(&self) {
+        let bytes = self.cache_size();
         let for_index = (bytes / INDEX_SHARE).max(SMALLEST_INDEX_CACHE);
         self.index.cache.lock().set_capacity(for_index as usize);
-        self.values.resize(bytes - for_index);
-        self.cache_size.store(bytes, Relaxed);
+        let for_places =
+            self.places.resize((bytes - for_index).saturating_sub(SMALLEST_CACHES - SMALLEST_INDEX_CACHE) / 3 * 2);
+        self.values.resize(bytes - for_index - for_places);
     }
 }
 

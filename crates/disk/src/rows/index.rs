@@ -38,7 +38,7 @@ pub trait Index {
     type Changes: Changes;
 
     fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError>;
-    /// Visits the rows of these tables as they are at one moment, without filling a cache.
+    /// Visits the rows of these tables as they are at one moment, as background work and without filling a cache.
     fn visit(&self, tables: &[u8], visit: Visit) -> Result<(), DiskError>;
     /// One that fails changes nothing.
     fn write(&self, changes: Self::Changes) -> Result<(), DiskError>;

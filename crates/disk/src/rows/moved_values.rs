@@ -29,7 +29,7 @@ type Wanted = BTreeMap<(u32, u32), Vec<(Bytes, Place)>>;
 /// Points such rows at their values. Call it before any compaction, which deletes the values that no row names.
 pub fn find_again<I: Index>(engine: &Engine<I>) -> Result<(), DiskError> {
     let (files, mut wanted, mut oldest) = (engine.files.current(), Wanted::new(), u32::MAX);
-    visit_places(engine, |key, place| {
+    visit_places(engine, &|| Ok(()), |key, place| {
         if !files.contains_key(&place.file) {
             // A CRC is linear, so the key's share can be taken out of it.
             let zeros = vec![0; place.len as usize];

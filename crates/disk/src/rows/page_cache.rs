@@ -10,17 +10,16 @@ use crate::{
 };
 
 pub const PAGE: usize = 4096;
-/// With so many chunks in its queue, a spinning disk gives a reader four fifths of its time, and others wait for 70 ms.
-const CHUNKS_AHEAD: usize = 8;
 
-/// Shows `visit` each chunk with its offset, until it says no. This is for what saves more seeks than it delays.
-pub fn read_in_haste(file: &dyn OpenFile, mut visit: impl FnMut(u64, &[u8]) -> bool) -> io::Result<()> {
+/// Shows `visit` each chunk with its offset, until it says no. It keeps several chunks in the disk's queue, behind which
+/// everything else waits, so this is for what saves more seeks than it delays.
+pub fn read_in_haste(file: &dyn OpenFile, at_once: usize, mut visit: impl FnMut(u64, &[u8]) -> bool) -> io::Result<()> {
     let (len, mut buffer) = (file.stat()?.len, vec![0; CHUNK]);
     // The kernel heeds this advice for one request at a time.
     let ask = |offset| file.advise(offset, CHUNK as u64, Advice::WillNeed);
     let (offsets, mut ahead) = ((0..len).step_by(CHUNK), (0..len).step_by(CHUNK));
     file.advise(0, 0, Advice::Random);
-    ahead.by_ref().take(CHUNKS_AHEAD - 1).for_each(ask);
+    ahead.by_ref().take(at_once - 1).for_each(ask);
     for offset in offsets {
         ahead.next().into_iter().for_each(ask);
         let chunk = &mut buffer[..(len - offset).min(CHUNK as u64) as usize];

@@ -10,17 +10,16 @@ use std::{
     fs::File,
     io,
     os::unix::fs::FileExt,
-    path::PathBuf,
     time::{Duration, Instant},
 };
 
 use crc_fast::{CrcAlgorithm, Digest};
-use rust_rocksdb::LiveFile;
 use rustix::fs::{Advice, fadvise};
 
 use super::{
     engine::Engine,
     page_cache::{drop_from_page_cache, drop_pages},
+    residency::tables,
 };
 use crate::scheduler::{CHUNK, with_bytes_moved};
 
@@ -32,33 +31,6 @@ const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
 const ROUNDS_PER_TURN: usize = 90;
 /// What is read at once in looking for gaps. It can have four.
 const PROBE: usize = 32 << 10;
-
-struct Table {
-    name: String,
-    path: PathBuf,
-    size: u64,
-    /// Whether it is kept in the page cache.
-    is_resident: bool,
-}
-
-/// What members' requests use most comes first: the newest rows, then the heads.
-fn tables(engine: &Engine) -> Vec<Table> {
-    let mut files = engine.index.db.live_files().unwrap_or_default();
-    files.sort_by(|a, b| (a.level, &a.start_key).cmp(&(b.level, &b.start_key)));
-    // The caches take about half of the memory, and leave as much to the page cache.
-    let mut room = engine.cache_size();
-    let table = |LiveFile { name, size, .. }| {
-        let (path, size) = (engine.index.folder.join(name.trim_start_matches('/')), size as u64);
-        let is_resident = size <= room;
-        room -= if is_resident { size } else { 0 };
-        Table { name, path, size, is_resident }
-    };
-    files.into_iter().map(table).collect()
-}
-
-pub fn resident_tables(engine: &Engine) -> Vec<PathBuf> {
-    tables(engine).into_iter().filter(|table| table.is_resident).map(|table| table.path).collect()
-}
 
 #[derive(Default)]
 pub struct Patrol {

@@ -35,6 +35,8 @@ pub const SMALLEST_INDEX_CACHE: u64 = 32 << 20;
 /// RocksDB cannot open without writing a new manifest and its options, and deletions may have used up the ballast.
 const ROOM_TO_START: u64 = 512 << 10;
 const ROOM_STEP: u64 = 32 << 10;
+/// About half a chunk of large rows.
+const ROWS_PER_STEP: usize = 8192;
 
 pub struct RocksIndex {
     pub db: DB,
@@ -191,10 +193,17 @@ impl Index for RocksIndex {
         let mut rows = self.db.raw_iterator_opt(options);
         for table in tables {
             rows.seek([*table]);
-            while let Some((key, value)) = rows.item().filter(|(key, _)| key.first() == Some(table)) {
-                visit(key, value)?;
-                rows.next();
-            }
+            let mut step = || {
+                for _ in 0..ROWS_PER_STEP {
+                    let Some((key, value)) = rows.item().filter(|(key, _)| key.first() == Some(table)) else {
+                        return Ok(false);
+                    };
+                    visit(key, value)?;
+                    rows.next();
+                }
+                Ok::<_, DiskError>(true)
+            };
+            while self.disk.in_background(&mut step)? {}
             rows.status().map_err(|error| self.error(error))?;
         }
         Ok(())

@@ -32,6 +32,8 @@ const NAME: &str = "saved-cache";
 const SEAL: usize = CHUNK - SEGMENT;
 /// A start reads this many in 20 s.
 const MOST_SEGMENTS: usize = 2048;
+/// A spinning disk then gives the reading three quarters of its time, and a commit's every step waits for 70 ms.
+const CHUNKS_AT_ONCE: usize = 8;
 /// So many values fill a segment. Saving then costs one operation for as many seeks, and an idle node none.
 pub const MISSES_PER_SAVE: u64 = 256;
 /// The file is deleted once the disk has less than this left for members' data.
@@ -68,7 +70,7 @@ pub fn give_way(fs: Fs, dir: &Path, room: &Reserve) -> bool {
 pub fn restore(engine: &Engine<impl Index>, go_on: impl Fn() -> bool) -> io::Result<usize> {
     let mut added = 0;
     let file = engine.files.fs().open(&path_in(&engine.files.home.path), Mode::Read)?;
-    let outcome = read_in_haste(&*file, |offset, chunk| {
+    let outcome = read_in_haste(&*file, CHUNKS_AT_ONCE, |offset, chunk| {
         let (number, files) = (offset as usize / CHUNK, engine.files.current());
         let records = unseal(engine.opened_at.0, chunk);
         drop_pages(&*file, offset, CHUNK);

@@ -161,13 +161,17 @@ impl Worker {
         spare.prepare(files.target_size(), disk, || self.go_on()).map_err(file_error)
     }
 
-    /// The next log comes first, since each sync of a log that has to grow costs twice as much.
-    fn compact(&self, job: Job) -> Result<(), DiskError> {
+    /// For long work. The next log comes first, since each sync of a log that has to grow costs twice as much.
+    fn between_steps(&self) -> impl Fn() -> io::Result<()> {
         let has_failed = Cell::new(false);
-        compact(&self.engine, job, &|| {
+        move || {
             has_failed.set(has_failed.get() || self.prepare_log().is_err());
             self.go_on()
-        })
+        }
+    }
+
+    fn compact(&self, job: Job) -> Result<(), DiskError> {
+        compact(&self.engine, job, &self.between_steps())
     }
 
     fn perform(&mut self, task: Task) -> Result<(), DiskError> {
@@ -203,7 +207,7 @@ impl Worker {
     fn survey(&mut self, tolerance: u64) -> Result<(), DiskError> {
         self.large_rows = None;
         let began = Instant::now();
-        let found = survey(&self.engine, tolerance);
+        let found = survey(&self.engine, tolerance, &self.between_steps());
         self.next_survey = Instant::now() + (began.elapsed() * REST).max(TICK * 2);
         let found = found?;
         found.rescued_logs.iter().for_each(|log| super::second_names::report(log));

@@ -16,7 +16,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     DiskError, Row, Rows, Scan,
-    disk::{DiskFuture, Leap},
+    disk::{DiskFuture, LARGE_TABLE, Leap},
 };
 use futures::{
     FutureExt,
@@ -36,6 +36,8 @@ use crate::scheduler::Lane;
 /// so that the writer, whose keys were preloaded, does not queue behind lookups that seek.
 const MAX_INLINE_KEYS: usize = 1024;
 const STEPS_BEFORE_A_SEEK: usize = 8;
+/// For repair, in the tables that a full node leaves on the disk. A page of items then costs one seek and not five.
+const READ_AHEAD: usize = 256 << 10;
 
 /// With the files that its places name. `None` follows every commit.
 type Moment<'a> = Option<(Snapshot<'a>, FileSet)>;
@@ -142,8 +144,25 @@ impl View {
         if is_cached { self.engine().lookups.get_or(key, in_index) } else { in_index() }
     }
 
+    fn place_in_table(&self, key: &[u8]) -> Option<Place> {
+        (is_large(key) && self.at.borrow_dependent().is_none()).then(|| self.engine().places.get(key))?
+    }
+
+    /// The places of all these rows, with files that hold them, if the place table has them.
+    fn places_in_table(&self, keys: &[Bytes]) -> Option<(Vec<Option<Bytes>>, FileSet)> {
+        let places: Vec<Place> =
+            keys.iter().take(MAX_INLINE_KEYS).map(|key| self.place_in_table(key)).collect::<Option<_>>()?;
+        let files = self.engine().files.current();
+        // Compaction may have moved a value since, and deleted its file.
+        let is_whole = places.len() == keys.len() && places.iter().all(|place| files.contains_key(&place.file));
+        is_whole.then(|| (places.into_iter().map(|place| Some(place.encode())).collect(), files))
+    }
+
     /// The row, unless it would take the disk to tell.
     pub fn get_from_memory(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        if let Some(place) = self.place_in_table(key) {
+            return self.engine().values.get(key, place).map(Some);
+        }
         match self.look_up(key, ReadTier::BlockCache).ok()? {
             Some(place) if is_large(key) => self.engine().values.get(key, Place::decode(&place).ok()?).map(Some),
             other => Some(other),
@@ -151,13 +170,16 @@ impl View {
     }
 
     async fn get_from_disk(self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, DiskError> {
+        if let Some((places, files)) = self.places_in_table(&keys) {
+            return self.with_values(keys, places, files).await;
+        }
         let (view, files) = keys.iter().any(|key| is_large(key)).then(|| self.for_large_rows()).unzip();
         let view = view.unwrap_or(self);
         let look_up = |view: &Self, keys: &[Bytes], tier| -> Result<Vec<_>, _> {
             keys.iter().map(|key| view.look_up(key, tier)).collect()
         };
         let in_memory = (keys.len() <= MAX_INLINE_KEYS).then(|| look_up(&view, &keys, ReadTier::BlockCache));
-        let (keys, mut found) = match in_memory {
+        let (keys, found) = match in_memory {
             Some(Ok(found)) => (keys, found),
             _ => {
                 let on_disk = move |view: &Self| {
@@ -169,15 +191,25 @@ impl View {
             }
         };
         let Some(files) = files else { return Ok(found) };
+        view.with_values(keys, found, files).await
+    }
+
+    /// Replaces the places among what was found for the keys with their values.
+    async fn with_values(
+        &self,
+        keys: Vec<Bytes>,
+        mut found: Vec<Option<Bytes>>,
+        files: FileSet,
+    ) -> Result<Vec<Option<Bytes>>, DiskError> {
         let large = keys.into_iter().zip(&mut found).filter(|(key, _)| is_large(key));
         let large: Vec<_> = large.filter_map(|(key, found)| Some((key, found.as_mut()?))).collect();
-        if view.is_background {
+        if self.is_background {
             let places = large.iter().map(|(key, place)| (key.clone(), (*place).clone())).collect();
-            let values = BTreeMap::from_iter(view.read_values(files, places).await?);
+            let values = BTreeMap::from_iter(self.read_values(files, places).await?);
             large.into_iter().for_each(|(key, found)| *found = values[&key].clone());
         } else {
             for (key, found) in large {
-                *found = view.read_value(files.clone(), key, Place::decode(found)?).await?;
+                *found = self.read_value(files.clone(), key, Place::decode(found)?).await?;
             }
         }
         Ok(found)
@@ -212,6 +244,9 @@ impl View {
     fn scan_index(&self, scan: Scan, leap: Option<Leap>) -> Result<Vec<Row>, DiskError> {
         let mut options = self.options(ReadTier::All);
         options.set_iterate_upper_bound(scan.until.to_vec());
+        if self.is_background && scan.from[..] >= [LARGE_TABLE][..] && self.engine().places.is_on() {
+            options.set_readahead_size(READ_AHEAD);
+        }
         let mut cursor = self.engine().index.db.raw_iterator_opt(options);
         let (mut rows, mut bytes) = (Vec::new(), 0);
         cursor.seek(&scan.from);

@@ -142,3 +142,13 @@ fn repair_is_not_said_to_fetch_onto_a_node_that_takes_no_blocks() {
     assert!(advice("lyon").starts_with("Repair is fetching"));
     assert!(advice("gent").starts_with("No sound disk has room"));
 }
+
+#[test]
+fn a_node_whose_disk_is_the_limit_is_told_what_it_needs() {
+    let advice = |entries, used| {
+        what_it_needs(&Vitals { entries, disks: vec![Disk { used, ..Disk::default() }], ..Vitals::default() })
+    };
+    let (small, full) = (advice(1000, 1000), advice(10_000_000, 36_000_000_000));
+    assert!(small.contains("need 1 GB of memory") && small.contains("at least 4 GB"), "{small}");
+    assert!(full.contains("need 2 GB of memory") && full.contains("at least 72 GB"), "{full}");
+}

@@ -92,7 +92,10 @@ async fn an_earlier_log_that_is_put_back_is_reported_only_if_it_has_live_values(
             fs::write(log.with_extension("kept"), bytes).unwrap();
         }
         let rig = rig.crash_and(|| drop(fs::remove_file(&log)));
-        assert_eq!(survey(&rig.engine, 3).unwrap().rescued_logs, Vec::from_iter((!was_emptied).then(|| log.clone())));
+        assert_eq!(
+            survey(&rig.engine, 3, &|| Ok(())).unwrap().rescued_logs,
+            Vec::from_iter((!was_emptied).then(|| log.clone()))
+        );
         rig.tidy(3);
         assert!(!log.exists() && !log.with_extension("kept").exists());
         assert_whole_after_a_crash(rig, 0..2).await;

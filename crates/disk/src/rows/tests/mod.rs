@@ -9,6 +9,7 @@ use tempfile::TempDir;
 mod clean_ups;
 mod crashes;
 mod moved;
+mod places;
 mod receipts;
 mod saved;
 mod waivers;
@@ -78,7 +79,7 @@ impl Rig {
     }
 
     fn tidy(&self, tolerance: u64) {
-        for job in survey(&self.engine, tolerance).unwrap().jobs {
+        for job in survey(&self.engine, tolerance, &|| Ok(())).unwrap().jobs {
             compact(&self.engine, job, &|| Ok(())).unwrap();
         }
     }
@@ -153,7 +154,7 @@ async fn commits_compactions_and_crashes_in_any_order_leave_what_a_map_would_hol
                 1 => rig.seal(),
                 2 if !spare.is_ready() => spare.prepare(1 << 20, disk, || Ok(())).unwrap(),
                 3 => snapshot = Some((View::frozen(rig.engine.clone()), model.clone())),
-                4 => jobs.extend(survey(&rig.engine, 3).unwrap().jobs),
+                4 => jobs.extend(survey(&rig.engine, 3, &|| Ok(())).unwrap().jobs),
                 5 => jobs.extend(rig.tasks.try_iter().filter_map(|task| match task {
                     Task::Compact(job) => Some(job),
                     _ => None,
@@ -338,7 +339,7 @@ async fn files_without_a_live_value_are_deleted_before_any_is_written() {
     rig.seal();
     rig.put([1]);
     rig.seal();
-    let (first, files) = (survey(&rig.engine, 3).unwrap().jobs.remove(0), rig.engine.files.current().len());
+    let (first, files) = (survey(&rig.engine, 3, &|| Ok(())).unwrap().jobs.remove(0), rig.engine.files.current().len());
     compact(&rig.engine, first, &|| Err(io::Error::other("no room"))).unwrap();
     assert!(!dead.exists() && rig.engine.files.current().len() == files - 1);
 }

@@ -384,7 +384,7 @@ impl Life {
             _ => {
                 if self.jobs.lock().is_empty() && !engine.log.is_locked() {
                     self.tell("a survey");
-                    let jobs = survey(engine, 3)?.jobs;
+                    let jobs = survey(engine, 3, &|| Ok(()))?.jobs;
                     self.jobs.lock().extend(jobs);
                 }
                 let Some(job) = self.jobs.lock().pop() else { return Ok(()) };
