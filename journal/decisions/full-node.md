@@ -9,7 +9,18 @@ It is that of [the saved cache](saved-cache.md#the-rig), with 10 million objects
 Bodies that the load never reads are left out, so the values take 2.7 GB and not 35. The index has its whole size, 1.47 GB. There are no blocks, no repair and no peers, except that the items are read once after each start, as for the Merkle trees.
 Every run began with an empty page cache. The machine had a load of 50 to 160 on 32 cores, so **counts are usable, and waits and the lengths of starts are not.** Each row is one run.
 
-RESULTS
+| A second, once the start is over | Watched for | Misses of bodies | Other reads | Writes and flushes | Refused, of 708: mean | worst 10 s |
+|---|---|---|---|---|---|---|
+| Before, with the saved cache | 110 s | 17, for lack of turns | 114 | 17 | **210** | 254 |
+| The place table, and a paced survey | 140 s | 75 | 18 | 46 | 2.3 | 9 |
+| And commits of one sync | 350 s | 69 | 43 | 27 | 9.3 | 54 |
+| And dropping what passes through the page cache | 690 s | 75 | 25 | 28 | 2.3 | 37 |
+| Of that run, the last 340 s | | 77 | 12 | 31 | **0** | 0 |
+
+Only the last two runs met a compaction of the index. Between spells of upkeep the disk made 74.7 reads a second for 74.5 misses, so **votes, writes and listings cost no seek.** The store held 880 MiB, and the page cache 700.
+
+**The bar on upkeep is missed.** Sorting logs, the survey and the reading of items refused nothing, even together. But all refusals of the last run fell in the 160 s in which RocksDB also compacted, reading 170 MB and writing 280.
+The first 20 s of those were a stall of the machine. Bodies (77) and commits (30) leave 43 operations. The survey and the items take 8 each at least, and RocksDB's compactions do not pass the scheduler at all.
 
 **A wrong first measurement:** with the whole 2 GiB and a cache that was two thirds full, the old code's index just fitted in the page cache, and only 2 to 22 requests a second were refused. No real node has that room.
 
@@ -46,11 +57,12 @@ It is on only while the index is 128 MiB larger than the caches, since a smaller
 - **The survey** read all places twice, unpaced, at each start and after every sixteenth of the rows had changed. It is now background work, and stops to prepare the next log.
 - **Repair's scans** read pages of 4 kB. On a full node they now read ahead 256 kB. This was not measured by itself.
 - **A wrong guess:** that heads stay in the page cache if they fit. After five minutes, RocksDB's first compaction came on top of a survey and two logs, and filled it. Linux evicts by age, and the patrol, which
-  shares its thread with the survey, had not been round. Heads went, votes seeked, and up to 54 requests a second were refused for two minutes. Now whatever only passes through is dropped every 4 s, so the page cache does not fill.
-  That may also be why [smaller machines](old-desktops.md#the-patrol-stalled-the-syncs) lost pages that were read twice a minute.
+  shares its thread with the survey, had not been round. A file of heads had lost half of its pages, and votes waited for over a second. Now whatever only passes through is dropped every 4 s, and the page cache stays 150 to 300 MiB short of full.
+  We took that for the whole cause of the refusals. It was at most a part.
 
 ## What is left
 
+- **Pacing RocksDB's compactions.** Its limiter covers only writes, and starts at 10 MB/s. Limiting reads too, or holding the survey back meanwhile, is the next thing to try.
 - **A start after a reboot** reads 1.6 GB, which is 14 s of the whole disk, and loads the table in about 12 s of one core (at `opt-level = 1`). On the rig that took 50 to 120 s, three quarters of it waiting for a core, and a fifth to four fifths of the requests were refused meanwhile.
   Saving the table like the cache would spare the CPU, but would have to prove each place current.
 - **Blocks pass through the page cache too,** and are not dropped. A whole node with photos has not been run at this size.
