@@ -356,6 +356,8 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Nor from a survivor that does not count | `joiner_drops_last`, `full_joiner_keeps_what_it_could_not_replace`, `joiner_drops_what_it_kept_aside`, `resync_keeps_nothing_aside`, `dropped_version_is_displaced`, `heir_gathers_displaced_versions`, `heir_adopts_nothing_dead`, `resync_takes_counterparts_first`, `damaged_heir_puts_versions_back` | those of `versions/recovering_survivors.rs` |
 | A loss hides no version, and leaves none to appear later | `loss_reconciles_heads`, `loss_removes_stray_copies`, `loss_believes_a_listed_deletion`, `reconciled_token_passes_the_archive`, `missed_head_beats_a_reconciled_one`, `promotion_needs_no_earlier_head`, `moved_copy_is_no_step`, `claims_outlast_the_review_of_a_loss` | those of `versions/reconciling.rs`, and the model `displaced/reconciling.rs` |
 | Nor amid a bucket's move | `archive_lies_with_its_head`, `loss_looks_beneath_a_new_set`, `moving_key_may_have_its_head_elsewhere` | those of `versions/losses_in_moves.rs`, and the same model |
+| A loss hides no version, and leaves none to appear later | `loss_reconciles_heads`, `loss_removes_stray_copies`, `reconciled_token_passes_the_archive`, `missed_head_beats_a_reconciled_one`, `promotion_needs_no_earlier_head`, `moved_copy_is_no_step`, `claims_outlast_the_review_of_a_loss` | those of `versions/reconciling.rs`, and the model `displaced/reconciling.rs` |
+| Nor amid a bucket's move | `archive_lies_with_its_head`, `loss_looks_beneath_a_new_set`, `loss_copies_the_head_under_a_promise`, `loss_buries_what_a_new_head_has_deleted`, `moving_key_may_have_its_head_elsewhere` | those of `versions/losses_in_moves.rs`, and the same model |
 | Nor a record that only a stopped node has | `record_newer_than_the_loss_is_put_back` | `a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_deleted_later` |
 | A loss waits for a node that may alone know of a record | `loss_waits_for_who_may_know_more` | `a_loss_waits_for_a_stopped_node_that_may_alone_know_of_a_record` |
 | Without a quorum of voters, all survivors decide | `every_survivor_votes` | `the_halves_of_a_last_pair_do_not_each_decide_a_layout` |

@@ -76,8 +76,13 @@ Reading showed more than hidden versions. If only the new shard was lost, and it
 | Close each key before its first step in the move | That takes seconds for each key |
 | **Write the archive in the set that has the head** | Chosen. Each set is then whole by itself until the old one is final. It also spares the first step of a move a renewal. A frozen shard refuses the write as it refuses an old token, so no path is new |
 
-Once the old set is final, a key's steps go to the new set, where the heir may have them without the copies. It then reads the old set (`table/src/recovery/underlying.rs`, two new calls). It takes the head if it has none, and treats the old head's version,
+Once the old set is final, a key's steps go to the new set, where the heir may have them without the copies. It then reads the old set (`table/src/recovery/underlying.rs`, three new calls). It takes the head if it has none, and treats the old head's version,
 and any that a promotion's tombstone hides, as displaced. Copying the whole old shard instead would also have made the move's copies, without their claims.
+
+The random runs then found what the model had not asked: an heir that has a key's later head, and has missed its deletions, lets the old set's versions show through at the next write. It now makes those tombstones, and the model checks that write.
+
+They also found an older loss, which needs no versioning. An heir had a swap's promise for a key of the new set, and not the copy that comes before it. The first read then settled that absence as a tombstone, which hid the object in the old set for good.
+The heir now takes the old head for such a key too. It does not do so for an unfinished upload, which can still end that way. The trace took long because the survivor's rows were all there: the tombstone came with the judge's own listing.
 
 The rule `old_set_is_whole_until_it_is_copied` went: a missing head is now reconciled in either set. Only a tombstone in an old set that is being copied is left alone, since the move may have erased it.
 
@@ -100,6 +105,8 @@ Earlier stagings had failed because small heads always fitted the reserve. This 
 
 - **A loss amid a join can bring back a purged version** that the backup held as its head. The same loss would have brought it back before the join.
 - A returning node drops what its source lacks even when it is full, and prunes before it votes. That takes the loss of all three other holders to matter.
+- **A move takes any later write for a third copy** (known issue 1250). That may be a promotion's tombstone without its head, or a head without the copy of the version that it replaced. Once the old set is given up, that version is on two replicas until repair brings it to the third.
+  The random runs found it in one seed of 80. A cure would have the move wait until each replica has pulled from the others once more.
 - A backup from before a move has given up its old set has those entries under names that the bucket no longer uses. If it is the survivor, they are not looked for. The first random run with a move showed that, and its judge now goes by the bucket's present sets.
 - A `null` version whose head was lost comes back under a number.
 

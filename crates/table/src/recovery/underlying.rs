@@ -2,24 +2,26 @@
 //!
 //! The heir may have got a key's later writes, and not the copies that came before them. It then lacks the head that they
 //! follow, or they hide a version that it has never held, and so could not keep [aside](crate::replica::displaced).
+//! And where it has missed a deletion, the old set's entry would show through once the key is written again.
 //!
 //! Invariant: afterwards each key that the heir has any entry of is as if those copies had come first, and can be
 //! [reconciled](super::reconciling) like any other.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Display,
     sync::Arc,
 };
 
 use bytes::Bytes;
 use cobble_host::{Class, DiskError, Rows};
 use cobble_model::{
-    Content, Entry, Key, Kind, NodeId, PartitionId,
+    Content, Entry, Key, Kind, NodeId, PartitionId, Watermark,
     damage::ALL_NAMES,
-    mutation::{Limit, reached},
+    mutation::{Limit, reached, rule},
     ranges::Ranges,
-    shard_move::is_copy,
-    versions::{Number, archived_key, head_and_number, is_removed_copy},
+    shard_move::{Overlay, is_copy},
+    versions::{History, Token, archived_key, head_and_number, is_removed_copy, names_in_archive, split_archived},
 };
 use cobble_peers::rpc::{Call, Refusal, Router};
 use futures::future::try_join_all;
@@ -27,6 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Table,
+    coordinator::ListQuery,
     replica::{
         SyncPriority, Txn,
         displaced::Displaced,
@@ -70,7 +73,27 @@ impl Call for ReadRemains {
     type Reply = Option<Entry>;
 }
 
+/// Lists the names of some of the entries that such a replica has from this one on. The reply is empty after the last.
+#[derive(Serialize, Deserialize)]
+struct ListRemains {
+    partition: PartitionId,
+    prefix: Bytes,
+    from: Bytes,
+}
+
+impl Call for ListRemains {
+    const ID: u8 = 130;
+    const CLASS: Class = Class::Repair;
+    type Reply = Vec<Bytes>;
+}
+
 pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(|table, _, ListRemains { partition, prefix, from }| async move {
+        table.require_rebuilt(partition)?;
+        let (_, own) = table.replica.unguarded_snapshot().await;
+        let page = rows::scan_heads(&*own, partition, &from, &prefix, ENTRIES_PER_STEP.get()).await?;
+        Ok(page.into_iter().map(|(name, _)| name).collect())
+    });
     router.on(underlay);
     router.on(|table, _, ReadRemains { partition, name }| async move {
         table.require_rebuilt(partition)?;
@@ -88,19 +111,24 @@ async fn underlay(table: Arc<Table>, _: NodeId, call: Underlay) -> Result<Option
     table.require_rebuilt(partition)?;
     let overlay = (table.replica.schema.overlay)(&record).ok_or(Refusal::Denied("the bucket is not moving".into()))?;
     let [_, (set, _)] = overlay.sets();
-    let names = [Kind::OBJECT, Kind::ARCHIVED].map(|kind| rows::all_with(Key::new(partition, kind, &[&set.0]).name));
-    let Some(names) = Ranges::from_iter(names).within(from..ALL_NAMES.end).next() else { return Ok(None) };
+    let [heads, archive] = [Kind::OBJECT, Kind::ARCHIVED].map(|kind| Key::new(partition, kind, &[&set.0]));
+    let promises = heads.swap_promise().filter(|_| rule("loss_copies_the_head_under_a_promise"));
+    let names = Ranges::from_iter([heads, archive].into_iter().chain(promises).map(|it| rows::all_with(it.name)));
+    let Some(names) = names.within(from..ALL_NAMES.end).next() else { return Ok(None) };
     let (_, own) = table.replica.unguarded_snapshot().await;
     let page = rows::scan_heads_in(&*own, partition, names.clone(), ENTRIES_PER_STEP.get()).await;
     let page = table.doubt_if_damaged(partition, page)?;
     let next = page.last().map_or(names.end, |(last, _)| rows::successor(last));
 
     let wanted = wanted(&table, &*own, page.into_iter().map(|(name, head)| (Key { partition, name }, head))).await?;
-    let olds = try_join_all(wanted.iter().map(|key| read_old(&table, overlay.beneath(key), &heirs))).await?;
-    let mut copies = Vec::new();
-    for (key, old) in wanted.into_iter().zip(olds) {
-        copies.extend(old.and_then(|old| OldCopy::new(&table, overlay.copy(&key, old)?, key)));
-    }
+    let old = OldSet { table: &table, overlay: &*overlay, heirs: &heirs };
+    let heads =
+        Vec::from_iter(wanted.iter().filter(|it| it.kind() == Kind::OBJECT && lost.contains(&it.name)).cloned());
+    let held =
+        rows::heads(&*own, &heads).await?.into_iter().filter(|_| rule("loss_buries_what_a_new_head_has_deleted"));
+    try_join_all(heads.iter().zip(held).filter_map(|(key, held)| Some(old.bury_deleted(key, held?)))).await?;
+    let copies = try_join_all(wanted.into_iter().map(|key| old.copy_of(key))).await?;
+    let copies = Vec::from_iter(copies.into_iter().flatten());
     let keys = copies.iter().flat_map(|it| [it.head.clone(), it.archived.clone()]).collect();
     let take_all = move |txn: &mut Txn| copies.into_iter().for_each(|it| it.lay_under(txn, &lost, &unsound));
     table.replica.update_unguarded(SyncPriority::Now, keys, take_all).await?;
@@ -118,9 +146,13 @@ async fn wanted(
         let is_wanted = if key.kind() == Kind::ARCHIVED {
             heads.extend(head_and_number(&key).map(|(head, _)| head));
             is_removed_copy(held.version())
+        } else if key.kind() == Kind::SWAP_PROMISE {
+            // Without a head, the next read would settle the key as deleted.
+            heads.insert(Key { partition: key.partition, name: key.name.slice(1..) });
+            false
         } else {
             let head = table.replica.schema.held_head(Some(&held)).filter(|_| !is_copy(&key, held.stamp));
-            head.is_some_and(|head| head.history().is_some_and(|it| it.current != Number::default()))
+            head.is_some_and(|head| head.history().is_none_or(|it| *it != History::unversioned()))
         };
         wanted.extend(is_wanted.then_some(key));
     }
@@ -129,20 +161,76 @@ async fn wanted(
     Ok(wanted)
 }
 
-async fn read_old(
-    table: &Arc<Table>,
-    key: Key,
-    heirs: &BTreeMap<PartitionId, Vec<NodeId>>,
-) -> Result<Option<Entry>, Refusal> {
-    let found = match heirs.get(&key.partition) {
-        Some(heirs) => {
-            let call = ReadRemains { partition: key.partition, name: key.name };
-            let all = try_join_all(heirs.iter().map(|&heir| table.peers.call(heir, &call))).await;
-            all.map(|all| all.into_iter().flatten().max_by_key(|it| it.stamp)).map_err(|why| why.to_string())
+struct OldSet<'a> {
+    table: &'a Arc<Table>,
+    overlay: &'a dyn Overlay,
+    heirs: &'a BTreeMap<PartitionId, Vec<NodeId>>,
+}
+
+fn of_old_set(why: impl Display) -> Refusal {
+    Refusal::Denied(format!("it needs the shards that a bucket is leaving ({why})"))
+}
+
+impl OldSet<'_> {
+    async fn copy_of(&self, key: Key) -> Result<Option<OldCopy>, Refusal> {
+        let place = self.overlay.beneath(&key);
+        let found = match self.heirs.get(&place.partition) {
+            Some(heirs) => {
+                let call = ReadRemains { partition: place.partition, name: place.name };
+                let all = try_join_all(heirs.iter().map(|&heir| self.table.peers.call(heir, &call))).await;
+                all.map_err(of_old_set)?.into_iter().flatten().max_by_key(|it| it.stamp)
+            }
+            None => Box::pin(self.table.read_final(&place)).await.map_err(of_old_set)?.entry,
+        };
+        Ok(found.and_then(|old| OldCopy::new(self.table, self.overlay.copy(&key, old)?, key)))
+    }
+
+    /// Some names in the archive of the `old` head, newest first, and where the rest begin.
+    async fn list(&self, old: &Key, from: Bytes) -> Result<(Vec<Bytes>, Option<Bytes>), Refusal> {
+        let (partition, prefix) = (old.partition, names_in_archive(old).start);
+        let Some(heirs) = self.heirs.get(&partition) else {
+            let (limit, is_final) = (ENTRIES_PER_STEP.get(), self.overlay.is_final());
+            let query =
+                ListQuery { partitions: vec![partition], prefix, from, limit, is_final, ..ListQuery::default() };
+            let listing = Box::pin(self.table.list(query)).await.map_err(of_old_set)?;
+            return Ok((listing.items.iter().map(|it| it.name().clone()).collect(), listing.next));
+        };
+        let call = ListRemains { partition, prefix, from };
+        let pages = try_join_all(heirs.iter().map(|&heir| self.table.peers.call(heir, &call))).await;
+        let pages = pages.map_err(of_old_set)?;
+        let next = pages.iter().filter_map(|page| page.last()).min().map(|last| rows::successor(last));
+        Ok((pages.concat(), next))
+    }
+
+    /// Makes the tombstones that this replica has missed for the old set's versions above the head that is `held`.
+    /// A head goes back only by deletions.
+    async fn bury_deleted(&self, key: &Key, held: Head) -> Result<(), Refusal> {
+        let Some(head) = self.table.replica.schema.held_head(Some(&held)) else { return Ok(()) };
+        let is_deleted = |name: &Bytes| {
+            split_archived(name).map(|(_, it)| it).filter(|&it| head.history().is_none_or(|head| it > head.current))
+        };
+        let (old, deleted_by) = (self.overlay.beneath(key), Watermark::at(held.stamp.time));
+        let mut next = Some(names_in_archive(&old).start);
+        while let Some(from) = next {
+            let (names, rest) = self.list(&old, from).await?;
+            let keys = Vec::from_iter(names.iter().filter_map(is_deleted).map(|it| archived_key(key, it)));
+            next = rest.filter(|_| keys.len() == names.len());
+            if keys.is_empty() {
+                continue;
+            }
+            let named = keys.clone();
+            let bury = move |txn: &mut Txn| {
+                for key in keys {
+                    if txn.held(&key).is_none() {
+                        let passed = deleted_by.max(txn.state().partition(key.partition).watermarks.closed);
+                        txn.merge(&key, &Entry { stamp: Token::stamp_to_put_back(&key, None, passed), content: None });
+                    }
+                }
+            };
+            self.table.replica.update_unguarded(SyncPriority::Now, named, bury).await?;
         }
-        None => Box::pin(table.read_final(&key)).await.map(|found| found.entry).map_err(|why| why.to_string()),
-    };
-    found.map_err(|why| Refusal::Denied(format!("it needs the shards that a bucket is leaving ({why})")))
+        Ok(())
+    }
 }
 
 /// The copy of an old entry, with both entries in which its version may belong.

@@ -15,7 +15,7 @@ use cobble_model::{
 use super::*;
 
 const NO_LOSS: &str = "a version that it has held is shown, unless it was deleted";
-const KEEPS_THE_OLD_SET: &str = "a version of the old set is shown once it is copied, unless it was deleted";
+const KEEPS_THE_OLD_SET: &str = "once the old set is copied, each of its versions is shown or deleted for good";
 const NO_RETURN: &str = "a version that its head shows to be deleted is not shown";
 const IS_STABLE: &str = "the next version changes nothing else";
 const IS_IDEMPOTENT: &str = "a second loss changes nothing";
@@ -101,6 +101,14 @@ impl Replica {
         if mutation::rule("loss_looks_beneath_a_new_set") {
             if heir.head.1 == HeldHead::Nothing && !heir.archive.is_empty() {
                 copies.iter().filter(|it| matches!(it, Written::Head(..))).for_each(|head| heir.take(head));
+            }
+            let is_deleted = |number: Number| heir.history().is_none_or(|it| number > it.current);
+            let deleted = Vec::from_iter(old.archive.keys().copied().filter(|&it| is_deleted(it)));
+            if heir.head.1 != HeldHead::Nothing && mutation::rule("loss_buries_what_a_new_head_has_deleted") {
+                for number in deleted {
+                    let stamp = Token::stamp_to_put_back(&place(number), None, Watermark::at(heir.head.0.time));
+                    heir.archive.entry(number).or_insert(Version { stamp, live: false });
+                }
             }
             let is_hidden = |number: &Number| heir.archive.get(number).is_some_and(|&it| is_removed_copy(it));
             let hidden = old.archive.iter().filter(|(number, it)| it.live && is_hidden(number)).map(|(&it, _)| it);
@@ -299,7 +307,14 @@ impl Model for Reconciling {
                 let Some(old) = &it.old else { return true };
                 let mut heir = it.replica.underlaid(old, &old.moved()).after_a_loss(true);
                 old.moved().iter().for_each(|copy| heir.take(copy));
-                (&(&old.shown() | &it.has_held) & &it.quorum.shown()).is_subset(&heir.shown())
+                // A token is good in one set. So the next step renews it, and deletes again what the head lists.
+                if heir.history().is_some_and(|it| it.token.time < MOVED) {
+                    heir.take_step(|last, token| Some(last?.renewed(token, false)));
+                }
+                let before = heir.shown();
+                heir.add(false);
+                (&(&old.shown() | &it.has_held) & &it.quorum.shown()).is_subset(&before)
+                    && heir.shown().into_iter().rev().skip(1).eq(before.into_iter().rev())
             }),
             Property::always(NO_RETURN, |model: &Self, it: &Run| {
                 let _broken = model.0.map(mutation::without);
@@ -344,6 +359,7 @@ fn each_of_its_rules_is_needed() {
     for (rule, property) in [
         ("promotion_needs_no_earlier_head", NO_LOSS),
         ("loss_looks_beneath_a_new_set", KEEPS_THE_OLD_SET),
+        ("loss_buries_what_a_new_head_has_deleted", KEEPS_THE_OLD_SET),
         ("moved_copy_is_no_step", NO_RETURN),
         ("loss_believes_a_listed_deletion", NO_RETURN),
         ("loss_removes_stray_copies", IS_STABLE),

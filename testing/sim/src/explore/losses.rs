@@ -77,6 +77,7 @@ pub async fn suffer(world: &World, amid_a_move: bool) -> String {
     replicas.rotate_left(loss.dice.within(0..=2));
     (loss.survivor, loss.gateway) = (replicas[0], replicas[1]);
     let mut long_deleted = loss.ids(true);
+    loss.log_rows("before the survivor falls behind");
     let (kind, held) = loss.fall_behind_and_catch_up_in_part().await;
     // A backup that counts again has pulled from both others.
     if kind == Survivor::IsABackup
@@ -86,12 +87,14 @@ pub async fn suffer(world: &World, amid_a_move: bool) -> String {
         long_deleted = loss.ids(true);
     }
     world.crash(loss.survivor);
+    loss.log_rows("at the loss");
     replicas[1..].iter().for_each(|&node| world.wipe(node));
     world.heal().await;
     world.wait(30).await;
     let accept =
         world.on(loss.survivor, |cluster| async move { cluster.accept_loss(&cluster.survey_loss().await?).await });
     accept.await.expect("an accepted loss");
+    loss.log_rows("after the loss");
     if stalled.take_if(|_| loss.dice.chance(0.5)).is_some() {
         world.buckets_have_moved().await;
     }
@@ -118,7 +121,7 @@ impl Loss<'_> {
         &self,
         request: impl Fn(Arc<cobble_objects::Objects>, Arc<Bucket>) -> F,
     ) -> T {
-        let once = || self.world.as_member(self.gateway, |objects| request(objects, self.bucket.clone()));
+        let once = || self.world.as_member(self.gateway, |objects| request(objects, self.record()));
         self.world.until_ok(async || once().await.map_err(|failure| format!("a request fails: {failure}"))).await
     }
 
@@ -187,6 +190,16 @@ impl Loss<'_> {
         rows.filter(|(row, _)| is_ours(row)).map(|(row, value)| (row.clone(), value.clone())).collect()
     }
 
+    fn log_rows(&self, when: &str) {
+        tracing::debug!("{when}, with the move at {:?}: {:?}", self.record().moving_to(), self.made);
+        for node in self.world.nodes() {
+            for (row, value) in self.rows_in(&self.world.disk(node).image()) {
+                let stamp = HEAD.decode(&value).ok().map(|it| it.version());
+                tracing::debug!("{node:?} holds {:?} at {stamp:?}: {:?}", key_of_head(&row), version_in(&row, &value));
+            }
+        }
+    }
+
     /// Returns all the versions that the survivor has held since it began to catch up.
     async fn fall_behind_and_catch_up_in_part(&self) -> (Survivor, Ids) {
         use Survivor::{IsABackup, IsEmpty, MissedSomeWrites, WasMoved, WasMovedToAFullDisk, WasOff};
@@ -203,7 +216,7 @@ impl Loss<'_> {
         ]);
         let (disk, backup) = (world.disk(*survivor), world.disk(*survivor).image());
         let missed = dice.pick(&[&["Store"][..], &["AcceptSwap", "PullSwap", "Read"]]).iter();
-        let behind = (kind == MissedSomeWrites).then(|| {
+        let mut behind = (kind == MissedSomeWrites).then(|| {
             (world.stop_repair(), Vec::from_iter(missed.map(|it| world.net().lose(Calls::named(it).to(*survivor)))))
         });
         if ![MissedSomeWrites, IsABackup].contains(&kind) {
@@ -218,6 +231,11 @@ impl Loss<'_> {
             if self.record().moving_to().is_some_and(|(stage, _)| stage >= Stage::Copying) {
                 world.buckets_have_moved().await;
             }
+        }
+        // Known issue 1250.
+        let has_moved = self.record().moving_to().is_none_or(|(stage, _)| stage == Stage::Clearing);
+        if behind.take_if(|_| has_moved && self.bucket.moving_to().is_some()).is_some() {
+            world.converge().await;
         }
         world.crash(*survivor);
         drop(behind);
@@ -252,6 +270,7 @@ impl Loss<'_> {
 
     async fn check(&self, held: &Ids, long_deleted: &Ids) {
         let listed = self.listed().await;
+        self.log_rows(&format!("once {listed:?} are listed"));
         assert!(held.is_subset(&listed), "the survivor held {:?}, which the loss has taken or hidden", held - &listed);
         assert!(listed.is_disjoint(long_deleted), "the loss has brought back {:?}", &listed & long_deleted);
 

@@ -1,7 +1,7 @@
 //! Two replicas are lost while a bucket with versions moves, and the third has missed some of its writes.
 
 use cobble_model::shard_move::Stage;
-use cobble_sim::{Calls, fake::Trap};
+use cobble_sim::{Calls, Shows, fake::Trap, known_issue};
 use futures::future::try_join_all;
 
 use super::*;
@@ -81,10 +81,16 @@ fn versions_above_the_survivors_head_are_listed_after_a_loss_amid_a_move() {
 /// The survivor gets the last head, and neither the copy of the first one nor the archive's.
 #[test]
 fn a_version_whose_head_was_replaced_before_the_survivor_had_its_copy_outlasts_a_loss() {
+    needs_rule("loss_looks_beneath_a_new_set", lose_a_replaced_head);
+}
+
+fn lose_a_replaced_head() {
     scene_in(calm(), async |s| {
         let first = s.add().await;
         let (s, stalled) = amid_a_move(s, Stage::Copying).await;
-        let (no_heads, behind) = (s.missing_heads(), (s.w.stop_repair(), missing_writes(s.w, &[s.survivor()])));
+        let behind = (s.w.stop_repair(), missing_writes(s.w, &[s.survivor()]));
+        let no_heads =
+            ["AcceptSwap", "AcceptAndStay", "PullSwap"].map(|it| s.w.net().lose(Calls::named(it).to(s.survivor())));
         s.add().await;
         s.w.wait(30).await;
         drop(no_heads);
@@ -94,6 +100,22 @@ fn a_version_whose_head_was_replaced_before_the_survivor_had_its_copy_outlasts_a
         s.w.buckets_have_moved().await;
         assert!(s.finds(first).await, "the old version is gone");
     })
+}
+
+/// The survivor promises a ballot for the key in the new set, and gets none of its entries.
+#[test]
+fn a_key_that_was_about_to_change_in_the_new_set_is_not_deleted_by_a_loss() {
+    needs_rule("loss_copies_the_head_under_a_promise", || {
+        scene_in(calm(), async |s| {
+            let first = s.add().await;
+            let (s, stalled) = amid_a_move(s, Stage::Copying).await;
+            let calls = ["Store", "AcceptSwap", "AcceptAndStay", "PullSwap"];
+            let behind = (s.w.stop_repair(), calls.map(|it| s.w.net().lose(Calls::named(it).to(s.survivor()))));
+            s.add().await;
+            s.lose_two(behind).await;
+            s.assert_moves_with(stalled, &[first]).await;
+        })
+    });
 }
 
 /// The survivor gets the tombstones of a promotion, which lie over the old set's archive, and not its head.
@@ -109,6 +131,42 @@ fn so_does_one_that_was_promoted() {
             s.assert_moves_with(stalled, &[second, first]).await;
         })
     });
+}
+
+/// Known issue 1250. The move takes the survivor's tombstone for its third copy, and gives up the old set.
+#[test]
+fn a_version_that_was_promoted_amid_a_move_outlasts_a_loss_just_after_it() {
+    known_issue(Shows::Always, "the old version is gone", || {
+        scene_in(calm(), async |s| {
+            let [first, second] = [s.add().await, s.add().await];
+            let (s, stalled) = amid_a_move(s, Stage::Copying).await;
+            let no_heads = s.missing_heads();
+            s.remove(second).await;
+            drop(stalled);
+            s.w.buckets_have_moved().await;
+            s.lose_two(no_heads).await;
+            assert!(s.finds(first).await, "the old version is gone");
+        })
+    });
+}
+
+/// The survivor gets the heads, and none of the tombstones that lie over the old set's archive.
+#[test]
+fn versions_that_were_deleted_amid_a_move_do_not_return_with_the_next_write_after_a_loss() {
+    for left in [1, 0] {
+        needs_rule("loss_buries_what_a_new_head_has_deleted", || {
+            scene_in(calm(), async |s| {
+                let mut versions = vec![s.add().await, s.add().await, s.add().await, s.add().await];
+                let (s, stalled) = amid_a_move(s, Stage::Copying).await;
+                let behind = (s.w.stop_repair(), missing_writes(s.w, &[s.survivor()]));
+                for id in versions.split_off(left).into_iter().rev() {
+                    s.remove(id).await;
+                }
+                s.lose_two(behind).await;
+                s.assert_moves_with(stalled, &versions).await;
+            })
+        });
+    }
 }
 
 /// A move that is short of room erases the old head as soon as the new set has the key's.
