@@ -57,6 +57,7 @@ use crate::{
 
 pub use self::loads::ReportLoad;
 pub use self::pages::MAX_PAGE;
+pub use self::throttle::Need;
 
 const TICK: Duration = Duration::from_millis(100);
 /// While so few peers are heard that no line can be in trouble.

@@ -2,7 +2,8 @@
 //!
 //! The transport sends repair only as fast as the line's queue stays short, so members come first there. What is left
 //! to do here is to ask for enough to fill a long, fast line, but never for more than a choked line or a slow disk
-//! delivers within a second or so, nor for more than this node has memory for.
+//! delivers within a second or so, nor for more than this node has memory for. The pages of a whole partition stay large
+//! even so: each costs its source a seek, so small ones would only make a slow disk slower.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -13,10 +14,12 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Direction, Lines, throttle::Throttle, waiting::Waiting};
+use super::{Direction, Lines, Need, throttle::Throttle, waiting::Waiting};
 
 pub const MAX_PAGE: usize = 256 << 10;
 const MIN_PAGE: usize = 16 << 10;
+/// The least page of a whole partition that comes over a line. Eight seeks a second then carry more than repair gets of most lines.
+const MIN_COPIED_PAGE: usize = 128 << 10;
 /// Pages in a window, where they are not at their largest or smallest.
 const PAGES_IN_FLIGHT: usize = 8;
 const FIRST_WINDOW: usize = PAGES_IN_FLIGHT * MIN_PAGE;
@@ -34,13 +37,16 @@ struct Window {
     bytes: usize,
     in_flight: usize,
     fastest: Duration,
+    least_page: usize,
 }
 
 impl Window {
-    const FIRST: Self = Self { bytes: FIRST_WINDOW, in_flight: 0, fastest: Duration::MAX };
+    fn new(least_page: usize) -> Self {
+        Self { bytes: FIRST_WINDOW.max(least_page), in_flight: 0, fastest: Duration::MAX, least_page }
+    }
 
     fn page(&self) -> usize {
-        (self.bytes / PAGES_IN_FLIGHT).clamp(MIN_PAGE, MAX_PAGE)
+        (self.bytes / PAGES_IN_FLIGHT).clamp(self.least_page, MAX_PAGE)
     }
 
     fn try_ask(&mut self, bytes: usize) -> bool {
@@ -53,7 +59,7 @@ impl Window {
     fn arrived(&mut self, bytes: usize, took: Duration) {
         self.fastest = self.fastest.min(took);
         if took > self.fastest + TOLERATED {
-            self.bytes = self.bytes.saturating_sub(bytes / 2).max(MIN_PAGE);
+            self.bytes = self.bytes.saturating_sub(bytes / 2).max(self.least_page);
         } else if self.in_flight * 2 > self.bytes {
             self.bytes = (self.bytes + bytes).min(MAX_UNAPPLIED);
         }
@@ -63,12 +69,15 @@ impl Window {
 struct Source {
     /// With the time of its last use.
     window: Mutex<(Window, Instant)>,
-    /// By the time since which their entries have been missing.
-    fetches: Waiting<Instant>,
+    fetches: Waiting<Need>,
 }
 
+/// A source, and the need unless it is late copies. Each has its own window, since a page keeps its place there while it
+/// waits for the throttle.
+type Flow = (NodeId, Option<Need>);
+
 pub(super) struct Pacer {
-    lines: Mutex<BTreeMap<NodeId, Arc<Source>>>,
+    lines: Mutex<BTreeMap<Flow, Arc<Source>>>,
     unapplied: Semaphore,
 }
 
@@ -114,13 +123,18 @@ impl Drop for Page<'_> {
 }
 
 impl Lines {
-    /// Waits until a page of at most `wanted` bytes may be fetched from `source`. What has been missing `since` the
-    /// earliest goes first.
-    pub async fn admit_page(&self, source: NodeId, wanted: usize, since: Instant) -> Page<'_> {
-        let since = if rule("oldest_copy_comes_first") { since } else { Instant::now() };
-        let mut page = self.pacer.turn(source, wanted, since).await;
+    /// Waits until a page of at most `wanted` bytes may be fetched from `source`.
+    pub async fn admit_page(&self, source: NodeId, wanted: usize, need: Need) -> Page<'_> {
+        let (need, least_page) = match need {
+            Need::Late(_) if rule("oldest_copy_comes_first") => (need, MIN_PAGE),
+            Need::Late(_) => (Need::Late(Instant::now()), MIN_PAGE),
+            _ if self.is_in_site(source) => (need, MAX_PAGE),
+            _ => (need, MIN_COPIED_PAGE),
+        };
+        let line = self.pacer.line_to((source, Some(need).filter(|need| need.is_move())), least_page);
+        let mut page = self.pacer.turn(line, wanted, need).await;
         if self.is_rationed() && !self.is_in_site(source) {
-            self.admit_repair_from(source, page.bytes as u32, since).await;
+            self.admit_repair_from(source, page.bytes as u32, need).await;
             (page.began, page.throttle) = (Instant::now(), Some(&self.throttles[Direction::In as usize]));
         }
         page
@@ -128,23 +142,23 @@ impl Lines {
 }
 
 impl Pacer {
-    async fn turn(&self, source: NodeId, wanted: usize, since: Instant) -> Page<'_> {
-        let line = self.line_to(source);
+    async fn turn(&self, line: Arc<Source>, wanted: usize, need: Need) -> Page<'_> {
         let ask = || {
             let (window, _) = &mut *line.window.lock();
             Some(wanted.min(window.page())).filter(|&bytes| window.try_ask(bytes))
         };
-        let bytes = line.fetches.until(since, ask).await;
+        let bytes = line.fetches.until(need, ask).await;
         let mut turn = Page { bytes, began: Instant::now(), line: Some(line.clone()), memory: None, throttle: None };
         turn.memory = self.unapplied.acquire_many(bytes as u32).await.ok();
         turn.began = Instant::now();
         turn
     }
 
-    fn line_to(&self, source: NodeId) -> Arc<Source> {
+    fn line_to(&self, source: Flow, least_page: usize) -> Arc<Source> {
         let mut lines = self.lines.lock();
         lines.retain(|_, line| Arc::strong_count(line) > 1 || line.window.lock().1.elapsed() < STALE);
-        let new = || Source { window: Mutex::new((Window::FIRST, Instant::now())), fetches: Waiting::default() };
+        let new =
+            || Source { window: Mutex::new((Window::new(least_page), Instant::now())), fetches: Waiting::default() };
         lines.entry(source).or_insert_with(|| Arc::new(new())).clone()
     }
 }
@@ -160,7 +174,7 @@ mod tests {
     /// Fetches for a minute over a line of this many bytes a second. Returns the share of the line that was used, and
     /// the seconds that the slowest page took.
     fn fetch_over(rate: f64) -> (f64, f64) {
-        let (mut window, mut pages) = (Window::FIRST, VecDeque::new());
+        let (mut window, mut pages) = (Window::new(MIN_PAGE), VecDeque::new());
         let (mut now, mut busy_until, mut fetched, mut slowest) = (0.0, 0.0f64, 0, 0.0f64);
         while now < 60.0 {
             while let Some(bytes) = Some(window.page()).filter(|&bytes| window.try_ask(bytes)) {
@@ -181,5 +195,14 @@ mod tests {
             let (used, slowest) = fetch_over(mbit * 1e6 / 8.0);
             assert!(used > 0.9 && slowest < 3.0, "{mbit} Mbit/s: {used} of the line, {slowest} s");
         }
+    }
+
+    #[test]
+    fn late_pages_of_a_whole_partition_become_fewer_and_stay_large() {
+        let mut window = Window::new(MIN_COPIED_PAGE);
+        window.arrived(window.page(), Duration::ZERO);
+        (0..100).for_each(|_| window.arrived(window.page(), TOLERATED * 2));
+        assert_eq!(window.page(), MIN_COPIED_PAGE);
+        assert!(window.try_ask(MIN_COPIED_PAGE) && !window.try_ask(1));
     }
 }

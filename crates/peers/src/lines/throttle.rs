@@ -2,8 +2,8 @@
 //!
 //! The transport makes each long transfer yield to members. But many at their slowest still fill a thin line, and a
 //! small block is over before it has learnt anything. So while the line's queue is long, repair gets less than it has
-//! been using, and otherwise more. It always has a tenth of what this node moves over the line, and what has been
-//! missing for longest goes first. On a line with a [budget](super::budget), that sets the rate.
+//! been using, and otherwise more. It always has a tenth of what this node moves over the line, and each
+//! fetch's [`Need`] sets the order. On a line with a [budget](super::budget), that sets the rate.
 
 use std::time::Duration;
 
@@ -26,10 +26,38 @@ const GROWTH: f64 = 2.0;
 const BURST: Duration = Duration::from_millis(250);
 const USE_TIME: Duration = Duration::from_secs(2);
 
+/// While both wait, whole partitions get this many bytes for each byte of late copies.
+const MOVES_PER_LATE: f64 = 3.0;
+
+/// Why something is fetched. The least goes first, but late copies keep a quarter of the rate.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// The entries of a partition whose quorums include this node already: a stand-in, a learner, or one that refills.
+    Join,
+    /// Those of a partition in which it does not vote yet.
+    Copy,
+    /// A block or some entries, which have been missing since then.
+    Late(Instant),
+}
+
+impl Need {
+    pub(super) fn is_move(self) -> bool {
+        !matches!(self, Self::Late(_))
+    }
+}
+
+impl From<Instant> for Need {
+    fn from(since: Instant) -> Self {
+        Self::Late(since)
+    }
+}
+
 pub(super) struct Throttle {
     bucket: Mutex<Bucket>,
-    /// By the time since which they have been missing.
-    fetches: Waiting<Instant>,
+    /// Of late copies, and of whole partitions.
+    fetches: [Waiting<Need>; 2],
+    /// The bytes that whole partitions have had beyond their share, while both were waiting.
+    lead_of_moves: Mutex<f64>,
 }
 
 struct Bucket {
@@ -46,7 +74,7 @@ struct Bucket {
 impl Default for Throttle {
     fn default() -> Self {
         let bucket = Bucket { rate: MOST, credit: MOST * BURST.as_secs_f64(), used: 0.0, traffic: 0.0, carried: 0 };
-        Self { bucket: Mutex::new(bucket), fetches: Waiting::default() }
+        Self { bucket: Mutex::new(bucket), fetches: Default::default(), lead_of_moves: Mutex::default() }
     }
 }
 
@@ -69,7 +97,7 @@ impl Throttle {
         let burst = if budget.is_some() { elapsed } else { BURST.max(elapsed) };
         *credit = (*credit + *rate * seconds).min(*rate * burst.as_secs_f64());
         *used *= kept;
-        self.fetches.wake_first();
+        self.fetches.iter().for_each(Waiting::wake_first);
     }
 
     fn admits(&self, len: u32) -> bool {
@@ -80,13 +108,30 @@ impl Throttle {
         is_due
     }
 
+    /// Waits until it is the turn of these `len` bytes, and they `may_begin`.
+    async fn turn(&self, need: Need, len: u32, may_begin: impl Fn() -> bool) {
+        let is_move = need.is_move();
+        let [own, rivals] = [is_move, !is_move].map(|it| &self.fetches[usize::from(it)]);
+        let begin = || {
+            let (is_contested, mut lead) = (!rivals.is_empty(), self.lead_of_moves.lock());
+            if (is_contested && is_move == (*lead > 0.0)) || !may_begin() {
+                return None;
+            }
+            let weight = if is_move { 1.0 } else { -MOVES_PER_LATE };
+            *lead += if is_contested { weight * f64::from(len) } else { 0.0 };
+            rivals.wake_first();
+            Some(())
+        };
+        own.until(need, begin).await;
+    }
+
     /// A negative amount is given back.
     pub(super) fn pay(&self, bytes: f64) {
         let bucket = &mut *self.bucket.lock();
         bucket.credit -= bytes;
         bucket.used = (bucket.used + bytes / USE_TIME.as_secs_f64()).max(0.0);
         if bytes < 0.0 {
-            self.fetches.wake_first();
+            self.fetches.iter().for_each(Waiting::wake_first);
         }
     }
 }
@@ -106,11 +151,11 @@ impl Lines {
         !is_spared && self.repair_may_begin(Direction::Out, len)
     }
 
-    /// Waits until `len` bytes, which have been missing `since` then, may be fetched from `source` for repair.
-    pub async fn admit_repair_from(&self, source: NodeId, len: u32, since: Instant) {
+    /// Waits until `len` bytes may be fetched from `source` for repair.
+    pub async fn admit_repair_from(&self, source: NodeId, len: u32, need: impl Into<Need>) {
         if !self.is_in_site(source) {
-            let begin = || self.repair_may_begin(Direction::In, len).then_some(());
-            self.throttles[Direction::In as usize].fetches.until(since, begin).await;
+            let may_begin = || self.repair_may_begin(Direction::In, len);
+            self.throttles[Direction::In as usize].turn(need.into(), len, may_begin).await;
         }
     }
 }
@@ -126,6 +171,27 @@ mod tests {
             std::iter::from_fn(|| throttle.admits(BLOCK_SIZE as u32).then_some(())).count()
         };
         (0..seconds * 10).map(tick).sum()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_join_goes_before_a_copy_and_late_copies_keep_a_quarter() {
+        let (throttle, order, late) = (&Throttle::default(), &Mutex::new(Vec::new()), Need::Late(Instant::now()));
+        let tick = || throttle.tick(Duration::from_secs(1), false, 0, Some(1000.0));
+        tick();
+        throttle.pay(1000.0);
+        let fetch = async |need| {
+            throttle.turn(need, 1000, || throttle.admits(1000)).await;
+            order.lock().push(need);
+        };
+        let ticks = async {
+            for _ in 0..8 {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                tick();
+            }
+        };
+        let (copy, join) = (Need::Copy, Need::Join);
+        tokio::join!(futures::future::join_all([late, late, copy, copy, copy, copy, join, join].map(fetch)), ticks);
+        assert_eq!(*order.lock(), [join, late, join, copy, copy, late, copy, copy]);
     }
 
     #[test]

@@ -50,6 +50,10 @@ impl<R: Ord + Copy> Waiting<R> {
         poll_fn(poll).await
     }
 
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.lock().wakers.is_empty()
+    }
+
     pub(super) fn wake_first(&self) {
         self.0.lock().wakers.values().take(1).for_each(Waker::wake_by_ref);
     }

@@ -18,7 +18,7 @@ pub(super) const ENQUIRY_LIMIT: Duration = Duration::from_secs(4);
 const WAIT_FOR_FASTER: Duration = Duration::from_secs(1);
 
 /// Finds two sources for each partition where it can: undamaged ones if there are, or one site's damage would spread to
-/// a second. The faster comes first, and otherwise one in this node's own site, to spare the WAN.
+/// a second. The faster comes first, and otherwise one in this node's own site, or else the one with the freer uplink.
 pub(crate) async fn find_sources(
     table: &Arc<Table>,
     mut candidates: Vec<NodeId>,
@@ -46,18 +46,27 @@ pub(crate) async fn find_sources(
             found.extend(status.map(|status| (node, status)));
         }
     }
-    let is_remote = |node| table.peers.site_of(node).as_ref() != Some(table.peers.site());
+    let distance = |node| is_remote(table, node).then(|| table.peers.lines.congestion(node).up);
     for found in &mut sources {
         found.sort_by_cached_key(|(node, status)| (status.is_damaged, faster_among(table, &answered, *node)));
         found.truncate(2);
-        found.sort_by_cached_key(|&(node, _)| (faster_among(table, &answered, node), is_remote(node)));
+        found.sort_by_cached_key(|&(node, _)| (faster_among(table, &answered, node), distance(node)));
     }
     sources
 }
 
+fn is_remote(table: &Table, node: NodeId) -> bool {
+    table.peers.site_of(node).as_ref() != Some(table.peers.site())
+}
+
+fn outpaces(table: &Table, rival: NodeId, source: NodeId) -> bool {
+    let paces = &table.repair.paces;
+    paces.outpaces(rival, source) && (is_remote(table, source) || !paces.beats_a_line(source))
+}
+
 /// How many of `rivals` outpace `source`.
 fn faster_among(table: &Table, rivals: &[NodeId], source: NodeId) -> usize {
-    rivals.iter().filter(|&&rival| table.repair.paces.outpaces(rival, source)).count()
+    rivals.iter().filter(|&&rival| outpaces(table, rival, source)).count()
 }
 
 /// Runs beside a pull from `source`, which was chosen at this `rank` among a partition's sources. Resolves once
@@ -76,7 +85,7 @@ pub(super) async fn until_outpaced(table: &Arc<Table>, source: NodeId, rank: usi
             continue;
         }
         let found = find_sources(table, candidates, &[sample]).await.concat();
-        if are_two_sound(&found) && found.iter().take(rank + 1).all(|&(rival, _)| paces.outpaces(rival, source)) {
+        if are_two_sound(&found) && found.iter().take(rank + 1).all(|&(rival, _)| outpaces(table, rival, source)) {
             return paces.leave(&stint);
         }
     }

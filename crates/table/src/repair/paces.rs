@@ -19,6 +19,8 @@ const STINTS_REMEMBERED: u32 = 12;
 const FASTER_BY: f64 = 2.0;
 /// In bytes a second: a home's whole uplink of 20 Mbit/s. Such a source is not left on a presumption.
 const FAST_ENOUGH: f64 = 20e6 / 8.0;
+/// About what repair gets of a busy line. A source in this node's site that delivers more is not left for one outside.
+const FASTER_THAN_A_LINE: f64 = FAST_ENOUGH / 10.0;
 /// For this long a source from which a pull has failed outpaces no other.
 const FAILURE_REMEMBERED: Duration = Duration::from_secs(30);
 /// After this long without a measurement, a source's stints are short again.
@@ -97,6 +99,10 @@ impl Paces {
     fn pace(&self, source: NodeId) -> Option<f64> {
         let pace = self.with(source, |source| source.pace)?;
         (pace.at.elapsed() < pace.over * STINTS_REMEMBERED).then_some(pace.bytes_per_second)
+    }
+
+    pub(crate) fn beats_a_line(&self, source: NodeId) -> bool {
+        self.pace(source).is_some_and(|pace| pace >= FASTER_THAN_A_LINE)
     }
 
     /// Whether `source` should leave its work to `rival`.

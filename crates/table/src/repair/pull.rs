@@ -17,7 +17,10 @@ use cobble_model::{
     mutation::{Limit, rule},
     tree::{Fingerprint, Item, Span},
 };
-use cobble_peers::rpc::{Failure, Refusal};
+use cobble_peers::{
+    lines::Need,
+    rpc::{Failure, Refusal},
+};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 
@@ -308,15 +311,26 @@ impl Pull {
         parts.within(span).ok_or(PullError::Inconsistent)
     }
 
+    fn need(&self, span: Span) -> Need {
+        let (table, partition) = (&self.table, self.terms.partition_epoch.partition);
+        if matches!(self.mode, Mode::Merge) {
+            Need::Late(table.repair.late.since(partition, table.age_of_time(span.first)))
+        } else if table.replica.state().has_joined(partition) {
+            Need::Copy
+        } else {
+            Need::Join
+        }
+    }
+
     async fn fetch(&self, span: Span, theirs: Fingerprint, claim: Option<&Claim>) -> Result<(), PullError> {
         let (table, Terms { source, partition_epoch, .. }) = (&self.table, self.terms);
         let mut unmatched: Vec<Item> = Vec::new();
         self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
         let (mut seen, mut bookmark) = (Fingerprint::default(), None);
         let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
-        let since = table.repair.late.since(partition_epoch.partition, table.age_of_time(span.first));
+        let need = self.need(span);
         loop {
-            let mut turn = table.peers.lines.admit_page(source, wanted_bytes, since).await;
+            let mut turn = table.peers.lines.admit_page(source, wanted_bytes, need).await;
             if claim.is_some_and(Claim::is_lost) {
                 return Err(PullError::Outpaced);
             }
