@@ -74,6 +74,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [wrong-clocks.md](decisions/wrong-clocks.md): keeping fences from refusing writes, and collection and signatures going, when clocks jump
 - [planner.md](decisions/planner.md): planning a layout that moves the least
 - [moves.md](decisions/moves.md): moving a partition, and agreeing that it moves
+- [copy-first.md](decisions/copy-first.md): growing at the peak, by copying a partition before it changes hands
 - [leases.md](decisions/leases.md): leases on rights, so that no cut or delay lets a node obey a revoked key
 - [stolen-node.md](decisions/stolen-node.md): taking the cluster back from a thief, and the design that a review sank
 - [stand-ins.md](decisions/stand-ins.md): getting a dead node's votes back within the hour

@@ -115,3 +115,23 @@ def test_two_sites_that_are_gone_for_good_need_an_explicit_command(new_cluster):
     settle(new[0], 2)
     survivor.kill()
     check(new[1])
+
+
+def test_a_newcomer_copies_first_and_goes_on_after_it_was_killed(new_cluster):
+    cluster = new_cluster(partitions=64, settings="[tuning]\ncopy_first_from = 0").form()
+    check, (first, second, leaver) = fill(cluster), cluster.nodes
+    newcomer = cluster.add(leaver.zone)
+    first.cli("layout", "remove", leaver.id)
+    first.cli("layout", "apply", "--yes")
+    wait_for("the first handovers", lambda: first.gauge("planned_moves") < 64)
+    newcomer.kill()
+    assert first.gauge("partitions_changing_hands") <= 16
+    check(first)
+
+    newcomer.start()
+    for waiting in [32, 16, 0]:
+        wait_for(f"at most {waiting} moves to wait", lambda waiting=waiting: first.gauge("planned_moves") <= waiting)
+    wait_for("it to be safe to stop", lambda: seen_from(first, leaver)["safe_to_stop"])
+    for node in [leaver, second]:
+        node.kill()
+    check(newcomer)

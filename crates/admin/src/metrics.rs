@@ -71,7 +71,14 @@ impl Collector for LineMetrics {
             "Partitions of the cluster that are moving",
             layout.moving_partitions() as f64,
         )?;
-        let own = layout.partitions().filter(|(_, it)| it.is_moving() && it.replicas.contains(&self.0.id())).count();
+        gauges.one("planned_moves", "Those of them that wait for their turn", layout.planned_moves() as f64)?;
+        gauges.one(
+            "partitions_changing_hands",
+            "Those of them that need a quorum of both their old and their new replicas",
+            layout.partitions_changing_hands() as f64,
+        )?;
+        let own =
+            layout.partitions().filter(|(_, it)| it.is_moving() && it.destination().contains(&self.0.id())).count();
         gauges.one("moving_partitions_here", "Moving partitions that this node is to hold", own as f64)?;
 
         // Two versions of a call may have one name.

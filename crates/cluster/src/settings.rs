@@ -88,6 +88,9 @@ pub struct Tuning {
     pub replace_site_after: Duration,
     /// How long a node's disks stay shrunk before it takes a smaller share.
     pub shrink_after: Duration,
+    /// A change of the layout that moves this many entries, or a tenth of them under load, has them copied first and hands
+    /// over a few partitions at a time. A smaller one is over sooner if all its partitions move at once.
+    pub copy_first_from: u64,
     /// How long trouble with a node or a disk lasts before its site's contact is told.
     pub contact_after: Duration,
     /// How often all of a node's rows are read and checked.
@@ -133,6 +136,7 @@ impl Default for Tuning {
             replace_node_after: 3 * DAY,
             replace_site_after: 14 * DAY,
             shrink_after: DAY,
+            copy_first_from: 250_000,
             contact_after: Duration::from_secs(10 * 60),
             row_scrub_interval: 7 * DAY,
             block_scrub_interval: 30 * DAY,

@@ -30,7 +30,7 @@ use tokio::{sync::watch, time::sleep};
 pub use self::repair::fuzz_packed;
 use self::{
     coordinator::Coordinator,
-    recovery::join::Joins,
+    recovery::{copying::Copies, join::Joins},
     repair::Repair,
     replica::{
         Observer, Replica,
@@ -77,6 +77,7 @@ pub struct Table {
     coordinator: Coordinator,
     repair: Repair,
     joins: Joins,
+    copies: Copies,
 }
 
 pub fn routes(router: &mut Router<Table>) {
@@ -118,6 +119,7 @@ impl Table {
             coordinator: Coordinator::new(settings.gateway_cache),
             repair: Repair::new(),
             joins: Joins::default(),
+            copies: Copies::default(),
             peers,
             settings,
             observer,
@@ -131,6 +133,7 @@ impl Table {
     pub fn start(self: &Arc<Self>, layouts: Arc<impl Layouts>) {
         self.peers.spawn(recovery::witness::run(self.clone(), layouts.clone()));
         self.peers.spawn(recovery::join::run(self.clone()));
+        self.peers.spawn(recovery::copying::run(self.clone()));
         self.peers.spawn(repair::anti_entropy::run(self.clone()));
         self.peers.spawn(gc::raise_closed_watermarks(self.clone()));
         self.peers.spawn(recovery::scrub::run(self.clone()));

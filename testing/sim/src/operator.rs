@@ -1,7 +1,7 @@
 //! What an operator does to the layout, and what must be true once a change has run its course.
 
 use cobble_cluster::Staged;
-use cobble_model::NodeId;
+use cobble_model::{NodeId, Placement};
 
 use crate::{Failure, World};
 
@@ -33,7 +33,8 @@ impl World {
 
     /// Waits until no partition has old replicas any more. Blocks may still be on their way.
     pub async fn entries_have_moved(&self) {
-        self.until("the entries have moved", async || self.layout().placements.iter().all(|at| at.old.is_none())).await;
+        let has_moved = |at: &Placement| at.old.is_none() && at.planned.is_none();
+        self.until("the entries have moved", async || self.layout().placements.iter().all(has_moved)).await;
     }
 
     /// Waits until nothing moves, every running node knows it, and none keeps entries that are no longer its own.

@@ -100,7 +100,7 @@ impl Admin {
         findings.iter_mut().for_each(|finding| self.name_contact(finding, &status));
         Overview {
             findings,
-            work: self.progress.lock().observe(backlogs(&status, &vitals), Instant::now()),
+            work: self.progress.lock().observe(backlogs(&layout, &status, &vitals), Instant::now()),
             history: self.sampled.lock().history(),
             status,
             vitals,
@@ -310,7 +310,7 @@ impl Admin {
     }
 }
 
-fn backlogs(status: &Status, vitals: &BTreeMap<String, Vitals>) -> Vec<Backlog> {
+fn backlogs(layout: &Layout, status: &Status, vitals: &BTreeMap<String, Vitals>) -> Vec<Backlog> {
     let seconds_left = |node: &NodeStatus| node.behind?.seconds_left;
     let partitions = |title, number: usize, slowest_node| Backlog {
         title,
@@ -321,6 +321,7 @@ fn backlogs(status: &Status, vitals: &BTreeMap<String, Vitals>) -> Vec<Backlog> 
     let moving = format!("Moving to layout version {}", status.layout_version);
     let mut backlogs =
         vec![partitions(moving, status.moving_partitions, status.nodes.iter().filter_map(seconds_left).max())];
+    backlogs.push(partitions("Copying entries to their new nodes".into(), layout.planned_moves(), None));
     for SiteStatus { site, .. } in &status.sites {
         let nodes = || status.nodes.iter().filter(|node| node.site == *site).filter_map(|node| vitals.get(&node.id));
         let slowest_node = status.nodes.iter().filter(|node| node.site == *site).filter_map(seconds_left).max();

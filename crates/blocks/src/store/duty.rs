@@ -21,7 +21,7 @@ pub(crate) struct Duty {
     /// It is sure to have every reference that was acknowledged to it, and frees blocks by those.
     pub frees: bool,
     pub has_draining_replicas: bool,
-    /// It is not even a draining replica.
+    /// It is not even a draining replica, or a newcomer.
     pub erases: bool,
     pub incarnation: u32,
     /// It has to keep whatever it holds, and is able to.
@@ -40,6 +40,7 @@ impl Blocks {
         let has_history = state.is_whole(partition) && is_owner && !must_keep;
         let resyncs = placement.replicas.contains(&self.peers.id());
         let is_draining = placement.draining.contains(&self.peers.id()) && mutation::rule("draining_keeps_blocks");
+        let is_or_will_be_voter = placement.voters().chain(placement.newcomers()).any(|node| node == self.peers.id());
         let counts = has_history && placement.old.is_none() || resyncs && !mutation::rule("joiner_frees_nothing");
         Duty {
             resyncs,
@@ -49,7 +50,7 @@ impl Blocks {
             knows_all_references: counts.then_some(placement.since),
             frees: counts || has_history && mutation::rule("owner_frees_during_a_move"),
             has_draining_replicas: resyncs && placement.has_leavers(),
-            erases: !must_keep && !is_draining && !placement.voters().any(|node| node == self.peers.id()),
+            erases: !must_keep && !is_draining && !is_or_will_be_voter,
             incarnation: state.partition(partition).incarnation(self.peers.id()),
             keeps_all: must_keep && (!resyncs || state.is_whole(partition)),
         }

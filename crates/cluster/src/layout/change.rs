@@ -155,6 +155,7 @@ impl Cluster {
                     decided.version
                 )));
             }
+            self.make_way_if_overtaken(&base).await;
         }
         Err(Error::Refused("the layout keeps changing under this command; try again".into()))
     }

@@ -29,7 +29,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 fn has_left(state: &State, partition: PartitionId) -> bool {
-    state.placement(partition).is_some_and(|placement| placement.holders().all(|node| node != state.id))
+    state.placement(partition).is_some_and(|placement| placement.keepers().all(|node| node != state.id))
 }
 
 /// Erases the entries of every partition that this node has left. The blocks module does the same for blocks.

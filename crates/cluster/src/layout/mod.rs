@@ -4,7 +4,8 @@
 //!
 //! An operator makes a [`change`], or the voters [`replace`] dead nodes. A partition then moves in three stages, which
 //! a [`rebalancer`] notes in further epochs: its learners join, the old replicas stop voting, and those, now draining,
-//! [`leave`] once the blocks have followed. When two replicas are gone for good, an operator accepts the [`loss`], and [`heirs`] go on.
+//! [`leave`] once the blocks have followed. The moves of a large change begin a few at a time, as [`handovers`].
+//! When two replicas are gone for good, an operator accepts the [`loss`], and [`heirs`] go on.
 //! After a theft, the operators [`reclaim`] the layout. Long before a silent node is replaced, it gets [`relief`].
 //! A node whose disks have shrunk proposes its own [`resize`].
 
@@ -12,6 +13,7 @@ mod agree;
 mod change;
 mod failing;
 mod geography;
+mod handovers;
 mod hangs;
 mod heirs;
 mod leave;
@@ -52,6 +54,7 @@ pub(crate) struct Layouts {
     overdue: parking_lot::Mutex<silences::Overdue>,
     /// When each node last said that its store fails.
     failing: parking_lot::Mutex<BTreeMap<NodeId, Instant>>,
+    handovers: parking_lot::Mutex<handovers::Pacing>,
 }
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
@@ -60,6 +63,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
     voter::routes(router);
 
     failing::routes(router);
+    handovers::routes(router);
     hangs::routes(router);
     heirs::routes(router);
     leave::routes(router);

@@ -51,10 +51,15 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
             continue;
         }
         wait_for_turn(&cluster, &base).await;
-        let is_current = || cluster.table.epoch() == base.epoch;
+        // Handovers make an epoch every few seconds, and change no voter.
+        let is_handover =
+            |it: &Layout| base.planned_moves() > 0 && it.version == base.version && it.voters == base.voters;
+        let current = || cluster.layout().filter(|it| it.epoch == base.epoch || is_handover(it));
         // Without witnesses, two sites that cannot reach each other would keep taking each other's votes.
         let is_admitted = silent.iter().any(|&node| cluster.says_its_store_fails(node));
-        if is_current() && (is_due || is_admitted || confirmed(&cluster, &base, silent).await.is_some()) && is_current()
+        if current().is_some()
+            && (is_due || is_admitted || confirmed(&cluster, &base, silent).await.is_some())
+            && let Some(base) = current()
         {
             let outcome = cluster.propose_version(base.clone(), base.next_version()).await;
             let pause = if outcome.is_ok() { Duration::ZERO } else { PATIENCE };

@@ -3,6 +3,7 @@
 //! Somebody has to notice that a partition's learners have joined, and later that its blocks have followed, and propose
 //! the epoch that says so. Any node could. To save messages the first voter that is at work does it, and the next two look
 //! in now and then, in case it hangs. It keeps no state, so a move resumes after any restart.
+//! The same epochs begin the [planned moves](super::handovers).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +27,8 @@ const TICK: Duration = Duration::from_millis(500);
 /// takes few epochs.
 const AGE_PER_PAUSE: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(20);
+/// While planned moves wait, since a partition that has been handed over would keep the next one waiting.
+const MAX_PAUSE_IN_HANDOVERS: Duration = Duration::from_secs(1);
 /// The extra pause of the rebalancer, and of each of the two voters that stand in for it.
 const TURNS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(15), Duration::from_secs(45)];
 
@@ -55,7 +58,7 @@ async fn progress(
 ) -> Result<MoveProgress, Refusal> {
     cluster.table.reach_epoch(rebalancer, epoch).await;
     let (state, mut progress) = (cluster.table.replica.state(), MoveProgress::default());
-    for (partition, placement) in state.own_partitions().filter(|(_, placement)| placement.is_moving()) {
+    for (partition, placement) in state.own_partitions().filter(|(_, it)| it.old.is_some() || it.has_leavers()) {
         match (state.whole_partition_epoch(partition), placement.old) {
             // Only the old replicas may have what it needs to resync.
             _ if cluster.table.is_damaged(partition) && mutation::rule("move_waits_for_resyncing") => {}
@@ -73,20 +76,28 @@ async fn progress(
 
 pub(super) async fn run(cluster: Arc<Cluster>) {
     let (mut version, mut version_seen, mut last_look) = (0, Instant::now(), Instant::now());
+    let (mut has_handovers, mut last_look_at_blocks) = (false, Instant::now());
     loop {
         sleep(TICK).await;
         let Some(layout) = cluster.layout() else { continue };
         if layout.version != version {
             (version, version_seen, last_look) = (layout.version, Instant::now(), Instant::now());
         }
+        has_handovers = layout.planned_moves() > 0 || (has_handovers && layout.partitions_changing_hands() > 0);
         if layout.moving_partitions() == 0 {
             continue;
         }
         let rebalancers = cluster.table.in_order_of_duty(layout.voters.iter().map(|voter| voter.node)).into_iter();
         let Some((_, turn)) = rebalancers.zip(TURNS).find(|&(voter, _)| voter == cluster.id()) else { continue };
-        let pause = turn + (version_seen.elapsed() / AGE_PER_PAUSE).min(MAX_PAUSE);
-        if last_look.elapsed() >= pause {
-            if let Err(error) = note_progress(&cluster, layout).await {
+        let longest = if has_handovers { MAX_PAUSE_IN_HANDOVERS } else { MAX_PAUSE };
+        let pause = turn + (version_seen.elapsed() / AGE_PER_PAUSE).min(longest);
+        if last_look.elapsed() >= pause && !cluster.is_making_way(&layout) {
+            // Blocks take days, and asking about them involves nearly every node.
+            let with_blocks = !has_handovers || last_look_at_blocks.elapsed() >= MAX_PAUSE;
+            if with_blocks {
+                last_look_at_blocks = Instant::now();
+            }
+            if let Err(error) = note_progress(&cluster, layout, with_blocks).await {
                 tracing::debug!("cannot finish moves yet: {error}");
             }
             last_look = Instant::now();
@@ -94,13 +105,15 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     }
 }
 
-async fn note_progress(cluster: &Arc<Cluster>, layout: Arc<Layout>) -> Result<()> {
+async fn note_progress(cluster: &Arc<Cluster>, layout: Arc<Layout>, with_blocks: bool) -> Result<()> {
     let awaited = |placement: &Placement| -> Vec<NodeId> {
         if placement.old.is_some() { placement.learners().collect() } else { placement.replicas.into() }
     };
-    let moving = || layout.partitions().filter(|(_, placement)| placement.is_moving());
+    let moving = || layout.partitions().filter(|(_, it)| it.old.is_some() || (with_blocks && it.has_leavers()));
     let nodes: BTreeSet<NodeId> = moving().flat_map(|(_, placement)| awaited(placement)).collect();
-    let reports = BTreeMap::from_iter(cluster.poll(nodes, &AskProgress(layout.epoch)).await);
+    let ask = AskProgress(layout.epoch);
+    let (reports, ready) = futures::join!(cluster.poll(nodes, &ask), cluster.moves_that_may_begin(&layout));
+    let reports = BTreeMap::from_iter(reports);
 
     let mut progress = MoveProgressStep::default();
     for (partition, placement) in moving() {
@@ -117,10 +130,13 @@ async fn note_progress(cluster: &Arc<Cluster>, layout: Arc<Layout>) -> Result<()
             _ => {}
         }
     }
-    if progress == MoveProgressStep::default() {
-        return Ok(());
-    }
-    cluster.election(layout).decide(Some(Step::MoveProgressStep(progress))).await
+    let begun = cluster.next_handovers(&layout, &progress.moved, ready);
+    let step = match begun.is_empty() {
+        true if progress == MoveProgressStep::default() => return Ok(()),
+        true => Step::MoveProgressStep(progress),
+        false => Step::Handover { progress, begun },
+    };
+    cluster.election(layout).decide(Some(step)).await
 }
 
 impl Cluster {

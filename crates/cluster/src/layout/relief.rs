@@ -124,7 +124,7 @@ impl Cluster {
         let mut partitions = self.due_back(partitions).await;
         for _ in 0..MAX_PASSES {
             let began = Instant::now();
-            partitions = self.table.catch_up_for_return(&partitions).await;
+            partitions = self.table.catch_up_without_a_vote(&partitions).await;
             if began.elapsed() < SHORT_PASS {
                 break;
             }

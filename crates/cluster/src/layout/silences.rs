@@ -216,7 +216,7 @@ pub(super) fn sites_out_of_order<'a>(layout: &'a Layout, silent: &BTreeSet<NodeI
 fn has_stand_ins(layout: &Layout, site: &Site) -> bool {
     let nodes = layout.nodes.iter().filter(|node| node.site == *site).map(|node| node.id);
     let others = BTreeSet::from_iter(nodes.filter(|&node| !layout.has_given_up(node)));
-    layout.placements.iter().flat_map(|it| &it.replicas).all(|node| !others.contains(node))
+    layout.placements.iter().flat_map(|it| it.destination()).all(|node| !others.contains(&node))
 }
 
 /// Whether that is at most one site, or sites that were said to fail together.

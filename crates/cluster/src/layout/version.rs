@@ -41,7 +41,9 @@ impl Cluster {
     pub(super) async fn propose_version(self: &Arc<Self>, base: Arc<Layout>, next: Layout) -> Result<()> {
         let step = self.version_step(&base, next, |_| false).await?;
         self.announce_sites(&base, &step.take_from(&base)).await?;
-        self.election(base).decide(Some(step)).await
+        self.election(base.clone()).decide(Some(step)).await?;
+        self.make_way_if_overtaken(&base).await;
+        Ok(())
     }
 
     /// Announces the sites and the voters of `next`, where they are new. Call it before `next` is proposed.
@@ -51,7 +53,7 @@ impl Cluster {
     }
 
     /// Completes a planned layout: absent nodes get stand-ins in their new places, stand-ins without a share give way to others,
-    /// and voters are appointed. It is refused if a partition would lose its quorum, unless all its silent replicas are `excused`.
+    /// a large change's moves are postponed, and voters are appointed. It is refused if a partition would lose its quorum, unless all its silent replicas are `excused`.
     pub(super) async fn version_step(
         self: &Arc<Self>,
         base: &Layout,
@@ -86,7 +88,12 @@ impl Cluster {
         }
         missed.retain(|node| !is_excused(node.id) && rule("version_keeps_every_quorum"));
         match missed.into_iter().max_by_key(|node| (base.node(node.id).is_none(), !unwell.contains(&node.id))) {
-            None => self.appoint_voters(next).await,
+            None => {
+                if !base.nodes.iter().any(|node| is_excused(node.id)) {
+                    self.postpone_large_change(base, &mut next).await;
+                }
+                self.appoint_voters(next).await
+            }
             Some(LayoutNode { id, site, .. }) if !silent.contains(&id) => Err(Error::Refused(format!(
                 "node {id} in {site} is refilling or has a failing disk, so this change would stop some requests. Try again \
                  once `cobble status` shows that it has recovered"

@@ -10,6 +10,14 @@ use crate::NodeId;
 /// In a list of draining replicas, this is followed by the three regular replicas, if there are stand-ins. So a layout
 /// without any has the bytes that it had in format 7.
 const REGULARS_FOLLOW: usize = u32::MAX as usize;
+/// This is followed by the planned replicas in the same way, since format 10.
+const PLANNED_FOLLOW: usize = REGULARS_FOLLOW - 1;
+
+crate::fixture!("layout with a planned move", bytes {
+    let [a, b, c, d] = [1, 2, 3, 4].map(|number| NodeId([number; 32]));
+    let placements = vec![Placement { planned: Some([a, b, d]), ..Placement::settled(Epoch(5), [a, b, c]) }];
+    crate::format::digest_of(&super::Layout { placements, ..Default::default() }).to_be_bytes()
+});
 
 #[derive(Serialize, Deserialize)]
 struct PackedLayout {
@@ -39,6 +47,8 @@ pub fn serialize<S: Serializer>(placements: &[Placement], serializer: S) -> Resu
         let mut draining: Vec<usize> = placement.draining.iter().copied().map(&mut index).collect();
         if !placement.stand_ins.is_empty() {
             draining.extend([REGULARS_FOLLOW].into_iter().chain(placement.regulars().map(&mut index)));
+        } else if let Some(planned) = placement.planned {
+            draining.extend([PLANNED_FOLLOW].into_iter().chain(planned.map(&mut index)));
         }
         PackedPlacement { since: placement.since, replicas, old, draining }
     };
@@ -54,9 +64,12 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Pla
         if a == b || a == c || b == c { Err(D::Error::custom("a node is named twice")) } else { Ok([a, b, c]) }
     };
     let unpack = |packed: PackedPlacement| {
-        let (draining, regulars) = match packed.draining[..] {
-            [ref draining @ .., REGULARS_FOLLOW, a, b, c] => (draining, [a, b, c]),
-            ref draining => (draining, packed.replicas),
+        let (draining, regulars, planned) = match packed.draining[..] {
+            [ref draining @ .., REGULARS_FOLLOW, a, b, c] => (draining, [a, b, c], None),
+            [ref draining @ .., PLANNED_FOLLOW, a, b, c] if packed.old.is_none() => {
+                (draining, packed.replicas, Some(trio([a, b, c])?))
+            }
+            ref draining => (draining, packed.replicas, None),
         };
         let replicas = trio(packed.replicas)?;
         let places = replicas.into_iter().zip(trio(regulars)?).map(|(node, absent)| StandIn { node, absent });
@@ -66,6 +79,7 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Pla
             old: packed.old.map(trio).transpose()?,
             draining: draining.iter().copied().map(node).collect::<Result<_, _>>()?,
             stand_ins: places.filter(|it| it.node != it.absent).collect(),
+            planned,
         })
     };
     placements.into_iter().map(unpack).collect()

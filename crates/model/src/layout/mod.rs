@@ -2,7 +2,8 @@
 //!
 //! A partition is **settled** on three replicas, or **moving** from three old ones to three new ones. Until the move is
 //! finished the old replicas take part in every read and write, so they alone always hold the whole history. That is
-//! why a second change may simply give a moving partition another destination.
+//! why a second change may simply give a moving partition another destination. A large change first only
+//! [plans](Placement::planned) its moves, which then begin a few at a time.
 
 mod agreement;
 mod assign;
@@ -10,6 +11,7 @@ mod encoding;
 mod geography;
 mod grantors;
 mod plan;
+mod planned;
 mod reclaim;
 mod shares;
 mod sites;
@@ -89,11 +91,14 @@ pub struct Placement {
     pub draining: Vec<NodeId>,
     /// The replicas that only keep another node's place. Since [`Format::RELEASE_0_4`](crate::Format::RELEASE_0_4).
     pub stand_ins: Vec<StandIn>,
+    /// Where it is to move later. Until then it is settled and has no stand-ins, and the **newcomers** copy it without a vote.
+    /// Since [`Format::RELEASE_0_6`](crate::Format::RELEASE_0_6).
+    pub planned: Option<[NodeId; 3]>,
 }
 
 impl Placement {
     pub fn settled(since: Epoch, replicas: [NodeId; 3]) -> Self {
-        Self { since, replicas, old: None, draining: Vec::new(), stand_ins: Vec::new() }
+        Self { since, replicas, old: None, draining: Vec::new(), stand_ins: Vec::new(), planned: None }
     }
 
     /// Every node that votes, each once: the replicas, then the old replicas that are leaving.
@@ -119,11 +124,12 @@ impl Placement {
 
     /// Whether entries or blocks are still on their way.
     pub fn is_moving(&self) -> bool {
-        self.old.is_some() || self.has_leavers()
+        self.planned.is_some() || self.old.is_some() || self.has_leavers()
     }
 
-    /// Starts a move to `target`, or gives the move under way that destination instead.
+    /// Starts a move to `target`, or gives the move under way that destination instead. It replaces any planned one.
     pub fn move_to(&mut self, target: [NodeId; 3], epoch: Epoch) {
+        self.planned = None;
         let is_target = |trio: [NodeId; 3]| trio.iter().all(|node| target.contains(node));
         if is_target(self.replicas) {
             return;
@@ -190,7 +196,8 @@ impl Layout {
     pub fn exposed_partitions(&self) -> BTreeSet<PartitionId> {
         let exposed = self.fail_together.iter().flat_map(|pair| {
             let nodes = BTreeSet::from_iter(self.nodes.iter().filter(|it| pair.contains(&it.site)).map(|it| it.id));
-            self.partitions().filter(move |(_, it)| it.replicas.iter().filter(|&id| nodes.contains(id)).count() > 1)
+            self.partitions()
+                .filter(move |(_, it)| it.destination().iter().filter(|&id| nodes.contains(id)).count() > 1)
         });
         exposed.map(|(partition, _)| partition).collect()
     }

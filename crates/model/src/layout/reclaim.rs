@@ -18,6 +18,7 @@ pub fn reclaim(last: &Layout, trusted: &[LayoutNode], partitions: u16, epoch: Ep
         let mut placement = match last.placement(PartitionId(partition)) {
             Some(placement) if placement.owners().iter().filter(|&node| trusted.contains_key(node)).count() >= 2 => {
                 let mut placement = placement.clone();
+                placement.begin_planned_move(epoch);
                 if placement.learners().any(|node| !trusted.contains_key(&node)) && rule("moves_to_thieves_end") {
                     placement.move_to(placement.owners(), epoch);
                 }

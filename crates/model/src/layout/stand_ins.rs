@@ -34,9 +34,9 @@ pub struct Offer {
 }
 
 impl Placement {
-    /// The replicas once every absent node has returned.
+    /// The replicas once every absent node has returned, and any planned move is over.
     pub fn regulars(&self) -> [NodeId; 3] {
-        self.replicas.map(|node| self.stands_in_for(node).unwrap_or(node))
+        self.destination().map(|node| self.stands_in_for(node).unwrap_or(node))
     }
 
     pub fn stands_in_for(&self, node: NodeId) -> Option<NodeId> {
@@ -93,7 +93,7 @@ impl Layout {
 
     /// Whether the node is a replica of some partition, or a stand-in keeps a place for it. Only a new version changes that.
     pub fn has_a_place(&self, node: NodeId) -> bool {
-        self.placements.iter().any(|it| it.replicas.contains(&node) || it.is_absent(node))
+        self.placements.iter().any(|it| it.destination().contains(&node) || it.is_absent(node))
     }
 
     /// Whether the node may stay silent for days with no further change of the layout. One without a place never gets stand-ins.
@@ -126,6 +126,9 @@ impl Layout {
         let site = |node| sites.get(&node).copied();
         let offer = |node: NodeId| offers.get(&node).filter(|offer| offer.room > 0 && !silent.contains(&node));
         for placement in &mut self.placements {
+            if placement.replicas.iter().chain(&placement.destination()).any(|node| silent.contains(node)) {
+                placement.begin_planned_move(self.epoch);
+            }
             for gone in placement.replicas.into_iter().filter(|node| silent.contains(node)) {
                 let absent = placement.stands_in_for(gone).unwrap_or(gone);
                 let others = placement.replicas.into_iter().chain(placement.regulars());
@@ -208,7 +211,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
-    use crate::layout::plan;
+    use crate::layout::{Step, plan};
 
     const GB: u64 = 1_000_000_000;
 
@@ -255,18 +258,28 @@ mod tests {
     proptest! {
         #[test]
         fn any_order_of_absences_returns_and_changes_keeps_three_sites(
-            sites in 3..6u8, events in prop::collection::vec((0..8u8, 0..12usize), 0..24),
+            sites in 3..6u8, events in prop::collection::vec((0..10u8, 0..12usize), 0..24),
         ) {
             let nodes = nodes(12, sites);
             let mut layout = plan(None, &nodes, 16, 0).unwrap().layout;
             for (event, number) in events {
-                let (node, all) = (nodes[number].id, layout.partitions().map(|(it, _)| it).collect());
+                let (node, all): (_, BTreeSet<_>) = (nodes[number].id, layout.partitions().map(|(it, _)| it).collect());
                 let next = match event {
                     0..=2 => layout.relieve(&[node], &offers(&layout, GB, 1), GB / 10 * u64::from(event)),
                     3 | 4 => layout.hand_back(node, &all),
                     5 => {
                         let rest = Vec::from_iter(nodes.iter().filter(|it| it.id != node).cloned());
                         Some(plan(Some(&layout), &rest, 16, 0).unwrap().layout)
+                    }
+                    8 => {
+                        let rest = Vec::from_iter(nodes.iter().filter(|it| it.id != node).cloned());
+                        let mut next = plan(Some(&layout), &rest, 16, 0).unwrap().layout;
+                        next.postpone(&layout, &next.postponable_moves(&layout, |_| true));
+                        Some(next)
+                    }
+                    9 => {
+                        let begun = all.iter().copied().take(number).collect();
+                        Some(Layout::clone(&Step::Handover { progress: Default::default(), begun }.take_from(&layout)))
                     }
                     _ => {
                         let mut next = layout.next_version();
@@ -277,11 +290,12 @@ mod tests {
                 let before = std::mem::take(&mut layout);
                 layout = next.unwrap_or_else(|| before.clone());
                 for (was, now) in before.placements.iter().zip(&layout.placements) {
-                    for trio in [now.replicas, now.regulars()] {
+                    for trio in [now.destination(), now.regulars()] {
                         prop_assert_eq!(BTreeSet::from(trio.map(|it| &layout.node(it).unwrap().site)).len(), 3);
                     }
-                    prop_assert!(now.regulars().iter().all(|&it| now.holders().any(|holder| holder == it)));
-                    prop_assert!(event == 5 || BTreeSet::from(was.regulars()) == BTreeSet::from(now.regulars()));
+                    prop_assert!(now.regulars().iter().all(|&it| now.keepers().any(|keeper| keeper == it)));
+                    prop_assert!(now.planned.is_none() || (now.old.is_none() && now.stand_ins.is_empty()));
+                    prop_assert!([5, 8].contains(&event) || BTreeSet::from(was.regulars()) == BTreeSet::from(now.regulars()));
                     prop_assert!(!(3..=4).contains(&event) || !now.is_absent(node));
                 }
                 prop_assert_eq!(&postcard::from_bytes::<Layout>(&postcard::to_stdvec(&layout).unwrap()).unwrap(), &layout);

@@ -12,6 +12,11 @@ pub enum Step {
     /// A new version, in full.
     Version(Arc<Layout>),
     MoveProgressStep(MoveProgressStep),
+    /// Progress, after which these planned moves have begun. Since [`Format::RELEASE_0_6`](crate::Format::RELEASE_0_6).
+    Handover {
+        progress: MoveProgressStep,
+        begun: BTreeSet<PartitionId>,
+    },
 }
 
 /// The progress of moves within one layout version. A move takes many such steps, so they travel as differences.
@@ -28,9 +33,10 @@ pub struct MoveProgressStep {
 impl Step {
     /// The layout that this step makes of the one that it was agreed for.
     pub fn take_from(&self, base: &Layout) -> Arc<Layout> {
-        let MoveProgressStep { moved, filled, reborn } = match self {
+        let (MoveProgressStep { moved, filled, reborn }, begun) = match self {
             Self::Version(layout) => return layout.clone(),
-            Self::MoveProgressStep(progress) => progress,
+            Self::MoveProgressStep(progress) => (progress, &BTreeSet::new()),
+            Self::Handover { progress, begun } => (progress, begun),
         };
         let mut layout = Layout { epoch: base.epoch.next(), ..base.clone() };
         for (partition, placement) in (0..=u16::MAX).map(PartitionId).zip(&mut layout.placements) {
@@ -38,6 +44,9 @@ impl Step {
                 placement.finish_move(layout.epoch);
             } else if filled.contains(&partition) {
                 placement.draining.retain(|&node| placement.stand_ins.iter().any(|it| it.absent == node));
+            }
+            if begun.contains(&partition) {
+                placement.begin_planned_move(layout.epoch);
             }
         }
         for voter in &mut layout.voters {

@@ -175,18 +175,39 @@ fn a_second_change_keeps_the_old_replicas_and_remembers_who_may_hold_blocks() {
     placement.move_to([a, b, e], Epoch(3));
     assert_eq!(
         placement,
-        Placement { since: Epoch(3), replicas: [a, b, e], old: Some([a, b, c]), draining: vec![d], stand_ins: vec![] }
+        Placement {
+            since: Epoch(3),
+            replicas: [a, b, e],
+            old: Some([a, b, c]),
+            draining: vec![d],
+            stand_ins: vec![],
+            planned: None
+        }
     );
     placement.finish_move(Epoch(4));
     assert_eq!(
         placement,
-        Placement { since: Epoch(4), replicas: [a, b, e], old: None, draining: vec![c, d], stand_ins: vec![] }
+        Placement {
+            since: Epoch(4),
+            replicas: [a, b, e],
+            old: None,
+            draining: vec![c, d],
+            stand_ins: vec![],
+            planned: None
+        }
     );
     placement.move_to([a, b, c], Epoch(5));
     placement.move_to([e, b, a], Epoch(6));
     assert_eq!(
         placement,
-        Placement { since: Epoch(6), replicas: [a, b, e], old: None, draining: vec![c, d], stand_ins: vec![] }
+        Placement {
+            since: Epoch(6),
+            replicas: [a, b, e],
+            old: None,
+            draining: vec![c, d],
+            stand_ins: vec![],
+            planned: None
+        }
     );
 }
 

@@ -7,7 +7,10 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_model::{NodeId, mutation::rule};
+use cobble_model::{
+    NodeId,
+    mutation::{Limit, rule},
+};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
@@ -19,7 +22,7 @@ use super::{Direction, Lines, Need, throttle::Throttle, waiting::Waiting};
 pub const MAX_PAGE: usize = 256 << 10;
 const MIN_PAGE: usize = 16 << 10;
 /// The least page of a whole partition that comes over a line. Eight seeks a second then carry more than repair gets of most lines.
-const MIN_COPIED_PAGE: usize = 128 << 10;
+const MIN_COPIED_PAGE: Limit = Limit::new(128 << 10, MIN_PAGE);
 /// Pages in a window, where they are not at their largest or smallest.
 const PAGES_IN_FLIGHT: usize = 8;
 const FIRST_WINDOW: usize = PAGES_IN_FLIGHT * MIN_PAGE;
@@ -72,9 +75,9 @@ struct Source {
     fetches: Waiting<Need>,
 }
 
-/// A source, and the need unless it is late copies. Each has its own window, since a page keeps its place there while it
+/// A source and a kind of need. Each has its own window, since a page keeps its place there while it
 /// waits for the throttle.
-type Flow = (NodeId, Option<Need>);
+type Flow = (NodeId, u8);
 
 pub(super) struct Pacer {
     lines: Mutex<BTreeMap<Flow, Arc<Source>>>,
@@ -125,13 +128,14 @@ impl Drop for Page<'_> {
 impl Lines {
     /// Waits until a page of at most `wanted` bytes may be fetched from `source`.
     pub async fn admit_page(&self, source: NodeId, wanted: usize, need: Need) -> Page<'_> {
-        let (need, least_page) = match need {
-            Need::Late(_) if rule("oldest_copy_comes_first") => (need, MIN_PAGE),
-            Need::Late(_) => (Need::Late(Instant::now()), MIN_PAGE),
-            _ if self.is_in_site(source) => (need, MAX_PAGE),
-            _ => (need, MIN_COPIED_PAGE),
+        let whole = if self.is_in_site(source) { MAX_PAGE } else { MIN_COPIED_PAGE.get() };
+        let (need, kind, least_page) = match need {
+            Need::Join(_) => (need, 0, whole),
+            Need::Copy(_) => (need, 1, whole),
+            Need::Late(_) if rule("oldest_copy_comes_first") => (need, 2, MIN_PAGE),
+            Need::Late(_) => (Need::Late(Instant::now()), 2, MIN_PAGE),
         };
-        let line = self.pacer.line_to((source, Some(need).filter(|need| need.is_move())), least_page);
+        let line = self.pacer.line_to((source, kind), least_page);
         let mut page = self.pacer.turn(line, wanted, need).await;
         if self.is_rationed() && !self.is_in_site(source) {
             self.admit_repair_from(source, page.bytes as u32, need).await;
@@ -199,10 +203,10 @@ mod tests {
 
     #[test]
     fn late_pages_of_a_whole_partition_become_fewer_and_stay_large() {
-        let mut window = Window::new(MIN_COPIED_PAGE);
+        let mut window = Window::new(MIN_COPIED_PAGE.real);
         window.arrived(window.page(), Duration::ZERO);
         (0..100).for_each(|_| window.arrived(window.page(), TOLERATED * 2));
-        assert_eq!(window.page(), MIN_COPIED_PAGE);
-        assert!(window.try_ask(MIN_COPIED_PAGE) && !window.try_ask(1));
+        assert_eq!(window.page(), MIN_COPIED_PAGE.real);
+        assert!(window.try_ask(MIN_COPIED_PAGE.real) && !window.try_ask(1));
     }
 }

@@ -29,19 +29,19 @@ const USE_TIME: Duration = Duration::from_secs(2);
 /// While both wait, whole partitions get this many bytes for each byte of late copies.
 const MOVES_PER_LATE: f64 = 3.0;
 
-/// Why something is fetched. The least goes first, but late copies keep a quarter of the rate.
+/// Why something is fetched, and since when it has been missing. The least goes first, but late copies keep a quarter of the rate.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
     /// The entries of a partition whose quorums include this node already: a stand-in, a learner, or one that refills.
-    Join,
+    Join(Instant),
     /// Those of a partition in which it does not vote yet.
-    Copy,
-    /// A block or some entries, which have been missing since then.
+    Copy(Instant),
+    /// A block, or entries that this replica has missed.
     Late(Instant),
 }
 
 impl Need {
-    pub(super) fn is_move(self) -> bool {
+    fn is_move(self) -> bool {
         !matches!(self, Self::Late(_))
     }
 }
@@ -151,6 +151,12 @@ impl Lines {
         !is_spared && self.repair_may_begin(Direction::Out, len)
     }
 
+    /// Whether pages of whole partitions are waiting for this site's own line.
+    pub fn holds_back_moves(&self) -> bool {
+        let [_, moves] = &self.throttles[Direction::In as usize].fetches;
+        !moves.is_empty()
+    }
+
     /// Waits until `len` bytes may be fetched from `source` for repair.
     pub async fn admit_repair_from(&self, source: NodeId, len: u32, need: impl Into<Need>) {
         if !self.is_in_site(source) {
@@ -189,7 +195,7 @@ mod tests {
                 tick();
             }
         };
-        let (copy, join) = (Need::Copy, Need::Join);
+        let (copy, join) = (Need::Copy(Instant::now()), Need::Join(Instant::now()));
         tokio::join!(futures::future::join_all([late, late, copy, copy, copy, copy, join, join].map(fetch)), ticks);
         assert_eq!(*order.lock(), [join, late, join, copy, copy, late, copy, copy]);
     }

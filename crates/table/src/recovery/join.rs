@@ -191,6 +191,7 @@ async fn join_group(
     candidates: Vec<NodeId>,
     partition_epochs: &[PartitionEpoch],
 ) -> Result<(), PullError> {
+    let began = Instant::now();
     let mut joins = enquire(table, candidates, partition_epochs).await;
     let state = table.replica.state();
     joins.retain(|join| join.sources.len() >= state.forced_sources(join.partition_epoch.partition).unwrap_or(2));
@@ -208,8 +209,11 @@ async fn join_group(
     while !table.replica.has_trees() {
         sleep(RETRY_PAUSE).await;
     }
+    let entering = began.elapsed();
     for (sources, joins) in by_sources {
+        let (partitions, kept) = (joins.len(), joins.iter().filter(|join| join.has_mirrored).count());
         pull_and_finish(table, &sources, joins).await?;
+        tracing::debug!(partitions, kept, ?entering, took = ?began.elapsed(), "a join has pulled");
     }
     Ok(())
 }

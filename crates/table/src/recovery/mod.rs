@@ -2,13 +2,14 @@
 //!
 //! - A node's peers, as its [`witness`]es, tell it when its disk is empty or old, and it notices when its folder was
 //!   [`copied`]. It then has to [`join`], as the learners of a move do. One that is [`returning`] from an absence
-//!   keeps most of what it had.
+//!   keeps most of what it had, and so does a newcomer that has been [`copying`] a partition before its move.
 //! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers'
 //!   [`excerpt`]s.
 //! - Where two replicas have lost something and an operator accepts that, it begins with [`gathering`] what is left,
 //!   and [`reconciling`] the versions of each key. A bucket that is moving needs [`underlying`] entries for that.
 
 mod copied;
+pub(crate) mod copying;
 pub(crate) mod counterparts;
 mod excerpt;
 pub(crate) mod gathering;
@@ -42,6 +43,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     excerpt::routes(router);
     gathering::routes(router);
     reconciling::routes(router);
+    returning::routes(router);
     scrub::routes(router);
     underlying::routes(router);
     witness::routes(router);

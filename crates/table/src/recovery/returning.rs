@@ -7,6 +7,9 @@
 //! owner: it takes whatever differs, even if older, and drops whatever that one lacks. It does so before it asks for its
 //! place, when no quorum waits for it. Before it votes it only **prunes**: it drops what has changed since, and fetches
 //! nothing, so that takes a few trips however busy its line is. Should a quorum wait all the same, it starts from nothing.
+//!
+//! A newcomer that has been [copying](super::copying) enters in the same way. Its copy is only seconds old, so it mirrors once
+//! more in place of pruning, which would also drop the neighbours of each entry that has changed.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,8 +17,10 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{NodeId, PartitionId, Placement, Stamp, Watermarks, mutation::rule, ranges::Ranges};
-use futures::future::join_all;
+use cobble_model::{Format, NodeId, PartitionId, Placement, Stamp, Watermarks, mutation::rule, ranges::Ranges};
+use cobble_peers::rpc::{Call, Router};
+use futures::future::{join, join_all};
+use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
 use super::sources::{are_two_sound, find_sources, until_outpaced};
@@ -32,16 +37,44 @@ use crate::{
 /// How long a node waits for another replica to say that it counts, and how long it prunes before it asks. Twice both are
 /// well within the time for which a request retries.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A newcomer looks only once, and for this long. Handovers are frequent, and a wrong guess costs only a few copies.
+const PATIENCE_OF_A_NEWCOMER: Duration = Duration::from_millis(1200);
 const PAUSE: Duration = Duration::from_millis(500);
 
 /// A partition, and the peers that can be its sources.
 type Sourced<'a> = (PartitionEpoch, &'a [(NodeId, ReplicaStatus)]);
 
+/// Is answered once the commit under way has ended. A replica whose disk has just stalled still says that it counts.
+/// Since [`Format::RELEASE_0_6`].
+#[derive(Serialize, Deserialize)]
+struct AwaitCommit;
+
+impl Call for AwaitCommit {
+    const ID: u8 = 107;
+    type Reply = ();
+}
+
+pub(super) fn routes(router: &mut Router<Table>) {
+    router.on(|table, _, AwaitCommit| async move {
+        table.replica.freeze(&[]).await;
+        Ok(())
+    });
+}
+
+#[derive(Clone, Copy)]
+enum Pass {
+    /// A mirror before the move.
+    Early,
+    /// Under the move's own placement, just before the node votes.
+    Last(Mode),
+}
+
 impl State {
     /// Whether nobody relies on what this node holds of the partition, and all of it can be read.
     pub(crate) fn may_mirror(&self, PartitionEpoch { partition, since }: PartitionEpoch) -> bool {
-        let is_unused =
-            self.placement(partition).is_some_and(|it| it.since == since && !it.owners().contains(&self.id));
+        let is_unused = self.placement(partition).is_some_and(|it| {
+            it.since == since && !it.owners().contains(&self.id) && it.keepers().any(|node| node == self.id)
+        });
         is_unused && self.partition(partition).entered != since && self.is_unharmed(partition)
     }
 
@@ -52,17 +85,22 @@ impl State {
 }
 
 impl Table {
-    /// Brings these partitions, in which this node is absent, up to date. Returns those for which that is done, and the
+    /// Brings these partitions, in which this node is absent or a newcomer, up to date. Returns those for which that is done, and the
     /// damaged ones. Nothing mends those while it is absent, so it has to enter them with nothing.
-    pub async fn catch_up_for_return(self: &Arc<Self>, partitions: &BTreeSet<PartitionId>) -> BTreeSet<PartitionId> {
+    pub async fn catch_up_without_a_vote(
+        self: &Arc<Self>,
+        partitions: &BTreeSet<PartitionId>,
+    ) -> BTreeSet<PartitionId> {
         let state = self.replica.state();
         let owners = |placement: &Placement| {
             // Under any other placement its join prunes the partition, which a mirror would undo.
-            let is_absent = placement.is_absent(state.id) || !rule("only_an_absent_node_catches_up");
-            placement.owners().into_iter().filter(|&node| is_absent && !self.peers.is_away(node)).collect()
+            let is_outside = placement.is_absent(state.id) || placement.newcomers().any(|node| node == state.id);
+            let is_outside = is_outside || !rule("only_an_absent_node_catches_up");
+            placement.owners().into_iter().filter(|&node| is_outside && !self.peers.is_away(node)).collect()
         };
         let found = self.sources_among(partitions, owners, Duration::MAX).await;
-        let mirrored = self.mirror(found.iter().map(|(it, sources)| (*it, &sources[..])).collect(), Mode::Mirror).await;
+        let found = found.iter().map(|(it, sources)| (*it, &sources[..])).collect();
+        let mirrored = self.mirror(found, Pass::Early).await;
         let damaged =
             partitions.iter().copied().filter(|&it| !state.is_unharmed(it) && rule("damaged_node_returns_too"));
         damaged.chain(mirrored).collect()
@@ -94,7 +132,8 @@ impl Table {
         found
     }
 
-    /// Leaves out the partitions whose `candidates` take longer than `limit`.
+    /// Leaves out the partitions whose `candidates` take longer than `limit` to answer, or to end the commit that they have
+    /// under way.
     async fn sources_among(
         self: &Arc<Self>,
         partitions: &BTreeSet<PartitionId>,
@@ -106,7 +145,13 @@ impl Table {
             groups.entry(candidates(placement)).or_default().push(PartitionEpoch { partition, since: placement.since });
         }
         let ask = |(nodes, some): (Vec<NodeId>, Vec<PartitionEpoch>)| async move {
-            let found = timeout(limit, find_sources(self, nodes, &some)).await.unwrap_or_default();
+            let is_asked = limit < Duration::MAX
+                && self.peers.formats.state().format >= Format::RELEASE_0_6
+                && rule("replica_with_a_stalled_disk_is_no_vote");
+            let commits =
+                Vec::from_iter(nodes.iter().filter(|_| is_asked).map(|&it| self.peers.call(it, &AwaitCommit)));
+            let both = join(find_sources(self, nodes, &some), join_all(commits));
+            let (found, _) = timeout(limit, both).await.unwrap_or_default();
             some.into_iter().zip(found)
         };
         join_all(groups.into_iter().map(ask)).await.into_iter().flatten().collect()
@@ -125,10 +170,14 @@ impl Table {
                 }
             }
         };
+        let is_fresh = |(it, _): &Sourced| self.copies.is_fresh(it.partition) && rule("newcomer_keeps_its_copy");
+        let (fresh, stale) = partitions.into_iter().partition(is_fresh);
         let mode = if rule("returning_node_fetches_after_it_votes") { Mode::Prune } else { Mode::Mirror };
+        let passes = join(self.mirror(fresh, Pass::Last(Mode::Mirror)), self.mirror(stale, Pass::Last(mode)));
         let (pruned, awaited) = tokio::select! {
             biased;
-            pruned = self.mirror(partitions, mode) => {
+            (fresh, stale) = passes => {
+                let pruned = &fresh | &stale;
                 (pruned.clone(), self.awaiting_this_node(&(&all - &pruned)).await)
             }
             awaited = until_awaited => (BTreeSet::new(), awaited),
@@ -148,6 +197,9 @@ impl Table {
             });
             BTreeSet::from_iter(found.into_keys())
         };
+        if partitions.iter().all(|&it| self.copies.has_begun(it)) {
+            return lacking_one(self.others_that_count(partitions, PATIENCE_OF_A_NEWCOMER).await);
+        }
         let pause = sleep(PAUSE);
         let (mut found, mut patience) = (self.others_that_count(partitions, PAUSE).await, PATIENCE - PAUSE);
         if partitions.iter().any(|it| found.get(it).is_none_or(Vec::is_empty))
@@ -164,12 +216,12 @@ impl Table {
     }
 
     /// Pulls from the first source of each partition. It drops nothing unless two sound ones have the whole history.
-    async fn mirror(self: &Arc<Self>, partitions: Vec<Sourced<'_>>, mode: Mode) -> BTreeSet<PartitionId> {
+    async fn mirror(self: &Arc<Self>, partitions: Vec<Sourced<'_>>, pass: Pass) -> BTreeSet<PartitionId> {
         let mut by_source = BTreeMap::<NodeId, Vec<PartitionEpoch>>::new();
         for (partition_epoch, sources) in partitions.into_iter().filter(|(_, sources)| are_two_sound(sources)) {
             by_source.entry(sources[0].0).or_default().push(partition_epoch);
         }
-        let mirrors = by_source.into_iter().map(|(source, some)| self.mirror_source(source, some, mode));
+        let mirrors = by_source.into_iter().map(|(source, some)| self.mirror_source(source, some, pass));
         join_all(mirrors).await.into_iter().flatten().flatten().collect()
     }
 
@@ -177,7 +229,7 @@ impl Table {
         self: &Arc<Self>,
         source: NodeId,
         mut some: Vec<PartitionEpoch>,
-        mode: Mode,
+        pass: Pass,
     ) -> Option<Vec<PartitionId>> {
         let now = Stamp { time: self.peers.now().micros(), writer: 0 };
         let begin = move |txn: &mut Txn| {
@@ -190,6 +242,7 @@ impl Table {
             some
         };
         let some = self.replica.update(Vec::new(), begin).await.ok()?;
+        let mode = if let Pass::Last(mode) = pass { mode } else { Mode::Mirror };
         let mode = if rule("returning_node_mirrors_an_owner") { mode } else { Mode::Merge };
         let orders =
             Vec::from_iter(some.into_iter().map(|it| PullOrder { partition_epoch: it, mode, announces: false }));
@@ -203,7 +256,7 @@ impl Table {
         };
         for pull in &pulls {
             self.drop_uncompared(pull).await.ok()?;
-            if matches!(mode, Mode::Prune) {
+            if matches!(pass, Pass::Last(_)) {
                 self.drop_displaced(pull.terms.partition_epoch.partition, Ranges::default()).await.ok()?;
             }
         }

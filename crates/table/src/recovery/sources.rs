@@ -77,6 +77,11 @@ pub(super) async fn until_outpaced(table: &Arc<Table>, source: NodeId, rank: usi
     let mut stint = paces.begin(source);
     loop {
         sleep(stint.length).await;
+        // What arrives then says nothing of the source, and another would be no faster.
+        if table.peers.lines.holds_back_moves() && is_remote(table, source) {
+            stint = paces.begin(source);
+            continue;
+        }
         paces.measure(&mut stint);
         let owners = table.replica.state().placement(sample.partition).map(|placement| placement.owners());
         let mut candidates = Vec::from_iter(owners.into_iter().flatten());

@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::PartitionId;
+use cobble_model::{PartitionId, tree::Span};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -126,6 +126,17 @@ impl Table {
             return (0..self.partitions()).map(PartitionId).collect();
         }
         state.own_partitions().map(|(partition, _)| partition).filter(|&partition| !state.counts(partition)).collect()
+    }
+
+    /// The entries that this node holds in these partitions, and how many of them were written within the last `period`.
+    pub async fn count_entries(&self, partitions: &BTreeSet<PartitionId>, period: Duration) -> (u64, u64) {
+        let (mut all, mut recent) = (0, 0);
+        let lately = [Span { first: self.peers.now().micros().saturating_sub(period.as_micros() as u64), ..Span::ALL }];
+        for view in partitions.iter().filter_map(|&partition| self.replica.live_view(partition)) {
+            all += view.tree.root().count;
+            recent += view.fingerprints(&lately, 0).await.iter().flatten().map(|it| it.count).sum::<u64>();
+        }
+        (all, recent)
     }
 
     pub fn entry_backlog(&self) -> EntryBacklog {

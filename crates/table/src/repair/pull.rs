@@ -313,12 +313,13 @@ impl Pull {
 
     fn need(&self, span: Span) -> Need {
         let (table, partition) = (&self.table, self.terms.partition_epoch.partition);
+        let since = table.repair.late.since(partition, table.age_of_time(span.first));
         if matches!(self.mode, Mode::Merge) {
-            Need::Late(table.repair.late.since(partition, table.age_of_time(span.first)))
+            Need::Late(since)
         } else if table.replica.state().has_joined(partition) {
-            Need::Copy
+            Need::Copy(since)
         } else {
-            Need::Join
+            Need::Join(since)
         }
     }
 

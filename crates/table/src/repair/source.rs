@@ -90,7 +90,8 @@ pub(super) fn routes(router: &mut Router<Table>) {
 pub(crate) fn status(state: &State, partition_epoch: PartitionEpoch, puller: NodeId) -> Option<ReplicaStatus> {
     let incarnations = state.admit(partition_epoch).ok()?;
     let placement = state.placement(partition_epoch.partition)?;
-    let may_pull = placement.voters().any(|node| node == puller) || placement.is_absent(puller);
+    let may_pull =
+        placement.voters().chain(placement.newcomers()).any(|node| node == puller) || placement.is_absent(puller);
     let watermarks = state.partition(partition_epoch.partition).watermarks;
     let is_damaged = !state.partition(partition_epoch.partition).damage.names().is_empty();
     (may_pull && state.has_joined(partition_epoch.partition)).then_some(ReplicaStatus {

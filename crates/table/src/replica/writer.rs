@@ -156,8 +156,8 @@ impl Txn {
         if is_expiry_marker != self.held(key).is_some_and(|old| key.kind().is_expiry_marker(old.version())) {
             self.set_row(rows::expiry_marker_key(key.partition, &key.name), is_expiry_marker.then(Bytes::new));
         }
-        let is_absent = || self.state.placement(key.partition).is_some_and(|it| it.draining.contains(&self.state.id));
-        let has_joined = self.state.has_joined(key.partition) && !self.state.hides(key) && !is_absent();
+        let is_mirror = || self.state.standing(key.partition) == super::Standing::Outside;
+        let has_joined = self.state.has_joined(key.partition) && !self.state.hides(key) && !is_mirror();
         let is_in_doubt = self.state.partition(key.partition).past_unknown != Stamp::default();
         let head = entry.map(|entry| Head {
             stamp: entry.stamp,

@@ -164,9 +164,14 @@ impl Node {
     }
 
     pub fn gauge(&self, rig: &Rig, metric: &str) -> Result<f64> {
+        let [value] = self.gauges(rig, [metric])?;
+        value.with_context(|| format!("there is no metric {metric}"))
+    }
+
+    /// With one request.
+    pub fn gauges<const N: usize>(&self, rig: &Rig, names: [&str; N]) -> Result<[Option<f64>; N]> {
         let metrics = self.ask_admin(rig, "/metrics")?;
-        let value = metrics.lines().find_map(|line| line.strip_prefix(metric)?.strip_prefix(' '));
-        Ok(value.with_context(|| format!("there is no metric {metric}"))?.parse()?)
+        Ok(names.map(|name| metrics.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())))
     }
 
     pub fn is_healthy(&self, rig: &Rig) -> bool {

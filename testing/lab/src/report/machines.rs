@@ -40,6 +40,7 @@ impl Evidence {
             let latest = || desktops.iter().filter_map(|(_, latest)| *latest);
             let resident = || latest().map(|(usage, _)| usage.resident_bytes);
             self.samples.push(Sample {
+                handovers: None,
                 wan: self.counts_before(until, routers),
                 flows: 0,
                 calls: totals.clone(),

@@ -67,6 +67,8 @@ pub struct Sample {
     pub files: Vec<BTreeMap<String, desktop::Counts>>,
     /// As the first node sees them. It is asked only once a layout has been applied.
     pub moving_partitions: Option<f64>,
+    /// Those of them that wait for their turn, and those that need both quorums. Release 0.5 does not say.
+    pub handovers: Option<[f64; 2]>,
 }
 
 /// All that a run left behind.
@@ -164,6 +166,8 @@ pub struct Moves {
     /// All that their number fell by, from each second to the next. Moves that begin as others end hide those.
     pub moved: f64,
     pub left_at_the_end: f64,
+    /// For each second, the partitions that waited for their turn, and those that needed both quorums.
+    pub handovers: Vec<[f64; 2]>,
 }
 
 /// What a phase used. Its requests are those of all sites, whatever their answer.
@@ -346,6 +350,7 @@ impl Moves {
             seconds: samples.iter().rposition(|sample| sample.moving_partitions > Some(0.0))?,
             moved: seen().zip(seen().skip(1)).map(|(before, after)| (before - after).max(0.0)).fold(0.0, |a, b| a + b),
             left_at_the_end: seen().next_back()?,
+            handovers: samples.iter().filter_map(|sample| sample.handovers).collect(),
         })
     }
 }

@@ -49,6 +49,15 @@ impl Report {
                 let (name, most, moved, left) = (&phase.name, moves.most, moves.moved, moves.left_at_the_end);
                 format!("{name}: at most {most} partitions moving at once, {moved} moved, {left} still moving")
             }));
+            lines.extend(phase.moves.as_ref().and_then(|moves| {
+                let most = moves.handovers.iter().map(|[_, both]| *both).reduce(f64::max)?;
+                let last = moves.handovers.iter().rposition(|it| *it != [0.0; 2])?;
+                let ([planned, both], name) = (moves.handovers.last()?, &phase.name);
+                Some(format!(
+                    "{name}: at most {most} needed both quorums; entries moved for {last} s, {} left",
+                    planned + both
+                ))
+            }));
             let made = |seconds| format!("{}: 99% of the late copies were made after {seconds} s", phase.name);
             lines.extend(phase.late_copies.made_after.map(made));
         }

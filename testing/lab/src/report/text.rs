@@ -106,7 +106,7 @@ impl Report {
 
     pub(super) fn move_rows(&self) -> Rows {
         let rows = self.phases.iter().filter_map(|phase| {
-            let &Moves { most, seconds, moved, left_at_the_end } = phase.moves.as_ref()?;
+            let &Moves { most, seconds, moved, left_at_the_end, .. } = phase.moves.as_ref()?;
             let figures = [most, seconds as f64, moved, left_at_the_end].map(|it| number(it, 0));
             Some([phase.name.clone()].into_iter().chain(figures).collect())
         });

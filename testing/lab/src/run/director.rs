@@ -32,13 +32,14 @@ pub struct Director<'a> {
     pub(super) traces: bool,
     over: AtomicBool,
     moving_partitions: Mutex<Option<f64>>,
+    handovers: Mutex<Option<[f64; 2]>>,
     restarts: Mutex<Option<Restarts>>,
 }
 
 impl<'a> Director<'a> {
     pub fn new(cluster: &'a Cluster<'a>, plan: &'a Plan, traces: bool) -> Self {
-        let (over, moving_partitions, restarts) = Default::default();
-        Self { cluster, plan, start: plan.start_instant(), traces, over, moving_partitions, restarts }
+        let (over, moving_partitions, handovers, restarts) = Default::default();
+        Self { cluster, plan, start: plan.start_instant(), traces, over, moving_partitions, handovers, restarts }
     }
 
     fn now(&self) -> Micros {
@@ -90,8 +91,10 @@ impl<'a> Director<'a> {
     fn watch_moves(&self) {
         let (first, end) = (&self.cluster.nodes()[0], self.plan.scenario.end());
         while self.now() < end && self.sleep_until(self.now() + SECOND) {
-            let moving = first.gauge(self.cluster.rig, "cobble_moving_partitions").ok();
+            let names = ["cobble_moving_partitions", "cobble_planned_moves", "cobble_partitions_changing_hands"];
+            let [moving, planned, both] = first.gauges(self.cluster.rig, names).unwrap_or_default();
             *self.moving_partitions.lock() = moving;
+            *self.handovers.lock() = planned.zip(both).map(Into::into);
         }
     }
 
@@ -241,6 +244,7 @@ impl<'a> Director<'a> {
             most_resident_bytes: usage.iter().map(|usage| usage.resident_bytes).max().unwrap_or(0),
             disks: self.cluster.read_disks(),
             moving_partitions: *self.moving_partitions.lock(),
+            handovers: *self.handovers.lock(),
         })
     }
 }

@@ -189,3 +189,33 @@ fn an_absent_node_returns_after_its_stand_in_has_died_too() {
 fn an_absent_node_that_only_merges_brings_back_a_dead_put() {
     assert_broken(Moves::new(&AWAY_AND_BACK, Some(Rule::MirrorDrops)).returning(&[C]).collecting());
 }
+
+#[test]
+fn a_newcomer_copies_first() {
+    assert_safe(Moves::new(&[[A, B, D]], None).copying_first(&[D]).collecting());
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn a_newcomer_copies_first_while_tombstones_are_collected_and_a_disk_is_lost() {
+    assert_safe(Moves::new(&[[A, B, D]], None).copying_first(&[D]).collecting().losing_a_disk());
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn a_newcomer_copies_first_and_a_second_change_redirects_its_move() {
+    assert_safe(Moves::new(&[[A, B, D], [A, C, D]], None).copying_first(&[D]).collecting());
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn a_newcomer_copies_first_while_an_owner_dies_and_returns() {
+    assert_safe(Moves::new(&[[A, E, C], [A, E, D], [A, B, D]], None).copying_first(&[B, D]).in_turn());
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn a_copy_that_is_not_checked_brings_back_a_put_that_a_lost_disk_had() {
+    let model = Moves::new(&[[A, B, D]], Some(Rule::CopyIsChecked));
+    assert_broken(model.copying_first(&[D]).collecting().losing_a_disk());
+}

@@ -6,6 +6,7 @@
 //!
 //! A node that is dead or cut off is one that takes no step, so any number of such failures overlap. A stand-in is a move,
 //! and the absent node's return is the move back, in which it may mirror an owner and need not start from nothing.
+//! The newcomer of a planned move does the same. A plan is no placement, so here it may mirror at any time.
 //!
 //! Left out: a pull and a read each happen at one instant, and there is one closed watermark, above both stamps.
 
@@ -46,6 +47,8 @@ enum Rule {
     SecondChangeKeepsOld,
     /// A mirror drops what its source lacks.
     MirrorDrops,
+    /// A newcomer compares its copy with an owner once more, under the placement of the move.
+    CopyIsChecked,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -174,6 +177,11 @@ enum Action {
         source: usize,
         keeps: bool,
     },
+    /// A newcomer's last pass, in place of pruning.
+    MirrorAndEnter {
+        node: usize,
+        source: usize,
+    },
     Purge {
         node: usize,
     },
@@ -199,12 +207,21 @@ struct Moves {
     loses_disk: bool,
     /// The nodes that catch up while others stand in for them.
     returning: Set,
+    /// Whether those may enter as newcomers do.
+    copies_first: bool,
     without: Option<Rule>,
 }
 
 impl Moves {
     fn new(targets: &[[usize; 3]], without: Option<Rule>) -> Self {
-        let mut model = Self { views: Vec::new(), collects: false, loses_disk: false, returning: Set(0), without };
+        let mut model = Self {
+            views: Vec::new(),
+            collects: false,
+            loses_disk: false,
+            returning: Set(0),
+            copies_first: false,
+            without,
+        };
         model.add_view(Placement::settled(Epoch(0), ids([A, B, C])), Vec::new(), targets);
         model
     }
@@ -219,6 +236,10 @@ impl Moves {
 
     fn returning(self, nodes: &[usize]) -> Self {
         Self { returning: nodes.iter().fold(Set(0), |set, &node| set.with(node)), ..self }
+    }
+
+    fn copying_first(self, nodes: &[usize]) -> Self {
+        Self { copies_first: true, ..self.returning(nodes) }
     }
 
     /// No change comes before the move under way has finished, which keeps three of them within reach.
@@ -405,6 +426,7 @@ impl Moves {
             if self.serves(state, source, me.view) {
                 let is_returning = is_known_node(&me.view) && me.status == FastWriteState::Returning;
                 actions.extend(is_returning.then_some(Action::Prune { node, source, keeps: false }));
+                actions.extend((is_returning && self.copies_first).then_some(Action::MirrorAndEnter { node, source }));
                 actions.extend(match me.status {
                     _ if !is_known_node(&me.view) => {
                         self.returning.has(node).then_some(Action::Mirror { node, source })
@@ -480,6 +502,13 @@ impl Model for Moves {
                 let (from, node) = (state.nodes[source], &mut state.nodes[node]);
                 if !keeps || (node.holds != from.holds && self.obeys(Rule::MirrorDrops)) {
                     node.holds = Version::Nothing;
+                }
+                (node.status, node.closed) = (FastWriteState::Catching, from.closed);
+            }
+            Action::MirrorAndEnter { node, source } => {
+                let (from, node) = (state.nodes[source], &mut state.nodes[node]);
+                if self.obeys(Rule::CopyIsChecked) {
+                    node.holds = from.holds;
                 }
                 (node.status, node.closed) = (FastWriteState::Catching, from.closed);
             }

@@ -3,7 +3,7 @@
 //! Even seeds are **spells**: one site at a time suffers anything at all, and requests at the other sites must succeed
 //! promptly. Odd seeds are **storms**: faults strike anywhere at once, requests may fail, and no answer may be wrong.
 //! Either way the record must be linearizable, the replicas must converge, and everything must be readable afterwards.
-//! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself. In every
+//! In every third pair of seeds the layout keeps changing meanwhile, by operators' commands and by itself, and half of those copy first. In every
 //! fifth pair, those that end in 8 and 9, objects also have their tags changed and expire.
 //! Each run ends with an [`ambush`]. That is the broad [`Mix`]; others dwell on moves, expiries, damage or buckets that
 //! change their shards. Any of them can have conditional writes, interrupted work, [`deaths`], [`absences`] or [`losses`] added, and its limits made small.
@@ -134,6 +134,9 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
         let dice = dice.of("stand-ins");
         (tuning.stand_in_after, tuning.stand_in_for_site_after) =
             (dice.millis(1_000..=9_000), dice.millis(3_000..=30_000));
+    }
+    if dice.of("copying first").chance(0.5) {
+        tuning.copy_first_from = 0;
     }
     let mut setup = Setup {
         fast_writes: true,

@@ -14,6 +14,7 @@ mod clock_steps;
 mod clocks;
 mod closed_keys;
 mod copies;
+mod copying_first;
 mod counts;
 mod crowded_keys;
 mod damage;
