@@ -18,9 +18,9 @@ const ROOM_FOR_SWINGS: f64 = 0.15;
 const MOST_FOR_BURSTS: f64 = 0.25;
 /// Of what the line carries, however full it is.
 pub(super) const LEAST_REPAIR_SHARE: f64 = 0.1;
-/// For all long messages together: a share of the line, and a fifth of the thinnest one.
+/// For all long messages together: a share of the line, and 1 Mbit/s in case its capacity is underrated.
 const LEAST_LONG_SHARE: f64 = 0.4;
-const LEAST_LONG: f64 = 500e3;
+const LEAST_LONG: f64 = 125e3;
 
 /// What a node, or a whole site, has lately put on one direction of the line.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
