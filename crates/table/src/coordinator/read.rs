@@ -12,7 +12,7 @@ use cobble_model::{
     mutation::{reached, rule},
     stored_edits::may_return,
 };
-use cobble_peers::{DiskWork, Error, Result};
+use cobble_peers::{CHEAP_SEEK, DiskWork, Error, Result};
 use futures::{FutureExt, channel::mpsc};
 use tokio::time::sleep;
 
@@ -179,8 +179,10 @@ impl<'a> Reader<'a> {
                 self.doubted.extend(empty.filter(|_| self.contradictions > 1));
             }
             Decision::NoContent { held_by, lost_by } => {
-                // Only once, since a key that is rewritten all the time could keep moving on.
-                if self.attempt == 0 && lost_by.is_empty() && rule("second_attempt_brings_one_body") {
+                // The key may have moved on again, and that costs a trip. So it is tried once, and only to spare a seek.
+                let is_slow = |&node: &NodeId| self.table.peers.health.disk_time(node, DiskWork::Seek) > CHEAP_SEEK;
+                let is_worth_it = self.attempt == 0 && lost_by.is_empty() && held_by.iter().any(is_slow);
+                if is_worth_it && rule("second_attempt_brings_one_body") {
                     self.holders = held_by;
                 }
                 self.confirm = None;

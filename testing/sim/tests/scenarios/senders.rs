@@ -111,7 +111,8 @@ fn a_body_that_the_readers_site_has_in_memory_crosses_no_line() {
 #[test]
 fn a_sender_that_is_behind_is_not_asked_for_its_old_body_again() {
     needs_rule("second_attempt_brings_one_body", || {
-        Setup { fast_writes: false, ..sites(4) }.run(async |w| {
+        let tuning = Tuning { least_read_time: SEEK, ..sites(4).tuning };
+        Setup { fast_writes: false, tuning, ..sites(4) }.run(async |w| {
             press_first_site(w, Duration::ZERO).await;
             let (reader, key) = (w.site(0)[0], keys(w, false).next().unwrap());
             let [behind, near, far] = w.replicas(&key);
@@ -122,8 +123,13 @@ fn a_sender_that_is_behind_is_not_asked_for_its_old_body_again() {
             let body = write(w, near, &key).await;
             w.wait(30).await;
             drop(missed);
-            let received = count_bodies(w, false, &["Read"]);
-            assert_eq!(read(w, reader, &key).await, body);
+            // The reader hears that the disks are slow.
+            for absent in keys(w, false).skip(1) {
+                w.get(reader, &absent).await.unwrap();
+            }
+            let (received, key, home) = (count_bodies(w, false, &["Read"]), w.key(&key), w.site_of(behind));
+            let found = w.on(reader, |cluster| async move { cluster.read_homed(&key, Some(&home.0)).await });
+            assert_eq!(found.await.unwrap().entry.unwrap().content.unwrap().body, body);
             assert_eq!(received(), 2);
         })
     });
