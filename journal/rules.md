@@ -219,7 +219,7 @@ None of these guards an answer, only a wait or a line's bytes.
 | Also those of a bucket with a seal | `sealed_bucket_uses_the_sites_cache` | `a_thin_site_shares_the_bodies_of_a_bucket_that_was_given_versioning` |
 | Among slow disks, the one in the bucket's home seeks | `home_sends_the_body` | `the_replica_in_a_buckets_home_sends_its_bodies_to_every_site` |
 | A body that the site has in memory crosses no line | `own_site_sends_what_it_has_in_memory` | `a_body_that_the_readers_site_has_in_memory_crosses_no_line` |
-| A read that lacks the newest body asks one holder for it | `second_attempt_brings_one_body` | `a_sender_that_is_behind_is_not_asked_for_its_old_body_again` |
+| On slow disks, a read that lacks the newest body asks one holder for it | `second_attempt_brings_one_body` | `a_sender_that_is_behind_is_not_asked_for_its_old_body_again` |
 | A holder remembers a late copy for minutes | `late_copy_is_remembered` | `that_holds_for_longer_than_fast_writes_are_remembered` |
 | A holder stands in for a replica that was away | `absent_replica_is_left_out` | `that_holds_for_a_site_that_has_just_returned` |
 | A read does not write back over a full line what its writer is sending | `reader_leaves_the_body_to_its_writer` | `a_read_does_not_send_a_body_over_a_full_line_while_its_writer_is_at_it` |
@@ -229,6 +229,7 @@ None of these guards an answer, only a wait or a line's bytes.
 | Repair spares a full uplink | `repair_comes_from_the_freer_line` | `a_late_copy_comes_from_the_holder_whose_uplink_is_freer` |
 | A hedged read spares the line a second body | `hedge_brings_no_second_body` | `a_hedged_read_of_a_body_that_the_site_has_brings_only_a_stamp` |
 | A full one is spared third copies | `third_copy_yields` | `a_full_line_is_sent_no_third_copies_and_repair_brings_them` |
+| Also those of writes that take two trips | `stored_copy_yields` | `a_write_of_two_trips_leaves_a_full_line_once` |
 | And is made the third | `write_goes_around_a_full_line` | `a_write_takes_a_slightly_longer_trip_to_spare_a_full_line` |
 | That costs a reader no trip | `holder_stands_in_for_the_left_out` | `a_reader_whose_own_replica_was_left_out_gets_the_body_in_its_first_trip` |
 

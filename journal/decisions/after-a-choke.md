@@ -30,3 +30,20 @@ The queue was gone at once, but three things kept the refusals going.
 
 When the line has widened in this way, losses are ignored for a second, and the limit is tripled. For five seconds every request may wait its full 1.75 s.
 The limit is not lifted, since up to 500 requests wait on each node, and would overflow the line together.
+
+## That was not enough
+
+Each row is one run, with a choke of 10 or 12 s. The first two had fast disks, and the others cold caches on desktops.
+
+| | Failed after the choke | What the trace showed |
+|---|---|---|
+| Before | 908 | the above |
+| The above alone | 983 | The limit was no longer the trouble, but the queue in front of it stood at 1.75 s for five seconds |
+| And new requests pass that pile | 757 | Requests that had waited for their rights all come in the first second. But the uplink was offered up to 36 Mbit/s, with 17 of `Store` |
+| And a two-trip write leaves a full uplink once | **0** | `Store` took 9 at most |
+
+**The wrong guess** was that admission alone was at fault, since the first trace showed a line with room. It had room only because admission held members back.
+For some seconds after a choke the site's writes take two trips, and such a write sent its body to every replica at once. So the site sent twice its usual bytes just when it had a backlog.
+While the uplink's level is above that at which fast writes give up their third copies, `Store` now goes only to a quorum, and repair makes the third copy.
+
+The last change was not measured without the first two. The uplink still overflows for two seconds, when the blocks that have waited leave together.

@@ -6,18 +6,16 @@
 //! queue has gone.
 //!
 //! A line that was choked may [widen](super::capacity) all at once. The requests that have piled up are then no sign of an
-//! overload: the limit jumps, and nobody is refused early because of them.
+//! overload: the limit jumps, and nobody is refused early because of them. They can be more than the line works off in
+//! seconds, so new requests pass them.
 
 use std::time::Duration;
 
 use cobble_model::mutation::{reached, rule};
 use parking_lot::Mutex;
-use tokio::{
-    sync::Notify,
-    time::{Instant, sleep, sleep_until, timeout},
-};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::Reading;
+use super::{Reading, waiting::Waiting};
 use crate::{Error, Result};
 
 /// The lowest limit, for a whole site. So many requests about fill 2 Mbit/s. If the line overflows with fewer, they are
@@ -45,14 +43,15 @@ const LONG_WAIT: Duration = Duration::from_millis(1000);
 /// When the line widens the limit rises by this factor, and for this long every request may wait its full time.
 const JUMP: f64 = 3.0;
 const CATCHING_UP: Duration = Duration::from_secs(5);
+/// Requests that were waiting for other sites, such as for their rights, all get here within this of the widening.
+const PILE_ARRIVES: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub(super) struct Admission {
     state: Mutex<AdmissionState>,
-    /// Requests wait here in order of arrival, and the first of them for `freed`.
-    queue: tokio::sync::Mutex<()>,
-    freed: Notify,
+    /// By whether they may have piled up in a choke, and then in order of arrival.
+    queue: Waiting<bool>,
 }
 
 #[derive(Default)]
@@ -100,7 +99,7 @@ struct Permit<'a>(&'a Admission);
 impl Drop for Permit<'_> {
     fn drop(&mut self) {
         self.0.state.lock().in_progress -= 1;
-        self.0.freed.notify_one();
+        self.0.queue.wake_first();
     }
 }
 
@@ -115,7 +114,7 @@ impl Admission {
         if !(any(Reading::overflows) && is_past_grace && rule("full_line_refuses")) {
             let growth = 1.0 + GROWTH * f64::from(state.calm_ticks + 1);
             state.limit = state.limit.map(|limit| limit * growth).filter(|&limit| limit < MOST);
-            self.freed.notify_one();
+            self.queue.wake_first();
         } else if state.last_cut.is_none_or(|at| at.elapsed() >= BETWEEN_CUTS) {
             let used = state.limit.unwrap_or(MOST).min(state.in_progress as f64);
             let least = LEAST_ON_NODE.max(LEAST_IN_SITE / nodes_in_site.max(1) as f64);
@@ -143,7 +142,7 @@ impl Admission {
     }
 
     pub(super) fn has_waiters(&self) -> bool {
-        self.queue.try_lock().is_err() || self.state.lock().is_refusing()
+        !self.queue.is_empty() || self.state.lock().is_refusing()
     }
 
     fn try_permit(&self) -> Option<Permit<'_>> {
@@ -156,7 +155,7 @@ impl Admission {
 
     /// A permit, if there is one that nobody waits for.
     fn spare_permit(&self) -> Option<Permit<'_>> {
-        let is_first = !self.is_limiting() || self.queue.try_lock().is_ok();
+        let is_first = !self.is_limiting() || self.queue.is_empty();
         is_first.then(|| self.try_permit())?
     }
 
@@ -180,15 +179,9 @@ impl Admission {
         if let Some(permit) = self.spare_permit() {
             return Ok(permit);
         }
-        let in_turn = async {
-            let _first = self.queue.lock().await;
-            loop {
-                match self.try_permit() {
-                    Some(permit) => return permit,
-                    None => self.freed.notified().await,
-                }
-            }
-        };
+        let is_after_the_pile = |at: Instant| (PILE_ARRIVES..CATCHING_UP).contains(&at.elapsed());
+        let goes_first = self.state.lock().widened.is_some_and(is_after_the_pile);
+        let in_turn = self.queue.until(!goes_first, || self.try_permit());
         let noting_long_wait = async {
             let mut in_turn = std::pin::pin!(in_turn);
             if let Ok(permit) = timeout(LONG_WAIT, &mut in_turn).await {
@@ -240,4 +233,22 @@ async fn a_line_is_saturated_from_ruinous_loss_until_nobody_is_refused() {
     sleep(Duration::from_secs(2)).await;
     tick(0.0);
     assert!(!admission.is_saturated());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_request_passes_those_that_piled_up_in_a_choke() {
+    let admission = Admission::default();
+    admission.follow([Reading { loss: 0.5, ..Reading::default() }; 2], 1);
+    admission.note_widening(Instant::now());
+    let mut permits: Vec<_> = std::iter::from_fn(|| admission.try_permit()).collect();
+    let request = async |millis| {
+        sleep(Duration::from_millis(millis)).await;
+        admission.permit().await.ok()
+    };
+    let free_one = async {
+        sleep(Duration::from_millis(1500)).await;
+        permits.pop();
+    };
+    let (piled_up, new, ()) = tokio::join!(request(500), request(1200), free_one);
+    assert!(piled_up.is_none() && new.is_some());
 }

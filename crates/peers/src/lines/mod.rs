@@ -332,6 +332,11 @@ impl Lines {
         }
     }
 
+    /// Whether this site's uplink is so full that members go out of their way for it.
+    pub fn has_no_room_upwards(&self) -> bool {
+        congestion::detour(self.state.lock().own_congestion().up) > 0.0
+    }
+
     /// Whether this site's downlink has lately had a budget, or is turning third copies away.
     fn is_rationed(&self) -> bool {
         let state = self.state.lock();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cobble_sim::{Calls, World, needs_rule};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 use tokio::time::sleep;
 
 use crate::lines::{LONG_QUEUE, count_bodies, keys, press_first_site, read, sites, write};
@@ -32,6 +32,20 @@ fn a_read_does_not_send_a_body_over_a_full_line_while_its_writer_is_at_it() {
             let sent = count_bodies(w, true, &["Store"]);
             read_beside_a_slow_write(w, Duration::from_millis(600)).await;
             assert_eq!(sent(), 0);
+        })
+    });
+}
+
+#[test]
+fn a_write_of_two_trips_leaves_a_full_line_once() {
+    needs_rule("stored_copy_yields", || {
+        Setup { fast_writes: false, ..sites(3) }.run(async |w| {
+            press_first_site(w, LONG_QUEUE).await;
+            let sent = count_bodies(w, true, &["Store"]);
+            for key in keys(w, true) {
+                write(w, w.site(0)[0], &key).await;
+            }
+            assert!(sent() < 15, "{} bodies left for 10 writes", sent());
         })
     });
 }

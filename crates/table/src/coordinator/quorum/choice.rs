@@ -10,7 +10,7 @@ use super::{Fanout, QuorumRound};
 use crate::{
     Table,
     coordinator::Votes,
-    replica::calls::{At, QuorumRequest},
+    replica::calls::{At, QuorumRequest, Store},
 };
 
 pub(super) struct RoundVoter {
@@ -78,6 +78,10 @@ impl<Q: QuorumRequest> QuorumRound<'_, Q> {
         let health = &self.table.peers.health;
         let is_first = self.asked == 0;
         let has_room = |node| !Q::CARRIES_CONTENT || self.table.peers.lines.room(self.table.peers.id(), node) == 1.0;
+        let lines = &self.table.peers.lines;
+        let is_left_to_repair = |node| {
+            Q::ID == Store::ID && lines.has_no_room_upwards() && !lines.is_in_site(node) && rule("stored_copy_yields")
+        };
         let wanted = |voter: &RoundVoter| match (self.calls.state(voter.node), &chosen) {
             (CallState::Unasked, None) => true,
             (CallState::Failed(_), None) => {
@@ -86,6 +90,7 @@ impl<Q: QuorumRequest> QuorumRound<'_, Q> {
             (CallState::Unasked, Some(chosen)) => {
                 chosen.contains(&voter.node)
                     || (self.fanout == Fanout::All
+                        && !is_left_to_repair(voter.node)
                         && !matches!(health.status(voter.node), Status::Saturated | Status::Away))
                     || (is_first
                         && !voter.shunned
