@@ -40,10 +40,17 @@ Each row is one run, with a choke of 10 or 12 s. The first two had fast disks, a
 | Before | 908 | the above |
 | The above alone | 983 | The limit was no longer the trouble, but the queue in front of it stood at 1.75 s for five seconds |
 | And new requests pass that pile | 757 | Requests that had waited for their rights all come in the first second. But the uplink was offered up to 36 Mbit/s, with 17 of `Store` |
-| And a two-trip write leaves a full uplink once | **0** | `Store` took 9 at most |
+| And a two-trip write leaves a full uplink once | 0 | `Store` took 9 at most |
+| The same with the scenario's choke of 20 s, twice | **810, 745** | see below |
 
 **The wrong guess** was that admission alone was at fault, since the first trace showed a line with room. It had room only because admission held members back.
 For some seconds after a choke the site's writes take two trips, and such a write sent its body to every replica at once. So the site sent twice its usual bytes just when it had a backlog.
 While the uplink's level is above that at which fast writes give up their third copies, `Store` now goes only to a quorum, and repair makes the third copy.
 
 The last change was not measured without the first two. The uplink still overflows for two seconds, when the blocks that have waited leave together.
+
+## It is not mended
+
+After 20 s, about 2,400 requests have piled up at the site, which is three seconds of its load. Most are served in the first four seconds, and many reach admission too late to be told from new ones.
+They overflow the uplink, the limit is cut, and new requests wait their whole 1.75 s and are refused. When the five seconds end, the wait of 200 ms refuses about 360 more, although the line has room by then.
+Another 60 are refused at the door, where the pile holds the node's permits.
