@@ -172,6 +172,8 @@ impl Disks {
     async fn keep_draining(self: Arc<Self>, path: PathBuf) {
         let id = tokio::task::id();
         loop {
+            // A disk that comes or wakes may be the one that it lacked, also if it does so amid this attempt.
+            let before = self.blocks.health();
             let (emptied, disks, path) = (self.blocks.drain(&path, self.partitions).await, self.clone(), path.clone());
             let conclude = move || {
                 let _alone = disks.changing.lock();
@@ -186,8 +188,7 @@ impl Disks {
             if !matches!(tokio::task::spawn_blocking(conclude).await, Ok(Some(_))) {
                 return;
             }
-            // A disk that comes or wakes may be the one that it lacked.
-            let (since, before) = (Instant::now(), self.blocks.health());
+            let since = Instant::now();
             while since.elapsed() < STUCK_DRAIN_PAUSE && self.blocks.health() == before {
                 tokio::time::sleep(LOOK_EVERY).await;
             }
