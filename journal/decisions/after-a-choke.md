@@ -54,3 +54,64 @@ The last change was not measured without the first two. The uplink still overflo
 After 20 s, about 2,400 requests have piled up at the site, which is three seconds of its load. Most are served in the first four seconds, and many reach admission too late to be told from new ones.
 They overflow the uplink, the limit is cut, and new requests wait their whole 1.75 s and are refused. When the five seconds end, the wait of 200 ms refuses about 360 more, although the line has room by then.
 Another 60 are refused at the door, where the pile holds the node's permits.
+
+## A cure that has not been tried
+
+It refuses the pile early, and lets new requests wait out the rest. It was never compiled. Judge it with `run.phases=healthy:2,choked:20`.
+
+```diff
+@@ -6,8 +6,8 @@
+ //! queue has gone.
+ //!
+ //! A line that was choked may [widen](super::capacity) all at once. The requests that have piled up are then no sign of an
+-//! overload: the limit jumps, and nobody is refused early because of them. They can be more than the line works off in
+-//! seconds, so new requests pass them.
++//! overload: the limit jumps, and no new request is refused early because of them. They can be more than the line works off
++//! in seconds, so they wait only briefly, and new requests pass them.
+ 
+ use std::time::Duration;
+ 
+@@ -40,9 +40,11 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
+ const LONGEST_IN_EXCESS: Duration = Duration::from_millis(1500);
+ /// Those are given up before any request that waits is refused, since they are older still.
+ const LONG_WAIT: Duration = Duration::from_millis(1000);
+-/// When the line widens the limit rises by this factor, and for this long every request may wait its full time.
++/// When the line widens the limit rises by this factor, and the site catches up for this long.
+ const JUMP: f64 = 3.0;
+-const CATCHING_UP: Duration = Duration::from_secs(5);
++const CATCHING_UP: Duration = Duration::from_secs(10);
++/// Meanwhile a new request may wait this long, since the line has room for it soon.
++const LONG_TIMEOUT: Duration = Duration::from_secs(5);
+ /// Requests that were waiting for other sites, such as for their rights, all get here within this of the widening.
+ const PILE_ARRIVES: Duration = Duration::from_secs(1);
+ const LOOK_EVERY: Duration = Duration::from_millis(50);
+@@ -211,7 +213,15 @@ impl Admission {
+     }
+ 
+     async fn within_timeout<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+-        let max_wait = if self.state.lock().is_refusing() { SHORT_TIMEOUT } else { TIMEOUT };
++        let max_wait = {
++            let state = self.state.lock();
++            match state.widened.map(|at| at.elapsed()) {
++                Some(since) if since < PILE_ARRIVES => SHORT_TIMEOUT,
++                Some(since) if since < CATCHING_UP => LONG_TIMEOUT,
++                _ if state.is_refusing() => SHORT_TIMEOUT,
++                _ => TIMEOUT,
++            }
++        };
+         timeout(max_wait, wait).await.map_err(|_| {
+             reached("refused_for_a_full_line");
+             Error::Overloaded
+@@ -246,9 +256,9 @@ async fn a_new_request_passes_those_that_piled_up_in_a_choke() {
+         admission.permit().await.ok()
+     };
+     let free_one = async {
+-        sleep(Duration::from_millis(1500)).await;
++        sleep(Duration::from_millis(1050)).await;
+         permits.pop();
+     };
+-    let (piled_up, new, ()) = tokio::join!(request(500), request(1200), free_one);
++    let (piled_up, new, ()) = tokio::join!(request(950), request(1020), free_one);
+     assert!(piled_up.is_none() && new.is_some());
+ }
+```

@@ -135,6 +135,21 @@ impl Account {
         fates
     }
 
+    /// A rotation carries a key's rights on, so its successors lose what it loses. Returns whether any has changed.
+    fn pass_to_successors(&mut self, before: &AccessKey, wanted: &AccessKey) -> bool {
+        let (mut next, mut has_changed) = (before.replaced_by.clone(), false);
+        while let Some(key) = next.and_then(|id| self.keys.iter_mut().find(|key| key.id == id)) {
+            let unchanged = key.clone();
+            key.state = key.state.max(wanted.state);
+            if key.scope == before.scope {
+                key.scope.clone_from(&wanted.scope);
+            }
+            has_changed |= *key != unchanged;
+            next = key.replaced_by.clone();
+        }
+        has_changed
+    }
+
     fn take_key(&mut self, wanted: AccessKey, alias: &str, may_add: bool, now: Date) -> Fate {
         let suffix = suffix_of(&wanted.id).to_owned();
         let was_imported = self.imported.aliases.contains_key(&suffix);
@@ -145,9 +160,12 @@ impl Account {
                 held.state = held.state.max(wanted.state);
                 held.expires = earlier(held.expires, wanted.expires);
                 held.scope.clone_from(&wanted.scope);
-                if held.is_behind(&wanted, now) {
+                let (is_behind, is_same) = (held.is_behind(&wanted, now), *held == before);
+                if self.pass_to_successors(&before, &wanted) {
+                    Fate::Changed
+                } else if is_behind {
                     Fate::Kept("it has been ended or switched off here")
-                } else if *held == before {
+                } else if is_same {
                     Fate::Same
                 } else {
                     Fate::Changed
