@@ -9,6 +9,7 @@ import time
 from collections import Counter
 from contextlib import contextmanager, suppress
 from http.client import HTTPConnection
+from pathlib import Path
 from xml.etree import ElementTree
 
 from botocore.auth import SigV4Auth
@@ -91,6 +92,15 @@ def kill(*nodes):
     for node in nodes:
         node.process.kill()
         node.process.wait()
+
+
+def strain_disks(nodes):
+    """Restarts them with syncs as slow as a spinning disk's, so that under load their commits go without receipts."""
+    library = Path(os.environ["COBBLE_SHIM"]).with_name("slow_syncs.so")
+    for node in nodes:
+        node.env |= {"LD_PRELOAD": f"{node.env['LD_PRELOAD']} {library}", "SYNC_MS": "12"}
+        node.stop()
+        node.start()
 
 
 def iam(node, key, action, source="127.0.0.1"):
