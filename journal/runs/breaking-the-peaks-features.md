@@ -10,7 +10,7 @@ The changes from `2067e767` to `4084c86a` were read for a lost write, a deleted 
 | 1301 | Import a user, rotate her key, disable her or narrow her policy in the old store, and import again | The new key still writes, and the command exits with 0 | In `accounts/intake.rs` a replaced key no longer vouches for its account, and nothing follows `replaced_by` | No import |
 | 1302 | Add a node by a change that copies first, lose the three old disks amid it, and accept the loss | 70 of the 144 objects on the new node get 404. With a move at once, none does | `layout/loss.rs` and `layout/heirs.rs` gather from a placement's holders, and a newcomer is none | No plans |
 
-Each has a marked test and [a row](../../docs/known-issues.md). Two replicas lost beside a stale third should do for 1302 too, but that was not staged.
+1301 is mended: an import now passes a state and a scope on to the successors of a key. The others have a marked test and [a row](../../docs/known-issues.md). Two replicas lost beside a stale third should do for 1302 too, but that was not staged.
 A cure has to keep a newcomer from being the heir, since its copy may hold a failed write or a purged object.
 
 ## What held

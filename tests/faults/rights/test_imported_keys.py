@@ -5,7 +5,7 @@ import zipfile
 
 import pytest
 from botocore.credentials import Credentials
-from support.harness import Node, eventually, known_issue, need, with_control
+from support.harness import Node, eventually, need, with_control
 from support.steps import answered, cut_off, kill
 
 ADA = Credentials("ada", "the-first-secret")
@@ -34,7 +34,6 @@ def bring_ada(node):
     need(answered(lambda: node.s3("PUT", "/ada-notes", key=ADA)).status == 200, "her bucket")
 
 
-@known_issue(1301, "she can still write")
 @with_control
 @pytest.mark.parametrize("change", [{"status": "disabled"}, {"actions": "s3:GetObject"}], ids=["disabled", "read-only"])
 def test_a_right_that_the_old_store_has_taken_away_ends_here_after_a_rotation_too(lyon, change, control):
