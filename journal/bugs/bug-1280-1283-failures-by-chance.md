@@ -41,3 +41,15 @@ No node logged a refusal then. On a quiet core, nine first pages just after a he
 nearly every new Chromium ran into its limit of 10 s before it had loaded anything.
 
 So the staging now presses reload after such a timeout. To keep it as strict about the server, curl first fetches the page from each address of the name, within the same 10 s. Any other failure of the browser still fails the test, and now shows its page.
+
+## Afterwards
+
+At `05f3faf7`, pinned to two cores as before:
+
+| Test | At once | Before | After |
+|---|---|---|---|
+| `doctor`'s advice | 5 | 5 of 20 failed | none of 20 |
+| The old disk | 5 | 5 of 5 failed | none of 5, in 74 s each |
+| The listing | 3 | none of 9 failed, in 46 to 70 s | none of 3, in 29 to 32 s |
+
+The scenario for 1282 was not run without the fix.
