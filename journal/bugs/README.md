@@ -309,3 +309,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-841-1020-1026-untrue-status.md](bug-841-1020-1026-untrue-status.md): `status`, the webhook, an estimate and a count said what is not so
 - [bug-850-1001-1003-1007-who-vouches.md](bug-850-1001-1003-1007-who-vouches.md): notes vouched for backups, read errors passed for absence, and a copy waited for an emptied disk
 - [bug-1102-a-survey-that-skips-a-node.md](bug-1102-a-survey-that-skips-a-node.md): `accept-loss` did not ask an empty replica that seemed away
+- [bug-1280-1283-failures-by-chance.md](bug-1280-1283-failures-by-chance.md): a dead node silenced its site in surveys, a copied folder rebuilt empty partitions, and a writer's own replica missed confirmations
