@@ -6,7 +6,7 @@
 ## The old words
 
 The entries of this journal from before the change keep their words and their names of files. This table translates them.
-[The glossary](../docs/glossary.md) defines the words that remain.
+[The glossary](../docs/internals/glossary.md) defines the words that remain.
 
 | Then | Now | Then | Now |
 |---|---|---|---|

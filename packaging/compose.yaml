@@ -1,4 +1,4 @@
-# Three sites on one machine, to try Cobble. docs/installing.md says how to get the image, and how to run a real node.
+# Three sites on one machine, to try Cobble. docs/operators/installing.md says how to get the image, and how to run a real node.
 #
 #   docker compose up --detach
 #   docker compose exec lyon cobble wait

@@ -20,7 +20,7 @@ import pytest
 from harness import COBBLE, ROOT, run, wait_for
 
 NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="only root can make network namespaces")
-GUIDE = (ROOT / "docs/one-name.md").read_text()
+GUIDE = (ROOT / "docs/operators/one-name.md").read_text()
 ADDRESSES = {"lyon": "10.1.0.1", "gent": "10.2.0.1", "porto": "10.3.0.1"}
 ROOT_SERVER, RESOLVER, AUTHORITY = "10.4.0.2", "10.4.0.53", "10.4.0.1"
 SHARED = "192.168.1.200"
@@ -239,7 +239,7 @@ class Internet:
         return [machine for machine in self.machines.values() if machine.node and machine.node.poll() is None]
 
     def follow_guide(self):
-        """Does all that docs/one-name.md says, and returns how many commands that was. Ada has a website by then."""
+        """Does all that docs/operators/one-name.md says, and returns how many commands that was. Ada has a website by then."""
         typed = 0
         for section in GUIDE.split("\n## "):
             for language, block in re.findall(r"```(console|dns)\n(.*?)```", section, re.DOTALL):

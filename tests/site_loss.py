@@ -3,7 +3,7 @@
 
     sudo target/venv/bin/python tests/site_loss.py cut
 
-One member has each tool's default settings, and another those of docs/members.md. With the defaults, a cut takes a quarter
+One member has each tool's default settings, and another those of docs/members/guide.md. With the defaults, a cut takes a quarter
 of an hour. Every byte is checked afterwards. It needs the packages of `./run test`, and `cobble-lab` beside `cobble`.
 """
 
@@ -24,7 +24,7 @@ FAULTS = {
     "choked": lambda internet: internet.fault("choke 0 2 2"),
     "powered-off": lambda internet: [internet[name].power_off() for name in ("lyon", "lyon2", "lyon3")],
 }
-SECTION = (ROOT / "docs/members.md").read_text().split("\n## When a site goes away\n")[1].split("\n## ")[0]
+SECTION = (ROOT / "docs/members/guide.md").read_text().split("\n## When a site goes away\n")[1].split("\n## ")[0]
 # Each with what proves its result. `$RUN` is a folder of its own, here and in the bucket.
 TRANSFERS = {
     "restic backup": ("restic backup $RUN/backup", "restic check --read-data; restic dump latest $RUN/backup | cmp - $RUN/backup"),

@@ -1,4 +1,4 @@
-"""The S3 calls that Nextcloud and Mastodon make, with the settings in docs/members.md."""
+"""The S3 calls that Nextcloud and Mastodon make, with the settings in docs/members/guide.md."""
 
 import io
 import random

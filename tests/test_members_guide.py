@@ -1,4 +1,4 @@
-"""Runs every recipe of docs/members.md as a new member would, with each tool's default settings."""
+"""Runs every recipe of docs/members/guide.md as a new member would, with each tool's default settings."""
 
 import random
 import re
@@ -8,7 +8,7 @@ from harness import ROOT, client_environment, run, trusting
 from wire import MIB, read, send
 
 SETTINGS = '[s3]\nwebsite_domains = ["web.test"]'
-GUIDE = (ROOT / "docs/members.md").read_text()
+GUIDE = (ROOT / "docs/members/guide.md").read_text()
 FILES = {
     "photos/cat.jpg": 70_000,
     "photos/film.mp4": 21 * MIB,

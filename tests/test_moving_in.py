@@ -1,4 +1,4 @@
-"""The move of docs/moving-in.md from MinIO, amid which the importer and its node are killed and a site is cut."""
+"""The move of docs/operators/moving-in.md from MinIO, while the importer and its node are killed and a site is cut."""
 
 import json
 import random
@@ -16,7 +16,7 @@ from wire import MIB
 OWNERS = {"photos": "ada", "backups": "ada", "website": "bob", "archive": "bob"}
 LAPTOP = {"access_key_id": "Q3AM3UQ867SPQQA43P2F", "secret_access_key": "a+laptop/secret"}
 GUIDE = re.findall(
-    r"```sh\n(cobble import (?:accounts|buckets|finish) .*)\n```", (ROOT / "docs/moving-in.md").read_text()
+    r"```sh\n(cobble import (?:accounts|buckets|finish) .*)\n```", (ROOT / "docs/operators/moving-in.md").read_text()
 )
 
 

@@ -1,4 +1,4 @@
-"""Follows docs/one-name.md, and checks what it promises of the name, the ports and the keys."""
+"""Follows docs/operators/one-name.md, and checks what it promises of the name, the ports and the keys."""
 
 import re
 import signal

@@ -11,8 +11,8 @@ import tomllib
 from harness import COBBLE, ROOT, run, wait_for
 from members import Members
 
-PAGES = ("operators", "accounts", "failures", "lines-and-machines")
-GUIDE = "".join((ROOT / f"docs/{page}.md").read_text() for page in PAGES)
+PAGES = ("guide", "accounts", "failures", "lines-and-machines")
+GUIDE = "".join((ROOT / f"docs/operators/{page}.md").read_text() for page in PAGES)
 # A word that the guide cuts short, such as a token or an id. It stands for the real one from where it is printed.
 STAND_IN = re.compile(r"\w{6,}…")
 ONLY_LOOKS = ("cobble status", "cobble layout show")

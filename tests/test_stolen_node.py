@@ -1,4 +1,4 @@
-"""Follows docs/stolen-node.md to its end, and then checks what it promises to members and denies to the thief."""
+"""Follows docs/operators/stolen-node.md to its end, and then checks what it promises to members and denies to the thief."""
 
 import json
 import re
@@ -9,7 +9,7 @@ from members import Members, refusal
 from test_operators_guide import ONLY_LOOKS, Operator, steps
 from wire import send
 
-PAGE = (ROOT / "docs/stolen-node.md").read_text()
+PAGE = (ROOT / "docs/operators/stolen-node.md").read_text()
 
 
 def succeeds(step):

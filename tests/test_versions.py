@@ -244,7 +244,7 @@ def test_old_versions_keep_their_blocks_and_free_them_although_a_site_missed_it_
 
 def test_a_restic_repository_whose_objects_were_all_deleted_is_restored_as_of_the_hour_before(cluster, s3, tmp_path):
     """By the recipes of the members' guide. Only `date` is told that an hour has passed."""
-    guide = (ROOT / "docs/members.md").read_text()
+    guide = (ROOT / "docs/members/guide.md").read_text()
     blocks = re.findall(r"```sh\n(.*?)```", guide, re.DOTALL)
     backup, mirror, enable, restore = (
         next(block for block in blocks if words in block)

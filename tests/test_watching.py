@@ -154,5 +154,5 @@ def test_a_failed_request_is_in_the_log_of_the_node_that_its_id_names(new_cluste
 def test_the_list_of_metrics_is_what_a_node_serves(cluster):
     Members(cluster).work(cluster.nodes, steps=2)
     served = re.findall(r"^# HELP (\w+) (.*?)\.?$", http(f"{cluster.nodes[0].admin_url}/metrics")[1], re.MULTILINE)
-    listed = re.findall(r"^\| `(\w+?)(?:_total)?(?:\{.*\})?` \| (.*) \|$", (ROOT / "docs/metrics.md").read_text(), re.MULTILINE)
+    listed = re.findall(r"^\| `(\w+?)(?:_total)?(?:\{.*\})?` \| (.*) \|$", (ROOT / "docs/operators/metrics.md").read_text(), re.MULTILINE)
     assert sorted(listed) == sorted(served)

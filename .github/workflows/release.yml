@@ -1,4 +1,4 @@
-# Publishes a release when its tag is pushed. docs/installing.md says what the repository needs for that.
+# Publishes a release when its tag is pushed. docs/operators/installing.md says what the repository needs for that.
 name: release
 
 on:

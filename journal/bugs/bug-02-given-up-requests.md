@@ -56,7 +56,7 @@ One whose client has been silent for 10 s takes three trips in place of one, and
 over 10 s behind, and a presigned upload on a connection that was idle for as long. A client that shuts its half of the connection and waits for the answer now gets 503 for a change. One whose line fails for 9 s while it waits has its connection reset.
 A gateway that was frozen for over 30 s fails those of its writes that were overtaken.
 
-[The guide](../../docs/s3.md#requests-that-are-given-up) says what window is left.
+[The guide](../../docs/members/s3.md#requests-that-are-given-up) says what window is left.
 
 ## Why a window must remain
 

@@ -25,7 +25,7 @@ would have written makes the folder a [copy](../decisions/restored-folders.md). 
 A node that cannot write a mark commits nothing. `test_a_node_that_cannot_read_its_receipts_counts_as_a_copy` shows it.
 
 **The cost.** Each commit has one more write and one more flush, in place, with no commit of the file system's journal.
-The small run of `old-desktops` in [docs/lab.md](../../docs/lab.md#old-desktops) gave this, at 400 PUT and 1,500 GET a second on six nodes and four shared cores:
+The small run of `old-desktops` in [docs/lab.md](../../docs/internals/lab.md#old-desktops) gave this, at 400 PUT and 1,500 GET a second on six nodes and four shared cores:
 
 | | Writes and flushes of a disk, a second | The busiest disk | Small PUT, median | Failed |
 |---|---|---|---|---|

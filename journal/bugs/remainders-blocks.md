@@ -12,7 +12,7 @@
 | A71 | A saturated line that was fast from the start is not always spared, and blocks avoid a site whose jitter looks like a queue. | Speed: both only choose among replicas. `nor_does_it_where_the_furthest_links_look_queued` bounds the uneven filling. The first was not traced |
 | D47 | After the run at full size, 547 of 15.7 million keys had not settled, and the five that were looked at lacked blocks on a stand-in. | No loss in those five. `inspect` counts the old blocks that a stand-in does without, although both other replicas have them: `what_an_inspection_finds_missing_on_a_stand_in_is_on_both_other_replicas` |
 | D48 | Under full load, 5 of 1,748 partitions moved in 80 s, and late third copies were not seen to finish. | Speed. The rest moved in 230 s without load, and late copies fell steadily. Not run again |
-| D57 | When a member's site dies, restic 0.14 hangs for 16 to 18 minutes, and rclone for 5. | No bug of the nodes: a dead site can send nothing, and the transfers end by themselves. [The guide](../../docs/members.md#when-a-site-goes-away) has shorter timeouts |
+| D57 | When a member's site dies, restic 0.14 hangs for 16 to 18 minutes, and rclone for 5. | No bug of the nodes: a dead site can send nothing, and the transfers end by themselves. [The guide](../../docs/members/guide.md#when-a-site-goes-away) has shorter timeouts |
 | D67 | A slow change gets 503 if its client is silent for 4 s, or needs too many probes. Node's `fetch` cannot read the `100 Continue` of a long batch. | The refusals are the cost of [a fix of lost writes](bug-305-319-310-given-up-requests.md). `fetch` is mended as [871](bug-870-874-clients-that-are-kept-waiting.md) |
 | U1 | The other 542 of those keys were not looked at, and 1,085 last reads timed out. | Not examined, since that needs the run again. The cause of D47 would explain the keys |
 | | Beside full nodes, the blocks of a part without an entry stayed. | Mended as [710](bug-710-parts-without-entries.md) |

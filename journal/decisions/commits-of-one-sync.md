@@ -13,7 +13,7 @@ With one flush, a start may find the same bytes in three pairs of cases, and eac
 | The one sector that a power cut spoils, and one that is damaged later | Both are garbage in an otherwise whole record | Nothing can tell them apart, so make it harmless: a page of parity |
 | A commit that a power cut has lost, and one that a restore has taken away | Both leave the old bytes, with a newer time of change | The *value* of that time. The commit before says by when the next will be written, and a restore comes later |
 
-[The protocol](../../docs/protocols/disk.md#commits-of-one-sync) has the result.
+[The protocol](../../docs/internals/protocols/disk.md#commits-of-one-sync) has the result.
 
 ## Options
 

@@ -20,7 +20,7 @@ Reads of rows, work on blocks and background steps all count as other work (`Sch
 
 ## Measured
 
-The [small run of `old-desktops`](../../docs/lab.md#old-desktops) with `--load-only`, on 12 cores, against `149164c`. **One run of each,** and the new build was less optimised, as was the old one with 200,000 keys. No request failed.
+The [small run of `old-desktops`](../../docs/internals/lab.md#old-desktops) with `--load-only`, on 12 cores, against `149164c`. **One run of each,** and the new build was less optimised, as was the old one with 200,000 keys. No request failed.
 
 | ms, p50 / p99 | 60,000 keys: before | now | 200,000 keys: before | now |
 |---|---|---|---|---|

@@ -1,7 +1,7 @@
 # The row log under a crash simulation
 
 **The problem.** The simulator replaces the whole store, so only real processes tested the code that decides when the disk syncs. A real power cut takes seconds and hits one step by chance.
-That code is about to change for speed, and `disk` had one named rule. [The fault model](../../docs/protocols/disk.md) is the result, and this page has the choices.
+That code is about to change for speed, and `disk` had one named rule. [The fault model](../../docs/internals/protocols/disk.md) is the result, and this page has the choices.
 
 ## The choices
 

@@ -10,7 +10,7 @@ so a PUT that meets an expiry may be finished as a late write. The head's list o
 
 ## Uploads
 
-[The page on uploads](../../docs/protocols/uploads.md) has the protocol. The attempt had to be listed only so that it could name a base. A **permit** names a time instead, which the upload knows at its start without reading anything.
+[The page on uploads](../../docs/internals/protocols/uploads.md) has the protocol. The attempt had to be listed only so that it could name a base. A **permit** names a time instead, which the upload knows at its start without reading anything.
 So the usual completion changes nothing before its swap, and lists of attempts, joining, pruning, lineages and doubt are not needed.
 
 | Option, all judged on paper | Trips | Why not |

@@ -137,7 +137,7 @@ gateway: 231 of the 1,000 are made instead of 63, and at least two in every seed
 ## What is still not one step
 
 A copy is a read and then a write, also onto itself. Aborting an upload does not stop a completion that is under way.
-[docs/s3.md](../../docs/s3.md) says both.
+[docs/s3.md](../../docs/members/s3.md) says both.
 
 Looking for more of the kind, we found two in uploads. Parts are removed after their upload has ended, and a request
 that had found the upload just before could see some of them gone. ListParts then showed a part of the list as the whole,

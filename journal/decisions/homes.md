@@ -80,7 +80,7 @@ counted from its least used node. It still spreads the shards there, and no long
 
 The planner used to mix sites at random. It now swaps replicas between partitions by the Metropolis method, with the three round trips of a
 partition as its energy (`model/src/layout/geography.rs`). A swap keeps every node's share, so disks fill exactly as evenly as before. In a change of
-layout it may add no move, and only chooses which of the slots that are due go where. A pair of sites that [fails together](../../docs/operators.md#sites-that-fail-together)
+layout it may add no move, and only chooses which of the slots that are due go where. A pair of sites that [fails together](../../docs/operators/guide.md#sites-that-fail-together)
 is the one cost that outweighs a move.
 
 By arithmetic as above, but with the real planner and the real choice of shards. Means of three layouts of 120 nodes, Gdansk cut. *Far* are

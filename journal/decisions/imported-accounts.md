@@ -1,7 +1,7 @@
 # Importing accounts
 
 **The problem.** A key from MinIO got `InvalidAccessKeyId`, so a move meant a new key on every device of 40,000 members. Our ids carry meaning: the first 20 letters name the account's record,
-and the length says whether the key is stored or derived. And MinIO's rights are policies on users, where ours are owners and grants on buckets. [The guide](../../docs/moving-in.md) has the result.
+and the length says whether the key is stored or derived. And MinIO's rights are policies on users, where ours are owners and grants on buckets. [The guide](../../docs/operators/moving-in.md) has the result.
 
 ## Where a foreign id lives
 

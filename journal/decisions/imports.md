@@ -2,7 +2,7 @@
 
 **The problem.** A collective that leaves MinIO copied its buckets with rclone. 100 versions became 15 objects, every date became today, and ETags changed wherever the parts did.
 180 TB take months, so the copy must be repeated while both stores are in use. A second `rclone sync` replaces what members have written to Cobble, and a second `rclone copy` brings back what they have deleted.
-[The protocol's page](../../docs/protocols/import.md) has the result. This one has the choices.
+[The protocol's page](../../docs/internals/protocols/import.md) has the result. This one has the choices.
 
 ## Where foreign things live
 

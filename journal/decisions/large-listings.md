@@ -26,7 +26,7 @@ So the hashes stay, and were repaired. That meets the bars for bytes. It cannot 
 
 ## The repair
 
-[The protocol](../../docs/protocols/listing.md) has the steps, and [the benchmarks](../runs/benchmark-history.md#large-buckets) the figures. The three changes act on different listings, so each gain is its own.
+[The protocol](../../docs/internals/protocols/listing.md) has the steps, and [the benchmarks](../runs/benchmark-history.md#large-buckets) the figures. The three changes act on different listings, so each gain is its own.
 
 | Change | Acts on | What it costs |
 |---|---|---|

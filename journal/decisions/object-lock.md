@@ -1,7 +1,7 @@
 # Object lock
 
 **The problem.** With the key that the members' guide has in `~/.cobble`, an AI tester removed a Deny policy, every version and the bucket in 1.9 s. An add-only key helped only those with a second, clean machine.
-[The protocol's page](../../docs/protocols/object-lock.md) says what was built. It needed no new call: a key's [head](versions.md) already orders every change of its versions.
+[The protocol's page](../../docs/internals/protocols/object-lock.md) says what was built. It needed no new call: a key's [head](versions.md) already orders every change of its versions.
 
 ## Where a lock lies
 

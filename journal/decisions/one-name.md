@@ -6,7 +6,7 @@ guide's answer was a load balancer, which is the central coordinator that we may
 The times here are from `tests/site_loss.py`: three sites 40 ms apart on 40 Mbit/s links, one of them three nodes behind NAT,
 with unbound, restic 0.14, rclone 1.60, the AWS CLI 1.45 and Chromium 156. The machine was so busy that the lab called most
 runs void, with up to 2.4% of packets over 5 ms late, but nearly all of each time is somebody's timeout.
-[The members' guide](../../docs/members.md#when-a-site-goes-away) has the tools' waits.
+[The members' guide](../../docs/members/guide.md#when-a-site-goes-away) has the tools' waits.
 
 ## Who steers
 

@@ -7,7 +7,7 @@
 - Each replica refused different writes. Of a burst of 9,000, as few as 352 reached two replicas, although each took 2,048.
 - A read asked busy disks one after another, so its refusal took up to four trips (known issue 73).
 
-[The protocol's page](../../docs/protocols/overload.md) says what was built. To test it, the simulator got a processor: each step of a task takes one core for a set time,
+[The protocol's page](../../docs/internals/protocols/overload.md) says what was built. To test it, the simulator got a processor: each step of a task takes one core for a set time,
 in the order of waking. Its spinning disks now stand behind the product's queue. A quarter of the random runs may starve a node of CPU.
 
 ## The options

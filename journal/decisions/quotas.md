@@ -49,7 +49,7 @@ In the simulator, twelve nodes took one PUT a second in turn, under a quota of 5
 
 Uploads that run at the same moment through different nodes do not see each other. A member who times it well can store
 the room that is left once through each node. Large uploads could afford to write a reservation beside their blocks and then
-count, as [holdings](gossip.md) do. We did not build that, and [the guide](../../docs/s3.md#quotas) states the bound.
+count, as [holdings](gossip.md) do. We did not build that, and [the guide](../../docs/members/s3.md#quotas) states the bound.
 
 ## Three traps
 

@@ -15,7 +15,7 @@ Changes of one register through 120 nodes starved (61), and so did changes of a 
 | Plain writes run ahead of the clock while a key is swapped | One that is given up would undo a later one |
 | **Each replica orders what arrives** | Chosen. It needs no new step of Paxos, nothing on disk, and no node that could fail |
 
-Only the last was built; the others' trips are counted on paper. [The swap's page](../../docs/protocols/swap.md#rivals) has its rules. They only delay, refuse or repeat messages, which the models of swaps and registers allow already.
+Only the last was built; the others' trips are counted on paper. [The swap's page](../../docs/internals/protocols/swap.md#rivals) has its rules. They only delay, refuse or repeat messages, which the models of swaps and registers allow already.
 `testing/proofs/src/turns.rs` is about progress: of two proposers, the older has its promises within three ballots.
 
 Registers need more, since 120 turns do not fit into 20 s. A proposer that has had to wait passes its value through the other nodes of its site, a call on the LAN each. So changes stay closures, and keep their own last looks.

@@ -83,7 +83,7 @@ So the transport stays ours, and [pays for that in other ways](wire-review.md).
 The Noise IK handshake and the cipher come from `snow` on `ring`, and batched system calls from `noq-udp`. All else is ours,
 and that includes parts on which security rests: the cookies and allowances against floods, the replay window, the
 counters that serve as nonces, rekeying, roaming, and the mapping of ids to keys. They follow WireGuard's ideas, but share
-neither its code nor its proofs. [docs/wire-protocol.md](../../docs/wire-protocol.md) specifies them. The scheduling is ours too:
+neither its code nor its proofs. [docs/wire-protocol.md](../../docs/internals/wire-protocol.md) specifies them. The scheduling is ours too:
 
 - **The reply acknowledges the request**, and the caller, who knows when it is due, asks again.
 - **Every packet measures the one-way delay**, with four bytes. Large messages follow the delay in queues and ignore loss
@@ -104,7 +104,7 @@ UDP cannot host a node. Beside a TCP upload that fills a router's buffer, a wind
 is fair. A killed process is noticed after four seconds of silence and not by ICMP, though a gateway moves on as soon as
 it is late. Small requests have no window: a choked line is still offered more than it can carry, and 22% of all packets
 of that phase of `peak` die there. What floods and forged packets can still do is among the
-[known weaknesses](../../docs/wire-protocol.md#known-weaknesses).
+[known weaknesses](../../docs/internals/wire-protocol.md#known-weaknesses).
 
 What a cut and a heal cost among 1,000 nodes has [a page of its own](large-sites.md).
 

@@ -7,7 +7,7 @@ after each restart.
 
 ## What writing the specification found
 
-Having to state each bound in [docs/wire-protocol.md](../../docs/wire-protocol.md) showed where there was none. The tests of
+Having to state each bound in [docs/wire-protocol.md](../../docs/internals/wire-protocol.md) showed where there was none. The tests of
 the first three failed before their cures. The last two come from reading.
 
 | A stranger could | Cure | Test |

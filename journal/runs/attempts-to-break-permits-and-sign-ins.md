@@ -28,7 +28,7 @@ The second row's program was less optimised, as was that of two runs in the firs
 
 | Feature | What was tried |
 |---|---|
-| [Completions by swaps](../../docs/protocols/uploads.md) | Two to four clients raced completions, aborts, PUTs, deletions and conditions on each of over 2,500 keys, and then repeated the completions. Every history was linearizable, and no upload made two versions. The runs had kills, freezes, cuts, moves, full disks, wrong clocks and changes of versioning. Four were upgrades from 0.3, through the switch. Five of the eleven runs used a draft of the completion in four trips |
+| [Completions by swaps](../../docs/internals/protocols/uploads.md) | Two to four clients raced completions, aborts, PUTs, deletions and conditions on each of over 2,500 keys, and then repeated the completions. Every history was linearizable, and no upload made two versions. The runs had kills, freezes, cuts, moves, full disks, wrong clocks and changes of versioning. Four were upgrades from 0.3, through the switch. Five of the eleven runs used a draft of the completion in four trips |
 | A second loss while marks were open | On the same two nodes, and on the other two, with three disks late. All 111 survivors could be read. Deleting them freed nine tenths of the space, and the blocks of later objects were freed as usual |
 | `If-Modified-Since` in the future | It is passed over by GET, HEAD and copies. An object's own date got 304 in 500 of 500 tries just after its PUT |
 | [Fresh starts](../decisions/fresh-start.md) | 180 buckets, with a site away, each with three of fifteen kinds of request racing its versioning. 127 got it at the first try, and the others later, unless deleted. Two of 35 listings got 503, and no write of an object did |

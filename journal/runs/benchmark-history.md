@@ -5,7 +5,7 @@ Every published run up to `3ddf0ea`, and then [the figures published between 0.2
 
 Cobble's main job is to serve small objects quickly through every connected site while one site is cut off or choked.
 This page measures that for today's version, for the [baseline](baseline.md) and for Garage 2.3, the closest
-existing store. [lab.md](../../docs/lab.md) defines the links, the loads and every term. Waits are in milliseconds, runs are
+existing store. [lab.md](../../docs/internals/lab.md) defines the links, the loads and every term. Waits are in milliseconds, runs are
 separated by slashes, and **bold** figures miss their bar.
 
 **The figures for "today" on this page are from before** the row store, the homes of buckets and the care for thin lines.
@@ -185,7 +185,7 @@ The second table is of `4a68707`, and so is the rest of this section.
 **On the large machine** (`./run bench peak`) the nodes took 22 cores and the lab 5.3, and the lab fell behind: up to 1.7% of
 packets and, with a site choked, 7% of requests were late. So those waits are void, though the answers count.
 
-**Separate machines** follow [lab.md](../../docs/lab.md#other-stores-and-separate-machines), with the plan `peak --sites 8 --until
+**Separate machines** follow [lab.md](../../docs/internals/lab.md#other-stores-and-separate-machines), with the plan `peak --sites 8 --until
 healed`. Each site has five machines, which also send its load. Round trips are the map's, 40 to 228 ms, with 0.05% loss.
 Every pair of sites has 200 Mbit/s: in 8 sites the map's thinnest pairs would be offered well over their rate. Traffic
 between machines passes through tunnels, which with the load take over 30 cores more than the nodes' 20.
@@ -629,7 +629,7 @@ With `--objects 200000`, of 16 bytes each:
 | Refused p99, s | 0.5 | 0.28, 0.25 | **4.1, 4.2** |
 | All is normal again after, s | 5 | 5, **6** | **10 or more** |
 
-Short of CPU, a node [holds back a flood's refusals](../../docs/protocols/overload.md#limits). At 5 times that fills the clients' 18,000 connections, so most attempts are never sent.
+Short of CPU, a node [holds back a flood's refusals](../../docs/internals/protocols/overload.md#limits). At 5 times that fills the clients' 18,000 connections, so most attempts are never sent.
 
 ### Twelve sites at one key
 

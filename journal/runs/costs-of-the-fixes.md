@@ -30,7 +30,7 @@ figures do not compare with those of [docs/benchmarks.md](../../docs/benchmarks.
 
 `e487a5a` against `f053ec3`, in three alternating runs of plain builds on an otherwise idle machine with 32 cores. Each figure is the median of the runs, with their range.
 
-| The small run of [`old-desktops`](../../docs/lab.md#old-desktops) | Before | After |
+| The small run of [`old-desktops`](../../docs/internals/lab.md#old-desktops) | Before | After |
 |---|---|---|
 | **Small PUT, median, ms** | 147 (147 to 152) | **182** (179 to 182) |
 | **Small PUT, p99** | 277 (276 to 287) | **326** (324 to 327) |

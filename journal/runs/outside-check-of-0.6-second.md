@@ -44,7 +44,7 @@ On 4084c86a it also set `copy_first_from = 0`. Each of those four runs had nodes
 | In | What | Cause |
 |---|---|---|
 | `layout+` | 33 times "short of CPU" or "crowded", three 503s on contended keys, and a drain of over 240 s | Most likely the machine: the clients themselves stood still for 12 s |
-| `layout+` | Eight uploads whose right ended meanwhile | [Allowed](../../docs/s3.md) |
+| `layout+` | Eight uploads whose right ended meanwhile | [Allowed](../../docs/members/s3.md) |
 | `clocks+` | Four 503s on contended keys, and four silences | Most likely the machine: the clients stood still for 8 s |
 | `disks` | Two PUTs at one gateway took 35 s, during a refill over lossy links | **Not traced.** The control was clean, on a calmer machine |
 

@@ -25,7 +25,7 @@ On one key in each of `stale_pair+` (65016) and `flapping_folders` (65059), the 
 | `serves`, `in time` | 1, 1 | `short_of_cpu` 65064 | A GET of 1.7 MB had no answer in 35 s, and a move took over 240 s, while five nodes shared one core with a busy loop. Others took up to 67 s then. The replicas were equal 63 s after the loop had ended |
 | `granted` | 83 | `clocks_ahead+` 65040 | Issue 790: new links for an hour got 403 while most clocks were an hour or more ahead, or just after |
 | `granted` | 12 | `clocks_back+` 65039 | The same while all clocks were an hour **behind**, or just after. Issue 790's cause fits, but it speaks only of jumps ahead |
-| `counted` | 2 | `drains` 65008, `absence` 65045 | A bucket's usage was 659 or 1,148 bytes too high, 67 and 163 s after a completion whose node was killed or cut off. That is the size of its one part, which [counts for up to twenty minutes](../../docs/s3.md#quotas). The frozen list has no such exception, and the runs ended too soon to see it go |
+| `counted` | 2 | `drains` 65008, `absence` 65045 | A bucket's usage was 659 or 1,148 bytes too high, 67 and 163 s after a completion whose node was killed or cut off. That is the size of its one part, which [counts for up to twenty minutes](../../docs/members/s3.md#quotas). The frozen list has no such exception, and the runs ended too soon to see it go |
 | `serves` | 3 | `crowds` 65063 | Issue 56: completions on a crowded key got `SlowDown` after 20 s |
 
 ## A PUT and a deletion that both fail

@@ -78,9 +78,9 @@ So it does not reach the fixes of 850, 851 and 961, and it crashes the row log o
 | `hung up` | 1 | `stale_pair+` 7100028 | [Known issue 310](#a-deletion-that-was-given-up) |
 | `serves` | 4 | `roll` 7100007, `mayhem+` 7100017 | [Known issue 970, with an ordinary version](#a-put-beside-the-deletion-of-the-only-version), before its fix |
 | `serves` | 2 | `roll` 7100034 | "Could not confirm that the client still waits", for two deletions of one key, one of them of `null`. It looks like 930 or 970. Both gateways still ran 0.5.0 |
-| `counted` | 1 | `roll` 7100034 | A bucket's usage was 625 bytes too high. That is the one part of an upload whose gateway, of 0.5.0, was stopped as it completed it two minutes before. [Such a part counts for up to twenty minutes](../../docs/s3.md#quotas) |
+| `counted` | 1 | `roll` 7100034 | A bucket's usage was 625 bytes too high. That is the one part of an upload whose gateway, of 0.5.0, was stopped as it completed it two minutes before. [Such a part counts for up to twenty minutes](../../docs/members/s3.md#quotas) |
 | `serves` | 51 | `feature_moves` 7100005, `mayhem+` 7100017 | `SlowDown`, "short of CPU" or "crowded". The cores were full. 0.5.0 gave 34 of these in `feature_moves`, and none in `mayhem+`. 87af36e9 gave none in either |
-| `serves` | 16 | runs with features | 503 for an upload whose right ended meanwhile, which [s3.md](../../docs/s3.md) allows. 0.5.0 gave seven |
+| `serves` | 16 | runs with features | 503 for an upload whose right ended meanwhile, which [s3.md](../../docs/members/s3.md) allows. 0.5.0 gave seven |
 | `serves` | 2 | `crowds` 7100023 | Known issue 56: completions on a crowded key. The search for an order gave up on the two crowded keys, as it always does |
 | `in time` | 1 | `mayhem+` 7100017 | A removed node took over 240 s to drain, while eight nodes shared two full cores. About 400 s after the change of layout, every node said that all was safe and nothing moved. With that seed 0.5.0 took 137 s, optimised and on a calmer machine. `mayhem+` 7100037 on 87af36e9 was in time |
 | `health` | 1 | `mayhem+` 7100017 | One 503 at a connected node, just as a killed site had come back on those cores. **Not traced** |

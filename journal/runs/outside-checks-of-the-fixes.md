@@ -28,7 +28,7 @@ Seven were at a gateway that froze for 20 s (59), and one is a first PutBucketVe
    43.83        the clock of lyon1 goes from an hour behind to right
    44.27 44.66  PUT at lyon1 -> 503 ServiceUnavailable
    ```
-   On `d934856` the same answer also went to seven uploads at a gateway that froze for 40 s, as [s3.md](../../docs/s3.md#requests-that-are-given-up) says that it may.
+   On `d934856` the same answer also went to seven uploads at a gateway that froze for 40 s, as [s3.md](../../docs/members/s3.md#requests-that-are-given-up) says that it may.
 2. **A plain PUT or DELETE can get 503 `SlowDown` beside the completion of an upload** (8), on a key for which no client sets a condition. It looks like bug 56, and no build without the fix of bug 3 showed it.
    ```text
    22.21 24.82  complete an upload -> 200
@@ -70,7 +70,7 @@ The refusals after a step of the clock are gone. `retries` and `old_rights` pass
 | Failures | What | Known issue |
 |---|---|---|
 | 389 | `SlowDown` on keys that others were changing. They were not traced one by one | 56 to 58, 60, 64 |
-| 14 | "held up for long", at a gateway that was frozen | the [price](../../docs/s3.md#requests-that-are-given-up) of mending bug 2 |
+| 14 | "held up for long", at a gateway that was frozen | the [price](../../docs/members/s3.md#requests-that-are-given-up) of mending bug 2 |
 | 4 | other failures at that gateway | 59 |
 | 1 | a completion that a crash left in doubt | 3 |
 | 1 | a first PutBucketVersioning with a site away | 67 |

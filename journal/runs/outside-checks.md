@@ -29,7 +29,7 @@ On real nodes, `mayhem+swaps` caught four [planted bugs](planted-bugs.md), each 
 **Rules that were changed after they had failed a run.**
 
 - A conditional write's `SlowDown` is excused if a plain write of its key overlapped it, or failed up to 30 s before. A first PutBucketVersioning may get 503 while
-  a site is away, or in a run with a move. Both limits are in [s3.md](../../docs/s3.md). At `ac49479` they excused 10 and 16 requests.
+  a site is away, or in a run with a move. Both limits are in [s3.md](../../docs/members/s3.md). At `ac49479` they excused 10 and 16 requests.
 - A listing may lack the `null` version if that was being replaced, and a page ended at its key. No store could do better, since the new one lies where the listing has been.
   We first took both failures of this rule for that case, but in one of them no page had ended there.
 - A malformed version id must now get 400, as on S3, and no longer 501.
@@ -244,7 +244,7 @@ scenario was changed because of them, with one exception: `jumps_*` now let a no
 | all four runs of `jumps_*` at `2fa8908` | in its first second, a restarted node refused right dates, and with its clock behind **served URLs that had expired** | It went by its own clock until it had heard another | `b1302c2` |
 | `jumps_back`, `jumps_about` at `2fa8908` | with most clocks behind, PUTs to a quiet bucket got a 503 just after one site was cut off | The first write after the jump needed that site | `8d69470` |
 | `amnesia+edits` at `2fa8908`, once, on a busy machine | a node had not refilled some 450 MB after 120 s | Probably that repair gave way to a line that only looked full. It has not recurred in three runs | `e0cc999` |
-| `mayhem+edits` at `4e83839`, `amnesia+edits` at `4a68707` | every node refused every request with 403 `RequestTimeTooSkewed` | Dates were judged by the median of the clocks alone, and the draw had left most of them wrong | `cc3b6d5`, [for a day](../../docs/s3.md#wrong-clocks) |
+| `mayhem+edits` at `4e83839`, `amnesia+edits` at `4a68707` | every node refused every request with 403 `RequestTimeTooSkewed` | Dates were judged by the median of the clocks alone, and the draw had left most of them wrong | `cc3b6d5`, [for a day](../../docs/members/s3.md#wrong-clocks) |
 | `wide_*`, `churn`, `storm` | up to 7 changes of a hot object's tags or ACL a run got no answer in 30 s | They took turns with no deadline | `23ae781` |
 | `wide_quorums`, in two runs of four | one read without a quorum got `SlowDown`, which names no site | The one replica left was late | `5f9a3e6` |
 | `pairs` | 1 to 8 writes got a 503 with only one pair cut | A pair stayed relayed through the third site after its own link healed | `dfbb0cc` |
@@ -304,7 +304,7 @@ to 257 ms. Large PUTs did wait: their p99 rose from 0.3 to 1.3 s, and was worst 
 ## Checked only by the project's own tests
 
 These were matched by name, and not run again for this list. `./run test` runs all but `tests/conformance` and the lab's
-long runs, whose results are in [s3.md](../../docs/s3.md) and [benchmarks.md](benchmark-history.md).
+long runs, whose results are in [s3.md](../../docs/members/s3.md) and [benchmarks.md](benchmark-history.md).
 
 | Promise | Where it is made | Check |
 |---|---|---|

@@ -62,7 +62,7 @@ Members waited for 73% of all lines, of which reads took 32.
 - **The p99** is the lab's trip: the p99 of the round trip to the second-nearest of three random sites. A PUT again needs 13 ms more.
 - **A catch-up** needs its copies' bytes, at 5 kB each, over the whole line. Gdansk was owed 66,000 on 150 Mbit/s, and Porto 196,000 on 20. Had the late copies been spread by the lines' rates, all would have needed 14 s.
 - **The move** gives each newcomer about 240 MB, which its disk writes in 2 s. If a fifth of that crosses a line, the thinnest needs 19 s.
-- **The causes** are [the gateways' own counts](../../docs/metrics.md#what-small-requests-wait-for), of answered requests only. The slowest 1% is the mean of that 1%, and so lies above the p99. The typical request is the mean of ranks 45 to 55%.
+- **The causes** are [the gateways' own counts](../../docs/operators/metrics.md#what-small-requests-wait-for), of answered requests only. The slowest 1% is the mean of that 1%, and so lies above the p99. The typical request is the mean of ranks 45 to 55%.
 
 ## After the changes of 0.6 to reads, commits and moves
 
@@ -164,7 +164,7 @@ so most of the excess was probably sent again. The transport earns its probes by
 The plan is `cobblenet` with `--nodes 120 --scale 5 --set links.rate_scale=1 --set partitions=4096 --set load.buckets=720 --set load.fill_per_s=18000`. Its phases were 20 s of warming up, 40 s each of
 `healthy`, `cut`, `healed` and `choked`, 10 s after the choke, 90 s at a quarter of the peak, 20 s in which the new nodes start, 60 s of `growing`, and 60 s at a quarter again. Run A had 30 s in place of 40, and 60 in place of 90. Run B had 25.
 
-Each machine runs the same script, which waits for all others after each step. [The lab's guide](../../docs/lab.md#other-stores-and-separate-machines) has the commands.
+Each machine runs the same script, which waits for all others after each step. [The lab's guide](../../docs/internals/lab.md#other-stores-and-separate-machines) has the commands.
 
 1. Steer the clock towards one machine's, every second, by the quickest of six UDP echoes. Most stayed within 1 ms, and the worst strayed by 3.3.
    Match each echo to its question. Our first script did not, and in four runs a third of the clocks drifted freely, which added up to 16 ms within some sites. Those are the earlier build beyond the peak, and the table of buckets but for its first cell.

@@ -11,7 +11,8 @@
 //! | `bucket` | a **survey** of one bucket, which changes nothing, and then its copying |
 //!
 //! A run keeps no state of its own: each imported version's [origin](cobble_objects::Origin) says what has been done. So a run
-//! may be killed at any point, and several may work on one bucket. `docs/protocols/import.md` says why that is safe.
+//! may be killed at any point, and several may work on one bucket. `docs/internals/protocols/import.md` says why that
+//! is safe.
 //!
 //! This crate touches no socket and no clock but tokio's, so the simulator runs it.
 

@@ -1,4 +1,5 @@
-//! The rule by which a multipart upload takes effect once or never. `docs/protocols/uploads.md` has the argument.
+//! The rule by which a multipart upload takes effect once or never. `docs/internals/protocols/uploads.md` has the
+//! argument.
 //!
 //! The upload's entry holds a **permit**, which names a time. A completion may [swap](crate::swap) only an entry of the
 //! key that is stamped up to that time, and stamps its object after it. The permit is then **spent**, as it is by any

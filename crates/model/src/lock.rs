@@ -1,4 +1,4 @@
-//! The rules of object lock. `docs/protocols/object-lock.md` has the whole argument.
+//! The rules of object lock. `docs/internals/protocols/object-lock.md` has the whole argument.
 //!
 //! Invariant: a version's [`Lock`] is part of the version, so it changes only at a [step](crate::versions) of its key. A
 //! step that removes a version or weakens its lock has judged the very head that it replaces.

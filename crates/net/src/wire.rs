@@ -1,4 +1,4 @@
-//! What travels in a UDP datagram. `docs/wire-protocol.md` specifies it, and must change with it.
+//! What travels in a UDP datagram. `docs/internals/wire-protocol.md` specifies it, and must change with it.
 //!
 //! A [`Packet`] is what anybody on the path can read. All but the handshake's are sealed, and hold one [`Frame`]:
 //!
@@ -318,7 +318,7 @@ pub struct Sighting {
 
 #[test]
 fn the_specification_has_every_frame_under_its_number() {
-    let page = include_str!("../../../docs/wire-protocol.md");
+    let page = include_str!("../../../docs/internals/wire-protocol.md");
     for number in 0..0x80 {
         let frame =
             postcard::from_bytes::<Frame>(&[&[number][..], &[0; 64]].concat()).map(|frame| format!("{frame:?}"));

@@ -76,7 +76,7 @@ export const text = (parent: Element | undefined, name: string) => children(pare
 
 /** A cut-off site loses its name within about 10 s, so these outlast that. */
 const RETRY_AFTER_MS = [300, 1000, 2000, 4000, 8000];
-/** A site that has lost its line cannot say so. docs/s3.md asks for 15 s or more. */
+/** A site that has lost its line cannot say so. docs/members/s3.md asks for 15 s or more. */
 const SILENCE_MS = 40_000;
 /**
  * A file's bytes also wait in silence for their turn on a busy site's line, and a browser shows no sign of life. So each

@@ -1,4 +1,4 @@
-// The calls of IAM that the page makes. A key's name, limits and end are the words of its "user name" (docs/members.md).
+// The calls of IAM that the page makes. A key's name, limits and end are the words of its "user name" (docs/members/guide.md).
 import { children, type Client, escapeFields, type Key, text } from "./http";
 
 export interface Terms {

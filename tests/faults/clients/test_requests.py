@@ -39,7 +39,7 @@ def test_a_batch_deletion_is_refused_or_deletes_the_key_that_it_names(lyon, key)
     *("DELETE acl", "DELETE retention", "DELETE legal-hold"),
 )
 def test_a_request_about_part_of_an_object_does_not_replace_or_delete_it(lyon, line):
-    """docs/s3.md promises that nothing unsupported is ignored. An append may be honoured."""
+    """docs/members/s3.md promises that nothing unsupported is ignored. An append may be honoured."""
     method, query = line.split()
     need(lyon.s3("PUT", "/photos/k", b"precious").status == 200, "an object")
     reply = lyon.s3(method, f"/photos/k?{query}", b"part" if method == "PUT" else b"")

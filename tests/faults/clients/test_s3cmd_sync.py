@@ -1,4 +1,4 @@
-"""s3cmd, which docs/members.md names, takes a page that is truncated and empty for the last."""
+"""s3cmd, which docs/members/guide.md names, takes a page that is truncated and empty for the last."""
 
 import subprocess
 

@@ -17,7 +17,7 @@ DOCS = Path(__file__).resolve().parents[3] / "docs"
 
 def guides_commands_for_a_disk():
     """As they stand, but that nobody is asked for a passphrase, and that the packages are there already."""
-    section = (DOCS / "operators.md").read_text().split("\n## Encrypt the disk\n")[1].split("\n## ")[0]
+    section = (DOCS / "operators/guide.md").read_text().split("\n## Encrypt the disk\n")[1].split("\n## ")[0]
     block = next(block for block in re.findall(r"```sh\n(.*?)```", section, re.S) if "luksFormat" in block)
     block = re.sub(r"sudo apt install .*\n", "", block).replace("/dev/sdb", "/dev/vdb").replace("sudo ", "")
     block = block.replace(
@@ -106,7 +106,7 @@ def test_the_machine_reboots_at_the_end_of_the_guides_steps_for_encrypting_its_d
 @with_control
 def test_a_further_encrypted_disk_is_mounted_when_its_key_server_comes_late(machine, control):
     """After a power cut the key server takes 100 s longer to start than the node's machine. The control's does not."""
-    other = re.search(r"`([^`]*)` in place of the timeout", (DOCS / "operators.md").read_text())
+    other = re.search(r"`([^`]*)` in place of the timeout", (DOCS / "operators/guide.md").read_text())
     for step in guides_commands_for_a_disk()[:-1]:
         step = step.replace("/var/lib/cobble", "/mnt/second").replace("cobble", "second")
         machine.type(step.replace("x-systemd.device-timeout=0", other[1]) if other else step)

@@ -19,7 +19,7 @@ from support.locks import default_of
 from support.passkeys import Passkey, allow_passkeys, encoded, invited_member, token_in
 from support.steps import FOUR_SITES, done, texts
 
-GUIDE = Path(__file__).parents[3] / "docs" / "members.md"
+GUIDE = Path(__file__).parents[3] / "docs/members/guide.md"
 
 
 @slow

@@ -1,4 +1,4 @@
-"""Each thing that lets somebody into an account, against each way to end one: the table in docs/accounts.md."""
+"""Each thing that lets somebody into an account, against each way to end one (docs/operators/accounts.md)."""
 
 import json
 import time

@@ -12,7 +12,7 @@ import pytest
 
 from support.harness import Node, eventually, need
 
-GUIDE = Path(__file__).parents[3] / "docs/one-name.md"
+GUIDE = Path(__file__).parents[3] / "docs/operators/one-name.md"
 NGINX = """daemon off; master_process off; pid nginx.pid; events {}
 http { access_log off; client_body_temp_path a; proxy_temp_path b; fastcgi_temp_path c;
   uwsgi_temp_path d; scgi_temp_path e;

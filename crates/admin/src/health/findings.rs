@@ -80,7 +80,7 @@ fn of_missing_blocks(status: &Status, vitals: &BTreeMap<String, Vitals>, refusin
     })
 }
 
-/// For a node whose disk is its limit. `docs/lines-and-machines.md` has the same figures.
+/// For a node whose disk is its limit. `docs/operators/lines-and-machines.md` has the same figures.
 fn what_it_needs(vitals: &Vitals) -> String {
     const GB: u64 = 1_000_000_000;
     let memory = (GB / 2 + vitals.entries.saturating_mul(150)).div_ceil(GB);

@@ -1,7 +1,7 @@
 //! The file system, as far as the row log uses it. The product has [`Real`], and the crash simulation has a fake.
 //!
 //! Each method is one call of the standard library or the kernel, and promises no more than POSIX does.
-//! `docs/protocols/disk.md` says what a crash may leave of each.
+//! `docs/internals/protocols/disk.md` says what a crash may leave of each.
 
 #[cfg(test)]
 pub mod fake;

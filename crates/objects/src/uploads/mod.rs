@@ -1,4 +1,4 @@
-//! Multipart uploads, each of which takes effect once or never. `docs/protocols/uploads.md` has the argument.
+//! Multipart uploads, each of which takes effect once or never. `docs/internals/protocols/uploads.md` has the argument.
 
 pub(crate) mod abort;
 pub(crate) mod completion;

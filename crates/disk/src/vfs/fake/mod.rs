@@ -1,7 +1,7 @@
 //! A file system in memory that keeps what is synced apart from what is not, and fails by seed.
 //!
-//! It does the worst that `docs/protocols/disk.md` allows. Before each change it calls a hook, in which a simulation can
-//! take an [`Image`] to crash, or run the work of another thread.
+//! It does the worst that `docs/internals/protocols/disk.md` allows. Before each change it calls a hook, in which a
+//! simulation can take an [`Image`] to crash, or run the work of another thread.
 
 mod image;
 mod inode;

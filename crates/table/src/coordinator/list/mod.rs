@@ -1,4 +1,5 @@
-//! Listing: a read of every name in a range, across the shards of a bucket. `docs/protocols/listing.md` has the argument.
+//! Listing: a read of every name in a range, across the shards of a bucket. `docs/internals/protocols/listing.md` has
+//! the argument.
 //!
 //! Each shard is asked for a little more than its share of the page, so one trip is usually enough. Tombstones are
 //! merged before they are dropped, a name on which the replicas differ is settled by an ordinary read, and nothing is

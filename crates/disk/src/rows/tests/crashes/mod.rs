@@ -1,7 +1,7 @@
 //! The crash simulation: the engine that ships, on a [fake disk](crate::vfs::fake) and a fake [index].
 //!
 //! A run does random work, and at every step also starts another [life] from what a crash there would leave. Each is
-//! judged by a plain [model]. `docs/protocols/disk.md` has the faults, and how to replay a seed.
+//! judged by a plain [model]. `docs/internals/protocols/disk.md` has the faults, and how to replay a seed.
 
 mod index;
 mod life;
