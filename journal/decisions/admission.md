@@ -12,7 +12,7 @@ were judged, and nothing counted what a request made the node send.
 ## The design
 
 A **payer** is the member who signed, or else the address. Nothing that a client can make up is one. Members and strangers
-have separate shares, because addresses are cheap and keys are not. [docs/s3.md](../../docs/members/s3.md#what-one-client-can-cost-a-node)
+have separate shares, because addresses are cheap and keys are not. [docs/s3.md](../../docs/members/limits.md#what-one-client-can-cost-a-node)
 has the figures. Only the options in bold were built.
 
 | What | Options | Why |

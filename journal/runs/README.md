@@ -24,6 +24,7 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
 - [release-0.4.md](release-0.4.md): the runs of that release, against 0.3, the baseline and Garage
+- [benchmarks-of-0.4-and-0.5.md](benchmarks-of-0.4-and-0.5.md): those releases beside 0.3, the baseline and Garage, and what each cost
 - [costs-of-the-fixes.md](costs-of-the-fixes.md): what mending the worst bugs cost in waits and CPU
 - [promises-restored.md](promises-restored.md): what became of the promises that release 0.4 had weakened
 - [planted-bugs.md](planted-bugs.md): ten bugs put in on purpose, and which checks catch or miss each

@@ -244,7 +244,7 @@ scenario was changed because of them, with one exception: `jumps_*` now let a no
 | all four runs of `jumps_*` at `2fa8908` | in its first second, a restarted node refused right dates, and with its clock behind **served URLs that had expired** | It went by its own clock until it had heard another | `b1302c2` |
 | `jumps_back`, `jumps_about` at `2fa8908` | with most clocks behind, PUTs to a quiet bucket got a 503 just after one site was cut off | The first write after the jump needed that site | `8d69470` |
 | `amnesia+edits` at `2fa8908`, once, on a busy machine | a node had not refilled some 450 MB after 120 s | Probably that repair gave way to a line that only looked full. It has not recurred in three runs | `e0cc999` |
-| `mayhem+edits` at `4e83839`, `amnesia+edits` at `4a68707` | every node refused every request with 403 `RequestTimeTooSkewed` | Dates were judged by the median of the clocks alone, and the draw had left most of them wrong | `cc3b6d5`, [for a day](../../docs/members/s3.md#wrong-clocks) |
+| `mayhem+edits` at `4e83839`, `amnesia+edits` at `4a68707` | every node refused every request with 403 `RequestTimeTooSkewed` | Dates were judged by the median of the clocks alone, and the draw had left most of them wrong | `cc3b6d5`, [for a day](../../docs/operators/clocks.md) |
 | `wide_*`, `churn`, `storm` | up to 7 changes of a hot object's tags or ACL a run got no answer in 30 s | They took turns with no deadline | `23ae781` |
 | `wide_quorums`, in two runs of four | one read without a quorum got `SlowDown`, which names no site | The one replica left was late | `5f9a3e6` |
 | `pairs` | 1 to 8 writes got a 503 with only one pair cut | A pair stayed relayed through the third site after its own link healed | `dfbb0cc` |

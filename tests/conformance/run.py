@@ -21,7 +21,7 @@ sys.path.insert(0, str(Path(__file__).parent.parent))
 from harness import Cluster, run
 
 SCOPE = [line for line in Path(__file__).with_name("scope.txt").read_text().splitlines() if not line.startswith("#")]
-# In these Cobble follows Amazon, as docs/members/s3.md says.
+# In these Cobble follows Amazon, as README.md says.
 AMAZON_DIFFERS = {
     "test_bucket_recreate_overwrite_acl",
     "test_bucket_recreate_new_acl",
