@@ -66,6 +66,12 @@ def faults(shell: Shell) -> None:
     shell.run("tests/faults/run", *workers, f"--junitxml={LOGS}/faults.xml", COBBLE_PREVIOUS=previous)
 
 
+def take_turns_if_narrow(stages: list[Stage]) -> None:
+    if not IS_WIDE:
+        for at, stage in enumerate(stages):
+            stage.after = ["clients", "deny", *BUILDS, *(earlier.name for earlier in stages[:at])]
+
+
 BUILDS = ["product", "lab", "last-release", "test-build"]
 STAGES = [
     Stage("lints", lint, needs=["clients", "deny"], after=BUILDS, cores=COMPUTING),
@@ -74,6 +80,4 @@ STAGES = [
     Stage("s3", s3, needs=["clients", "product", "lab", "last-release"], cores=WAITING),
     Stage("faults", faults, needs=["clients", "product"], after=["lab", "last-release"], cores=WAITING),
 ]
-if not IS_WIDE:
-    for at, stage in enumerate(STAGES):
-        stage.after = ["clients", "deny", *BUILDS, *(earlier.name for earlier in STAGES[:at])]
+take_turns_if_narrow(STAGES)
