@@ -581,6 +581,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | No listing deletes by itself | `import_asks_before_it_deletes` | `a_listing_that_breaks_or_leaves_a_key_out_deletes_nothing` |
 | A key that was deleted here stays so | `import_revives_no_key` | `no_import_revives_a_key_that_was_deleted_during_it_or_before` |
 | No key opens a namesake's buckets | `import_joins_no_strangers_account` | `no_key_joins_the_account_of_a_namesake_or_one_whose_first_key_was_revoked` |
+| A restore brings back no key or account that was ended here | `restore_replaces_no_account` | `a_restore_replaces_no_account_that_is_here_or_was_deleted` |
 | An imported key works at a node that was away | `returning_node_looks_up_an_alias` | `a_node_that_has_missed_an_import_obeys_its_keys` |
 
 ## Upgrades

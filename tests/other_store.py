@@ -135,7 +135,8 @@ def proxy(store: Minio, spoil: Spoiler) -> Iterator[str]:
 
         def relay(self) -> None:
             upstream = HTTPConnection(store.address, timeout=PATIENCE)
-            upstream.request(self.command, self.path, headers=dict(self.headers))
+            sent = self.rfile.read(int(self.headers.get("content-length", 0))) or None
+            upstream.request(self.command, self.path, sent, dict(self.headers))
             reply = upstream.getresponse()
             status, body = spoil(self.command, self.path, reply.status, reply.read())
             upstream.close()
@@ -148,7 +149,7 @@ def proxy(store: Minio, spoil: Spoiler) -> Iterator[str]:
             self.end_headers()
             self.wfile.write(body)
 
-        do_GET = do_HEAD = relay
+        do_GET = do_HEAD = do_PUT = do_DELETE = relay
 
     class Server(ThreadingHTTPServer):
         request_queue_size = 128

@@ -356,7 +356,7 @@ def test_bad_input_gets_one_line_and_no_secret_is_shown_or_kept(move, cluster):
         ([f"http://operator:{secret}@{move.minio.address}"], ROOT_KEY, "takes no user or password"),
         ([f"{url}/{move.name}"], ROOT_KEY, "with no bucket"),
         ([f"http://{cluster.host}:9"], ROOT_KEY, "cannot reach"),
-        ([url], {}, "there is no key for the source"),
+        ([url], {}, "there is no key for the other store"),
         ([url], ROOT_KEY | {"secret_access_key": "wrong"}, "SignatureDoesNotMatch"),
         ([url, "--part", "0/2"], ROOT_KEY, "as in 2/5"),
         ([url, "--owner", "nobody"], ROOT_KEY, "no such account"),

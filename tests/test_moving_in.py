@@ -16,7 +16,8 @@ from wire import MIB
 OWNERS = {"photos": "ada", "backups": "ada", "website": "bob", "archive": "bob"}
 LAPTOP = {"access_key_id": "Q3AM3UQ867SPQQA43P2F", "secret_access_key": "a+laptop/secret"}
 GUIDE = re.findall(
-    r"```sh\n(cobble import (?:accounts|buckets|finish) .*)\n```", (ROOT / "docs/operators/moving-in.md").read_text()
+    r"```sh\n(cobble import (?:accounts|buckets|finish) .*)\n```",
+    (ROOT / "docs/operators/moving-in.md").read_text().split("\n## Backing up\n")[0],
 )
 
 

@@ -79,6 +79,9 @@ pub trait Machine: Send + Sync + 'static {
     /// Another S3 store, or what is wrong with its address.
     fn connect(&self, address: cobble_import::Address) -> Result<Arc<dyn cobble_import::Source>, String>;
 
+    /// The same for the place of an export.
+    fn shelf(&self, address: cobble_import::Address) -> Result<Arc<dyn cobble_export::Shelf>, String>;
+
     /// How many reads of small objects have missed the cache since the start.
     fn cache_misses(&self) -> u64;
 }

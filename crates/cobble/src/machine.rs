@@ -251,6 +251,10 @@ impl Machine for RealMachine {
         cobble_remote::connect(address)
     }
 
+    fn shelf(&self, address: cobble_import::Address) -> Result<Arc<dyn cobble_export::Shelf>, String> {
+        cobble_remote::shelf(address)
+    }
+
     fn load_history(&self) -> Option<History> {
         read_dispensable(&self.folder.meta().join(HISTORY_FILE), "the dashboard's history begins anew")
     }

@@ -101,8 +101,10 @@ enum Command {
     Key(On<keys::Key>),
     /// See, limit, share, suspend and delete members' buckets
     Bucket(On<buckets::Bucket>),
-    /// Move in from another S3 store
+    /// Move in from another S3 store, or restore an export
     Import(On<commands::import::Import>),
+    /// Back up accounts, settings and buckets to a folder or another S3 store
+    Export(On<Box<commands::export::Export>>),
     /// Show what operators have done, with who and when
     Audit(On<suspensions::Audit>),
     /// Show or change what is set for the whole cluster, such as its domain
@@ -144,6 +146,7 @@ impl Command {
             Self::Key(On { command, folder }) => command.run(&folder.client()?),
             Self::Bucket(On { command, folder }) => command.run(&folder.client()?),
             Self::Import(On { command, folder }) => command.run(&folder.client()?),
+            Self::Export(On { command, folder }) => command.run(&folder),
             Self::Audit(On { command, folder }) => command.run(&folder.client()?),
             Self::Settings(On { command, folder }) => command.run(&folder.client()?),
             Self::Contact(On { command, folder }) => command.run(&folder.client()?),

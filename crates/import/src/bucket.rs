@@ -11,7 +11,7 @@ use std::{
 };
 
 use cobble_cluster::bulk::in_bulk;
-use cobble_objects::{Bucket, BucketSettings, Document, Import, ImportStage, NewBucket, Setting, Standing, VersionId};
+use cobble_objects::{Bucket, BucketSettings, Document, Former, Import, ImportStage, Setting, VersionId};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use crate::{
     Counts, Error, Event, REMEMBERED, Result, Run, Settings, Subject, Summary,
     listing::{Pair, pairs},
+    owners::Birth,
     plan::{Plan, Step, Terms, plan},
     review::Task,
 };
@@ -72,27 +73,16 @@ fn name_of(setting: Setting) -> &'static str {
 }
 
 impl Run {
-    /// The bucket to fill, or `None` if it has to be made.
-    async fn find(&self, name: &str) -> Result<Option<Arc<Bucket>>> {
-        let found =
-            self.patiently(|| async { Ok(self.objects.bucket_to_import(name, self.request.again).await?) }).await?;
-        let cause = match (&found, &self.request.owner) {
-            (Some(bucket), None) if self.may_be_squatted(bucket) => {
-                "an account that had no claim to it has made a bucket of this name here; name it with --owner if that is right"
-            }
-            (Some(bucket), Some(owner)) if bucket.owner != *owner => "another account owns a bucket of this name here",
-            (Some(bucket), _) if bucket.standing != Standing::InService => "it is suspended here",
-            _ => return Ok(found),
-        };
-        Err(Error::Refused(cause.into()))
-    }
-
     async fn give_up(&self, bucket: String, error: Error) {
-        self.tell(Event::Skipped(Subject { bucket, cause: error.to_string(), ..Subject::default() })).await;
+        self.reporter.tell(Event::Skipped(Subject { bucket, cause: error.to_string(), ..Subject::default() })).await;
     }
 }
 
 impl Job {
+    pub(crate) fn former(&self) -> Option<&Former> {
+        self.settings.former.as_ref()
+    }
+
     pub(crate) fn has_versions(&self) -> bool {
         self.settings.wanted.versioning.is_some()
     }
@@ -111,7 +101,7 @@ impl Job {
 
     pub(crate) async fn tell_all(&self, events: impl IntoIterator<Item = Event, IntoIter: Send>) {
         for event in events {
-            self.run.tell(event).await;
+            self.run.reporter.tell(event).await;
         }
     }
 
@@ -130,7 +120,7 @@ impl Job {
     }
 
     async fn tell_of_deletion(&self, key: &str, step: &Step) {
-        self.run.tell(Event::WouldDelete(self.subject_of(key, step, "it is gone from the source"))).await;
+        self.run.reporter.tell(Event::WouldDelete(self.subject_of(key, step, "it is gone from the source"))).await;
     }
 
     /// A task for each key of this part that differs. `note` is shown every key.
@@ -152,7 +142,7 @@ impl Job {
                 let held = if let Some(held) = &held { held } else { &self.held(bucket, &key).await? };
                 self.review(bucket, &key, (&offered, held)).await
             };
-            in_bulk(Box::pin(self.run.patiently(review))).await
+            in_bulk(Box::pin(self.run.reporter.patiently(review))).await
         };
         let pairs = pairs(&self.run, (&self.name, self.has_versions()), bucket.cloned()).inspect_ok(note);
         pairs.try_filter(differs).map_ok(review).try_buffer_unordered(REVIEWS_AT_ONCE).boxed()
@@ -185,7 +175,7 @@ impl Job {
         let due = self.due_settings(Some(&bucket)).into_iter().filter(|it| settings.contains(it));
         let names = Vec::from_iter(due.map(|it| name_of(it).to_owned()));
         let set = || async { Ok(run.objects.import_settings(&bucket, &settings, wanted).await?) };
-        run.patiently(set).await.inspect(|_| self.summary.lock().settings.extend(names))
+        run.reporter.patiently(set).await.inspect(|_| self.summary.lock().settings.extend(names))
     }
 }
 
@@ -202,10 +192,11 @@ impl Survey {
 
     async fn try_to_take(run: Arc<Run>, name: String) -> Result<Self> {
         let settings = run.source.settings(&name).await?;
-        let bucket = run.find(&name).await?;
+        let bucket = run.find(&name, settings.former.as_ref()).await?;
         let followed = bucket.as_ref().and_then(|it| it.import.as_ref()).map_or(0, |it| it.source);
         let has_other_source = ![0, run.source.identity()].contains(&followed);
-        let rights = if bucket.is_none() { run.proposal_for(&name)?.words() } else { Vec::new() };
+        let rights =
+            if bucket.is_none() { run.birth_of(&name, settings.former.as_ref()).await?.words } else { Vec::new() };
         let summary =
             Summary { bucket: name.clone(), is_new: bucket.is_none(), has_other_source, rights, ..Summary::default() };
         let terms = Terms { has_locks: settings.wanted.lock.is_some(), has_other_source };
@@ -214,14 +205,14 @@ impl Survey {
         let (job, run) = (&job, &job.run);
 
         for (setting, cause) in &job.settings.skipped {
-            run.tell(Event::Skipped(job.about_setting(*setting, cause))).await;
+            run.reporter.tell(Event::Skipped(job.about_setting(*setting, cause))).await;
         }
         for &setting in &job.settings.known {
             if bucket
                 .as_ref()
                 .is_some_and(|it| it.has_own(setting) && setting.differs(&it.settings, &job.settings.wanted))
             {
-                run.tell(Event::Kept(job.about_setting(setting, "changed here"))).await;
+                run.reporter.tell(Event::Kept(job.about_setting(setting, "changed here"))).await;
             }
         }
 
@@ -229,7 +220,7 @@ impl Survey {
         let note = |Pair { key, offered, held }: &Pair| {
             let looks_like_ours = |id: &String| matches!(id.parse(), Ok(VersionId::Numbered(_)));
             has_ambiguous_ids |= offered.iter().flat_map(|it| &it.id).any(looks_like_ours);
-            run.progress.lock().listed += offered.len() as u64;
+            run.reporter.progress.lock().listed += offered.len() as u64;
             let imported = held.iter().flatten().filter(|it| it.origin.is_some() && run.is_in_part(key));
             job.summary.lock().held += imported.count() as u64;
         };
@@ -242,9 +233,9 @@ impl Survey {
             }
             is_behind |= task.is_behind;
             due += task.counts();
-            run.progress.lock().due += task.counts();
+            run.reporter.progress.lock().due += task.counts();
             if let Some(all) = remembered.as_mut().filter(|_| !task.steps.is_empty() && !run.request.is_dry_run) {
-                let fits = run.remembered.fetch_add(size_of_task(&task), Relaxed) < REMEMBERED.get();
+                let fits = run.remembered.fetch_add(task.weight(), Relaxed) < REMEMBERED.get();
                 all.push(task);
                 remembered.take_if(|_| !fits).inspect(|all| forget(run, all));
             }
@@ -281,7 +272,7 @@ impl Survey {
         }
         self.tasks.inspect(|all| forget(&job.run, all));
         let summary = job.summary.lock().clone();
-        job.run.tell(Event::Bucket(summary)).await;
+        job.run.reporter.tell(Event::Bucket(summary)).await;
     }
 
     async fn copy(&self) -> Result<()> {
@@ -301,7 +292,7 @@ impl Survey {
             return Ok(());
         }
         let open = || async { Ok(run.objects.open_import(&*self.make().await?, run.request.again, note).await?) };
-        let opened = run.patiently(open).await?;
+        let opened = run.reporter.patiently(open).await?;
         // A new quota could refuse what the source holds, and new rules would judge half of a key's versions. But old ones
         // must not stay in force once the source has changed them.
         let is_late = |setting: Setting| {
@@ -318,14 +309,22 @@ impl Survey {
     /// The bucket, which it makes if need be.
     async fn make(&self) -> Result<Arc<Bucket>> {
         let (job, run) = (&self.job, &self.job.run);
-        if let Some(bucket) = run.find(&job.name).await? {
-            return Ok(bucket);
+        let bucket = match run.find(&job.name, job.former()).await? {
+            Some(bucket) => bucket,
+            None => {
+                let Birth { owner, mut new, .. } = run.birth_of(&job.name, job.former()).await?;
+                (new.settings.versioning, new.settings.lock) =
+                    (job.settings.wanted.versioning, job.settings.wanted.lock);
+                run.objects.create_bucket(&job.name, &owner, new).await?
+            }
+        };
+        if let Some(former) = job.former().filter(|_| bucket.import_stage() < Some(ImportStage::Open)) {
+            for host in run.objects.take_the_place_of(former, &bucket).await? {
+                run.give_up(job.name.clone(), Error::Refused(format!("its domain {host}: another bucket has it here")))
+                    .await;
+            }
         }
-        let (mut new, proposal) = (NewBucket::default(), run.proposal_for(&job.name)?);
-        proposal.grants().for_each(|(id, rights)| new.settings.grant(id, rights));
-        let owner = run.request.owner.as_deref().or(proposal.owner_id()).unwrap_or_default();
-        (new.settings.versioning, new.settings.lock) = (job.settings.wanted.versioning, job.settings.wanted.lock);
-        Ok(run.objects.create_bucket(&job.name, owner, new).await?)
+        Ok(bucket)
     }
 
     async fn settle_all(&self, bucket: &Arc<Bucket>) -> Result<()> {
@@ -358,12 +357,8 @@ impl Survey {
     }
 }
 
-fn size_of_task(task: &Task) -> usize {
-    task.offered.len().max(task.steps.len())
-}
-
 fn forget(run: &Run, tasks: &[Task]) {
-    run.remembered.fetch_sub(tasks.iter().map(size_of_task).sum(), Relaxed);
+    run.remembered.fetch_sub(tasks.iter().map(Task::weight).sum(), Relaxed);
 }
 
 #[test]

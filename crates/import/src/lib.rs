@@ -8,11 +8,14 @@
 //! | `review` | drops the steps that a trace or the source itself speaks against |
 //! | `sink` | takes the steps |
 //! | `owners` | who is to own and share a new bucket, by the imported accounts' claims |
+//! | `reporter` | tells of events and progress, and waits for a cluster that is in the way |
 //! | `bucket` | a **survey** of one bucket, which changes nothing, and then its copying |
 //!
 //! A run keeps no state of its own: each imported version's [origin](cobble_objects::Origin) says what has been done. So a run
 //! may be killed at any point, and several may work on one bucket. `docs/internals/protocols/import.md` says why that
 //! is safe.
+//!
+//! An export runs the listing and the reporter the other way, and a restore is an import whose source is an export.
 //!
 //! This crate touches no socket and no clock but tokio's, so the simulator runs it.
 
@@ -20,10 +23,11 @@
 #![recursion_limit = "256"]
 
 mod bucket;
-mod listing;
+pub mod listing;
 mod owners;
 mod plan;
 mod report;
+mod reporter;
 mod review;
 mod sink;
 mod source;
@@ -31,7 +35,6 @@ mod source;
 use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock, atomic::AtomicUsize},
-    time::Duration,
 };
 
 use cobble_model::{id::short_hash, mutation::Limit};
@@ -43,28 +46,21 @@ use futures::{
     stream,
 };
 pub use owners::{Claimant, Owners};
-use parking_lot::Mutex;
 pub use report::{Counts, Event, Progress, Subject, Summary};
+pub use reporter::Reporter;
 pub use source::{Address, Body, Cursor, Fault, Page, Settings, Source, Version};
-use tokio::{
-    sync::{Semaphore, mpsc},
-    time::{Instant, sleep},
-};
+use tokio::sync::{Semaphore, mpsc};
 
 use crate::bucket::Survey;
 
 /// A small bucket's time goes on a dozen trips, one after another.
 const BUCKETS_AT_ONCE: usize = 8;
-/// The versions that surveys keep for the copying, which spares it a second listing. They take about 20 MB.
-const REMEMBERED: Limit = Limit::new(50_000, 4);
+/// The bytes that surveys keep for the copying, which spares it a second listing. That is about 50,000 versions.
+const REMEMBERED: Limit = Limit::new(32 << 20, 2000);
 /// In KiB: what bodies may take that have left the source and are not yet blocks.
 const BODY_MEMORY: usize = 64 << 10;
 /// A small object takes four trips, so at 120 ms these make 2,000 a second. Each takes about 60 kB meanwhile.
 const KEYS_AT_ONCE: usize = 1024;
-const PROGRESS_EVERY: Duration = Duration::from_millis(500);
-/// How long one step waits for a cluster that has no quorum.
-const PATIENCE: Duration = Duration::from_secs(15 * 60);
-const LONGEST_PAUSE: Duration = Duration::from_secs(8);
 
 #[derive(Clone, Debug, Default)]
 pub struct Request {
@@ -102,8 +98,7 @@ struct Run {
     objects: Arc<Objects>,
     source: Arc<dyn Source>,
     request: Request,
-    events: mpsc::Sender<Event>,
-    progress: Mutex<Progress>,
+    reporter: Arc<Reporter>,
     remembered: AtomicUsize,
     body_memory: Semaphore,
     keys: Semaphore,
@@ -131,63 +126,26 @@ async fn import(
     let mut names = if request.buckets.is_empty() { source.buckets().await? } else { request.buckets.clone() };
     names.sort();
     names.dedup();
-    let (progress, remembered, known) = Default::default();
+    let (reporter, (remembered, known)) = (Reporter::new(events), Default::default());
     let [body_memory, keys] = [BODY_MEMORY, KEYS_AT_ONCE].map(Semaphore::new);
-    let run = &Arc::new(Run { objects, source, request, events, progress, remembered, body_memory, keys, known });
+    let run = &Arc::new(Run { objects, source, request, reporter, remembered, body_memory, keys, known });
     // Surveys go ahead, so that the whole of the work is known early.
     let (surveyed, surveys) = unbounded();
     let survey_all = async move {
         let surveys = stream::iter(names).map(|name| Survey::take(run.clone(), name)).buffer_unordered(BUCKETS_AT_ONCE);
         let _ = surveys.filter_map(async |survey| survey.map(Ok)).forward(surveyed).await;
-        run.progress.lock().is_surveyed = true;
+        run.reporter.progress.lock().is_surveyed = true;
     };
     let copy_all = surveys.for_each_concurrent(BUCKETS_AT_ONCE, Survey::carry_out);
     tokio::select! {
         biased;
         _ = join(survey_all, copy_all) => Ok(()),
-        never = run.keep_telling_progress() => match never {},
+        never = run.reporter.keep_telling_progress() => match never {},
     }
 }
 
 impl Run {
-    async fn tell(&self, event: Event) {
-        let _ = self.events.send(event).await;
-    }
-
-    async fn keep_telling_progress(&self) -> std::convert::Infallible {
-        loop {
-            sleep(PROGRESS_EVERY).await;
-            let progress = self.progress.lock().clone();
-            self.tell(Event::Progress(progress)).await;
-        }
-    }
-
     fn is_in_part(&self, key: &str) -> bool {
         self.request.part.is_none_or(|(part, of)| short_hash(&[key.as_bytes()]) % u64::from(of) == u64::from(part))
-    }
-
-    /// Repeats `step` while the cluster is short of sites, busy or in its way.
-    async fn patiently<T, F: Future<Output = Result<T>>>(&self, step: impl Fn() -> F) -> Result<T> {
-        let (began, mut pause) = (Instant::now(), LONGEST_PAUSE / 64);
-        loop {
-            match step().await {
-                Err(Error::Cluster(error)) if may_pass(&error) && began.elapsed() < PATIENCE => {
-                    self.progress.lock().waits_for = Some(error.to_string());
-                    sleep(pause).await;
-                    self.progress.lock().waits_for = None;
-                    pause = LONGEST_PAUSE.min(pause * 2);
-                }
-                outcome => return outcome,
-            }
-        }
-    }
-}
-
-fn may_pass(error: &cobble_objects::Error) -> bool {
-    use cobble_cluster::Error::{DiskFull, MissingBlock, NoLayout};
-    use cobble_objects::Error::*;
-    match error {
-        Cluster(error) => !matches!(error, DiskFull | MissingBlock | NoLayout),
-        _ => matches!(error, Contended | Conflict | ChangedTooOften | StillMoving | VersioningNeedsAllReplicas),
     }
 }

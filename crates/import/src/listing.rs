@@ -1,36 +1,38 @@
 //! Walks over the keys of a bucket in both stores at once. It holds a page of each, and the versions of one key.
 //!
 //! A listing only suggests. It may be stale, or out of order: a key is then taken for absent on one side, and the
-//! [review](crate::review) or the swap itself finds that out.
+//! review or the swap itself finds that out.
 
 use std::{pin::Pin, sync::Arc};
 
 use cobble_cluster::bulk::in_bulk;
 use cobble_model::mutation::Limit;
-use cobble_objects::{Bucket, ListRequest, Summary};
+use cobble_objects::{Bucket, ListRequest, ListedVersion, Objects, Summary};
 use futures::{
     StreamExt, TryStreamExt,
     future::join,
     stream::{self, BoxStream, Peekable},
 };
 
-use crate::{Cursor, Fault, Result, Run, Version};
+use crate::{Cursor, Event, Fault, Reporter, Result, Run, Subject, Version};
 
 /// Of one key. They are copied oldest first and listed newest first, so all must fit in memory.
-pub(crate) const MAX_VERSIONS: usize = 100_000;
+pub const MAX_VERSIONS: usize = 100_000;
 const PAGE: Limit = Limit::new(4000, 3);
 
-type Rows<T> = Peekable<BoxStream<'static, Result<(String, T)>>>;
+pub type Rows<T> = Peekable<BoxStream<'static, Result<(String, T)>>>;
 
 /// One key. Both lists are newest first, and are cut off just beyond [`MAX_VERSIONS`].
-pub(crate) struct Pair {
+pub struct Pair<A = Version, B = Summary> {
     pub key: String,
-    pub offered: Vec<Version>,
+    pub offered: Vec<A>,
     /// `None` if the source has listed the key out of order.
-    pub held: Option<Vec<Summary>>,
+    pub held: Option<Vec<B>>,
 }
 
-fn rows<T: Send + 'static>(pages: impl futures::Stream<Item = Result<Vec<(String, T)>>> + Send + 'static) -> Rows<T> {
+pub fn rows<T: Send + 'static>(
+    pages: impl futures::Stream<Item = Result<Vec<(String, T)>>> + Send + 'static,
+) -> Rows<T> {
     pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed().peekable()
 }
 
@@ -43,20 +45,31 @@ fn offered(run: Arc<Run>, bucket: String, has_versions: bool) -> Rows<Version> {
             if page.next == Some(cursor) {
                 return Err(Fault::Refused("the source's listing does not get past one page".into()).into());
             }
+            for cause in page.gaps {
+                run.reporter
+                    .tell(Event::Skipped(Subject { bucket: bucket.clone(), cause, ..Subject::default() }))
+                    .await;
+            }
             Ok(Some((page.versions, page.next)))
         }
     }))
 }
 
-fn held(run: Arc<Run>, bucket: Option<Arc<Bucket>>) -> Rows<Summary> {
+/// What `keep` takes of each version of a bucket here.
+pub fn in_cluster<T: Send + 'static>(
+    objects: Arc<Objects>,
+    reporter: Arc<Reporter>,
+    bucket: Option<Arc<Bucket>>,
+    keep: fn(ListedVersion) -> T,
+) -> Rows<T> {
     rows(stream::try_unfold(bucket.map(|bucket| (bucket, String::new(), None)), move |place| {
-        let run = run.clone();
+        let (objects, reporter) = (objects.clone(), reporter.clone());
         async move {
             let Some((bucket, after, version)) = place else { return Ok(None) };
             let request = ListRequest { after, limit: PAGE.get(), ..ListRequest::default() };
-            let list = || async { Ok(run.objects.list_versions(&bucket, request.clone(), version).await?) };
-            let listed = in_bulk(Box::pin(run.patiently(list))).await?;
-            let versions = listed.page.items.into_iter().map(|(key, version)| (key, version.summary)).collect();
+            let list = || async { Ok(objects.list_versions(&bucket, request.clone(), version).await?) };
+            let listed = in_bulk(Box::pin(reporter.patiently(list))).await?;
+            let versions = listed.page.items.into_iter().map(|(key, version)| (key, keep(version))).collect();
             Ok(Some((versions, listed.page.next.map(|after| (bucket, after, listed.next_version)))))
         }
     }))
@@ -79,13 +92,11 @@ async fn versions_of<T>(rows: &mut Rows<T>, key: &str) -> Result<Vec<T>> {
     Ok(versions)
 }
 
-pub(crate) fn pairs(
-    run: &Arc<Run>,
-    (name, has_versions): (&str, bool),
-    bucket: Option<Arc<Bucket>>,
-) -> BoxStream<'static, Result<Pair>> {
-    let sides = (offered(run.clone(), name.into(), has_versions), held(run.clone(), bucket), None);
-    let next = |(mut there, mut here, last): (Rows<Version>, Rows<Summary>, Option<String>)| async move {
+pub fn side_by_side<A: Send + 'static, B: Send + 'static>(
+    there: Rows<A>,
+    here: Rows<B>,
+) -> BoxStream<'static, Result<Pair<A, B>>> {
+    let next = |(mut there, mut here, last): (Rows<A>, Rows<B>, Option<String>)| async move {
         let (of_source, of_ours) = join(next_key(&mut there), next_key(&mut here)).await;
         let Some(key) = of_source?.into_iter().chain(of_ours?).min() else { return Ok(None) };
         let (offered, held) = join(versions_of(&mut there, &key), versions_of(&mut here, &key)).await;
@@ -93,5 +104,14 @@ pub(crate) fn pairs(
         let last = last.max(Some(key.clone()));
         Ok(Some((Pair { key, offered: offered?, held }, (there, here, last))))
     };
-    stream::try_unfold(sides, next).boxed()
+    stream::try_unfold((there, here, None), next).boxed()
+}
+
+pub(crate) fn pairs(
+    run: &Arc<Run>,
+    (name, has_versions): (&str, bool),
+    bucket: Option<Arc<Bucket>>,
+) -> BoxStream<'static, Result<Pair>> {
+    let here = in_cluster(run.objects.clone(), run.reporter.clone(), bucket, |it| it.summary);
+    side_by_side(offered(run.clone(), name.into(), has_versions), here)
 }

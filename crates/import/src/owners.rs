@@ -6,9 +6,12 @@
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
 };
 
-use cobble_objects::{AccountState, Actions, Bucket, ImportStage, MAX_GRANTS, Permits, Rights};
+use cobble_objects::{
+    AccountState, Actions, Bucket, Former, ImportStage, MAX_GRANTS, NewBucket, Permits, Rights, Standing,
+};
 
 use crate::{Error, Result, Run};
 
@@ -146,7 +149,56 @@ pub(crate) struct Known {
     has_other_source: bool,
 }
 
+/// How a bucket is to be made.
+pub(crate) struct Birth {
+    pub owner: String,
+    pub new: NewBucket,
+    pub words: Vec<String>,
+}
+
 impl Run {
+    /// The bucket to fill, or `None` if it has to be made.
+    pub(crate) async fn find(&self, name: &str, former: Option<&Former>) -> Result<Option<Arc<Bucket>>> {
+        let find = || async { Ok(self.objects.bucket_to_import(name, self.request.again).await?) };
+        let (found, former) = (self.reporter.patiently(find).await?, former.map(|it| &it.record));
+        let was_suspended = former.is_some_and(|it| it.standing != Standing::InService);
+        let cause = match (&found, self.request.owner.as_ref().or(former.map(|it| &it.owner))) {
+            (Some(bucket), None) if self.may_be_squatted(bucket) => {
+                "an account that had no claim to it has made a bucket of this name here; name it with --owner if that is right"
+            }
+            (Some(bucket), Some(owner)) if bucket.owner != *owner => "another account owns a bucket of this name here",
+            (Some(bucket), _) if bucket.standing == Standing::Suspended && was_suspended => return Ok(found),
+            (Some(bucket), _) if bucket.standing != Standing::InService => "it is suspended here",
+            _ => return Ok(found),
+        };
+        Err(Error::Refused(cause.into()))
+    }
+
+    pub(crate) async fn birth_of(&self, name: &str, former: Option<&Former>) -> Result<Birth> {
+        let Some(former) = former else {
+            let (mut new, proposal) = (NewBucket::default(), self.proposal_for(name)?);
+            proposal.grants().for_each(|(id, rights)| new.settings.grant(id, rights));
+            let owner = self.request.owner.as_deref().or(proposal.owner_id()).unwrap_or_default().into();
+            return Ok(Birth { owner, new, words: proposal.words() });
+        };
+        let id = self.request.owner.as_ref().unwrap_or(&former.record.owner);
+        let owner = match self.reporter.patiently(|| async { Ok(self.objects.account(id).await?) }).await {
+            Err(Error::Cluster(cobble_objects::Error::NoSuchAccount)) => {
+                let cause =
+                    "its owner has no account here; run `cobble import accounts` first, or name one with --owner";
+                return Err(Error::Refused(cause.into()));
+            }
+            found => found?,
+        };
+        let words = [
+            Some(format!("{} owns it", owner.name)),
+            (former.record.standing != Standing::InService).then(|| "it is suspended, as it was".into()),
+            former.run.map(|run| format!("it is as run {run} saw it")),
+        ];
+        let new = former.as_new(self.request.grants != Some(false));
+        Ok(Birth { owner: owner.id, new, words: words.into_iter().flatten().collect() })
+    }
+
     fn known(&self) -> &Known {
         self.known.get_or_init(|| {
             let imported = self.objects.accounts().filter(|it| !it.imported.is_empty());
@@ -164,7 +216,7 @@ impl Run {
     }
 
     /// For a bucket that has to be made. Fails unless it or the request has an owner.
-    pub(crate) fn proposal_for(&self, bucket: &str) -> Result<Proposal<'_>> {
+    fn proposal_for(&self, bucket: &str) -> Result<Proposal<'_>> {
         let Known { owners, has_other_source } = self.known();
         let proposal = owners.propose(bucket, self.request.owner.as_deref());
         if let Some(cause) = proposal.lack_of_owner().filter(|_| self.request.owner.is_none()) {
@@ -181,7 +233,7 @@ impl Run {
     }
 
     /// Whether a member may have taken the name in order to be handed somebody else's objects.
-    pub(crate) fn may_be_squatted(&self, bucket: &Bucket) -> bool {
+    fn may_be_squatted(&self, bucket: &Bucket) -> bool {
         if bucket.import_stage() >= Some(ImportStage::Open) {
             return false;
         }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cobble_objects::{Origin, SourceId, Summary};
+use cobble_objects::{Acl, Origin, SourceId, Summary};
 
 use crate::{Counts, Version};
 
@@ -67,7 +67,7 @@ pub(crate) fn plan(offered: &[Version], held: &[Summary], terms: Terms) -> Plan 
         let is_older = terms.has_other_source && replaced.is_some_and(|it| it.modified > version.modified);
         match copy_of(origin) {
             Some(&(ours, &copy)) => {
-                let is_same = |tags: &Vec<_>| !terms.has_locks && ours.is_of(tags, Default::default());
+                let is_same = |tags: &Vec<_>| !terms.has_locks && ours.is_of(tags, Default::default(), Acl::Private);
                 if !version.is_marker && !version.tags.as_ref().is_some_and(is_same) {
                     plan.steps.push(Step::Amend(version.clone(), copy.into()));
                 }
@@ -98,7 +98,7 @@ mod tests {
     fn version(name: char) -> Version {
         let id = Some(if name.is_ascii_digit() { "null".into() } else { name.into() });
         let modified = Date::from_seconds(name.into());
-        Version { id, modified, size: 0, etag: String::new(), is_marker: false, tags: Some(Vec::new()) }
+        Version { id, modified, size: 0, etag: String::new(), is_marker: false, tags: Some(Vec::new()), row: None }
     }
 
     /// `M` is a member's.

@@ -35,6 +35,12 @@ pub(crate) struct Task {
 }
 
 impl Task {
+    /// Roughly what it takes in memory. A step has a copy of its version.
+    pub(crate) fn weight(&self) -> usize {
+        let versions = self.offered.iter().map(Version::weight).sum::<usize>();
+        size_of::<Self>() + self.key.len() + 2 * versions + self.steps.len() * size_of::<Summary>()
+    }
+
     pub(crate) fn counts(&self) -> Counts {
         let mut counts = Counts::default();
         self.steps.iter().for_each(|step| counts += step.counts());
@@ -100,7 +106,7 @@ impl Job {
 
     async fn has_changed(&self, key: &str, version: &Version, copy: &Summary) -> Result<bool, Fault> {
         let now = self.run.source.attributes(&self.name, key, version).await?;
-        Ok(copy.origin.is_some_and(|origin| !origin.is_of(&now.tags, now.lock)))
+        Ok(copy.origin.is_some_and(|origin| !origin.is_of(&now.tags, now.lock, now.acl)))
     }
 
     async fn is_gone(&self, key: &str, copy: &Summary) -> Result<bool, Fault> {

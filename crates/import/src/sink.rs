@@ -52,8 +52,8 @@ impl Job {
             .await;
             Ok(())
         };
-        self.run.patiently(attempt).await?;
-        self.run.progress.lock().done += *work.uncounted.lock();
+        self.run.reporter.patiently(attempt).await?;
+        self.run.reporter.progress.lock().done += *work.uncounted.lock();
         Ok(())
     }
 }
@@ -106,10 +106,11 @@ impl Work<'_> {
         match step {
             Step::Add { version, .. } => {
                 let Version { modified, is_marker, .. } = *version;
-                let arrival = Arrival { origin: version.origin(), modified, etag: Etag::default(), follows };
+                let arrival =
+                    Arrival { origin: version.origin(), modified, began: None, etag: Etag::default(), follows };
                 if !is_marker {
                     return self.copy(version, arrival).await;
-                } else if !run.source.has(&job.name, key, version.id.as_deref()).await? {
+                } else if version.row.is_none() && !run.source.has(&job.name, key, version.id.as_deref()).await? {
                     return Err(Fault::Gone.into());
                 }
                 run.objects.import_marker(bucket, key, arrival).await?;
@@ -127,6 +128,9 @@ impl Work<'_> {
         let run = &self.job.run;
         let _memory = run.body_memory.acquire_many(version.size.div_ceil(1024).min(LARGEST_SHARE) as u32).await;
         let mut draft = run.objects.draft(self.bucket, self.key);
+        if self.job.former().is_some() {
+            draft.exempt_from_quotas();
+        }
         draft.reserve(version.size).await?;
         let mut body = run.source.read(&self.job.name, self.key, version).await?;
         while let Some(piece) = body.pieces.try_next().await? {
@@ -134,8 +138,9 @@ impl Work<'_> {
             let mut uncounted = self.uncounted.lock();
             let bytes = uncounted.bytes.min(piece.len() as u64);
             uncounted.bytes -= bytes;
-            run.progress.lock().done.bytes += bytes;
+            run.reporter.progress.lock().done.bytes += bytes;
         }
-        Ok(draft.commit_import(self.key, Arrival { etag: body.etag, ..arrival }, &body.attributes, &body.parts).await?)
+        let arrival = Arrival { etag: body.etag, began: body.began, ..arrival };
+        Ok(draft.commit_import(self.key, arrival, &body.attributes, body.parts).await?)
     }
 }

@@ -3,10 +3,13 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use cobble_model::id::short_hash;
-use cobble_objects::{Alias, Attributes, BucketSettings, Date, Etag, Origin, Setting, SourceId, Tag};
+use cobble_objects::{
+    Alias, Attributes, Began, BucketSettings, Date, Etag, Former, Origin, Segment, Setting, SourceId, Tag,
+};
 use futures::stream::BoxStream;
 
 /// Where an S3 store is, and its key. It has no `Debug`, so that no log can show the secret.
+#[derive(Clone)]
 pub struct Address {
     pub url: String,
     pub region: String,
@@ -63,6 +66,8 @@ pub struct Settings {
     pub known: Vec<Setting>,
     /// Each that could not be read or is refused, with the cause.
     pub skipped: Vec<(Setting, String)>,
+    /// If the source is an export.
+    pub former: Option<Former>,
 }
 
 /// Where a listing goes on. Only the source understands it.
@@ -72,6 +77,8 @@ pub struct Page {
     /// By key, and then newest first.
     pub versions: Vec<(String, Version)>,
     pub next: Option<Cursor>,
+    /// In words, each range of keys that it has had to pass over.
+    pub gaps: Vec<String>,
 }
 
 /// What a listing shows of a version or a delete marker.
@@ -86,18 +93,41 @@ pub struct Version {
     pub is_marker: bool,
     /// Sorted, if the listing shows them.
     pub tags: Option<Vec<Tag>>,
+    /// All that an export has about it. Such a version never changes, so there is no need to ask again.
+    pub row: Option<Bytes>,
 }
 
 pub struct Body {
     pub attributes: Attributes,
     pub etag: Etag,
-    /// The sizes of the parts that it was uploaded in, if they are known.
-    pub parts: Vec<u64>,
+    pub began: Option<Began>,
+    /// Those that it was uploaded in, if they are known.
+    pub parts: Vec<Segment>,
     /// It ends with an error unless it has verified every byte.
     pub pieces: BoxStream<'static, Result<Bytes, Fault>>,
 }
 
+impl Body {
+    /// From a store that tells no more of its parts than their sizes.
+    pub fn new(
+        attributes: Attributes,
+        etag: Etag,
+        parts: &[u64],
+        pieces: BoxStream<'static, Result<Bytes, Fault>>,
+    ) -> Self {
+        let segment = |(number, &size)| Segment { size, number, checksum: None, nonce: None };
+        Self { attributes, etag, began: None, parts: (1..=u16::MAX).zip(parts).map(segment).collect(), pieces }
+    }
+}
+
 impl Version {
+    /// Roughly what it takes in memory.
+    pub(crate) fn weight(&self) -> usize {
+        let tags = self.tags.iter().flatten().map(|tag| size_of::<Tag>() + tag.key.len() + tag.value.len());
+        let texts = self.id.as_ref().map_or(0, String::len) + self.etag.len() + self.row.as_ref().map_or(0, Bytes::len);
+        size_of::<Self>() + texts + tags.sum::<usize>()
+    }
+
     /// An id names one version for good, except `null`.
     pub(crate) fn origin(&self) -> Origin {
         let (fingerprint, id) = match self.id.as_deref().filter(|&id| id != "null") {
@@ -120,6 +150,7 @@ fn fingerprints_never_change_since_they_are_stored() {
         etag: "49f68a5c8493ec2c0bf489821c21fc3b".into(),
         is_marker: false,
         tags: None,
+        row: None,
     };
     let fingerprints = [None, Some("null"), Some("v1")].map(|id| u64::from_be_bytes(version(id).origin().fingerprint));
     assert_eq!(fingerprints, [3135876872735785881, 3135876872735785881, 15289343643061093418]);

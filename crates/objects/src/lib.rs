@@ -31,8 +31,8 @@ use std::{sync::Arc, time::Duration};
 
 pub use accounts::{
     Access, AccessKey, Account, AccountState, Actions, CHALLENGE_LASTS, Credential, Fate, Handle, Intake, IntakeTerms,
-    Invited, KeyState, MAX_KEYS, Manager, NewKey, OldAccount, OldKey, Permits, Place, Reach, Scope, SharedLink,
-    SignInMethod, Signer, WebAccess, short_hash, visible_name,
+    Invited, KeyState, MAX_KEYS, Manager, NewKey, OldAccount, OldKey, Permits, Place, Reach, Restored, Scope,
+    SharedLink, SignInMethod, Signer, WebAccess, short_hash, visible_name,
 };
 pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
 pub use buckets::{
@@ -46,7 +46,7 @@ pub use cobble_cluster::Times;
 pub use cobble_model::{BLOCK_SIZE, Date, Format, lock, shards::MAX_SHARDS};
 pub use entries::pace::Feed;
 pub use error::{Doubt, Error, ProposedKey, Result};
-pub use foreign::versions::Arrival;
+pub use foreign::{restoring::Former, versions::Arrival};
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry, blocks_named_in};
 pub use reads::listing::{ListRequest, Page};

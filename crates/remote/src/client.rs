@@ -15,6 +15,7 @@ use bytes::Bytes;
 use cobble_import::{Address, Fault};
 use cobble_objects::Date;
 use cobble_s3::foreign::{amz_date, encode_path};
+use s3s::crypto::{Checksum, Md5};
 use s3s_sigv4::{Payload, calculate_signature, create_canonical_request, create_string_to_sign};
 use tokio::{
     sync::Semaphore,
@@ -36,7 +37,7 @@ const ANSWER_TIME: Duration = Duration::from_secs(60);
 /// All the bodies that may be under way take this long at 2 Mbit/s.
 const BODY_TIME: Duration = Duration::from_secs(300);
 /// A page of a listing with the longest keys and metadata, and more than any piece of a body.
-const MAX_ANSWER: u64 = 32 << 20;
+pub(crate) const MAX_ANSWER: u64 = 32 << 20;
 /// The pauses double, so a store has half a minute to restart.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const ATTEMPTS: u32 = 8;
@@ -59,6 +60,8 @@ pub(crate) struct Request {
     pub path: String,
     pub query: Vec<(&'static str, String)>,
     pub range: Option<Range<u64>>,
+    pub body: Bytes,
+    pub must_be_new: bool,
 }
 
 pub(crate) struct Answer {
@@ -95,12 +98,16 @@ impl Answer {
     }
 
     pub(crate) fn refusal(&self) -> String {
+        format!("the source {}", self.said())
+    }
+
+    pub(crate) fn said(&self) -> String {
         let words = ["Code", "Message"].map(|name| self.of_error(name)).into_iter().flatten();
         let words: String = words.map(|it| format!(": {it}")).collect();
         let region = self.of_error("Region").or(self.header("x-amz-bucket-region").map(Into::into));
         let region = region.filter(|_| ![StatusCode::FORBIDDEN, StatusCode::NOT_FOUND].contains(&self.status));
         let hint = region.map(|it| format!(" (its region is {it}: check AWS_REGION and the address)"));
-        format!("the source answered {}{words:.300}{}", self.status.as_u16(), hint.unwrap_or_default())
+        format!("answered {}{words:.300}{}", self.status.as_u16(), hint.unwrap_or_default())
     }
 
     pub(crate) fn success(self) -> Result<Self> {
@@ -143,6 +150,7 @@ impl Client {
             .max_idle_connections(REQUESTS_AT_ONCE)
             .max_idle_connections_per_host(REQUESTS_AT_ONCE)
             .timeout_connect(Some(CONNECT_TIME))
+            .timeout_send_body(Some(BODY_TIME))
             .timeout_recv_response(Some(ANSWER_TIME))
             .timeout_recv_body(Some(BODY_TIME));
         let turns = Semaphore::new(REQUESTS_AT_ONCE);
@@ -180,7 +188,7 @@ impl Client {
                 }
                 Err((error, false)) if attempts == ATTEMPTS || !self.has_answered.load(Relaxed) => {
                     self.has_answered.store(false, Relaxed);
-                    return Err(Fault::Unreachable(format!("cannot reach {} from the node ({error})", self.origin)));
+                    return Err(Fault::Unreachable(format!("cannot reach {} ({error})", self.origin)));
                 }
                 Err(_) => {}
             }
@@ -191,21 +199,32 @@ impl Client {
     /// It blocks its thread. With an error comes whether an answer had begun.
     fn exchange(&self, request: &Request) -> Result<Answer, (ureq::Error, bool)> {
         let signed = self.sign(request).map_err(|error| (error.into(), false))?;
-        let (head, mut body) = self.agent.run(signed).map_err(|error| (error, false))?.into_parts();
+        let sent = match request.method {
+            Method::PUT => self.agent.run(signed.map(|()| &request.body[..])),
+            _ => self.agent.run(signed),
+        };
+        let (head, mut body) = sent.map_err(|error| (error, false))?.into_parts();
         let body = body.with_config().limit(MAX_ANSWER).read_to_vec().map_err(|error| (error, true))?;
         Ok(Answer { status: head.status, headers: head.headers, body: body.into() })
     }
 
-    fn sign(&self, Request { method, path, query, range }: &Request) -> http::Result<http::Request<()>> {
+    fn sign(&self, request: &Request) -> http::Result<http::Request<()>> {
+        let Request { method, path, query, range, body, must_be_new } = request;
         let Address { access_key_id, secret_access_key, session_token, region, .. } = &self.address;
         let now =
             amz_date(Date::UNIX_EPOCH + UNIX_EPOCH.elapsed().unwrap_or_default()).expect("every date can be written");
         let (host, date, path) =
             (self.origin.rsplit('/').next().unwrap_or_default(), now.fmt_iso8601(), format!("/{path}"));
-        let mut headers = vec![("host", host), ("x-amz-content-sha256", EMPTY_SHA256), ("x-amz-date", &date)];
+        // A signed MD5 guards a body as well, and a bucket with object lock demands one.
+        let md5 = (!body.is_empty()).then(|| data_encoding::BASE64.encode(&Md5::checksum(body)));
+        let (hash, payload) = match md5 {
+            Some(_) => ("UNSIGNED-PAYLOAD", Payload::Unsigned),
+            None => (EMPTY_SHA256, Payload::SingleChunk(EMPTY_SHA256)),
+        };
+        let mut headers = Vec::from_iter(md5.as_deref().map(|md5| ("content-md5", md5)));
+        headers.extend([("host", host), ("x-amz-content-sha256", hash), ("x-amz-date", &date)]);
         headers.extend(session_token.as_deref().map(|token| ("x-amz-security-token", token)));
-        let canonical =
-            create_canonical_request(method.as_str(), &path, query, &headers, Payload::SingleChunk(EMPTY_SHA256));
+        let canonical = create_canonical_request(method.as_str(), &path, query, &headers, payload);
         let signature = calculate_signature(
             &create_string_to_sign(&canonical, &now, region, "s3"),
             secret_access_key,
@@ -224,6 +243,7 @@ impl Client {
         let range = range.as_ref().map(|range| format!("bytes={}-{}", range.start, range.end - 1));
         headers.extend([("authorization", &*authorization), ("accept-encoding", "identity")]);
         headers.extend(range.as_deref().map(|range| ("range", range)));
+        headers.extend(must_be_new.then_some(("if-none-match", "*")));
         let request = http::Request::builder().method(method).uri(uri);
         headers.into_iter().fold(request, |request, (name, value)| request.header(name, value)).body(())
     }

@@ -1,11 +1,16 @@
-//! Another S3 store, as the [source](cobble_import::Source) of an import. It is only ever sent GETs and HEADs.
+//! Another S3 store, as the [source](cobble_import::Source) of an import, which is only ever sent GETs and HEADs, or as
+//! the [place](cobble_export::Shelf) of an export.
 //!
 //! `client` signs and repeats requests. `listing`, `settings` and `objects` read the answers, and `verify` checks bodies.
+//! `shelf` keeps an export in a bucket. `folder` keeps one on a disk, and `lending` makes that a bucket for a node.
 
 mod client;
+mod folder;
+mod lending;
 mod listing;
 mod objects;
 mod settings;
+mod shelf;
 mod verify;
 
 use std::sync::Arc;
@@ -15,6 +20,7 @@ use cobble_import::{Address, Body, Cursor, Fault, Page, Settings, Source, Versio
 use cobble_objects::Attributes;
 
 use crate::{client::Client, objects::Object};
+pub use crate::{folder::Folder, lending::lend, shelf::split_url};
 
 type Result<T, E = Fault> = std::result::Result<T, E>;
 
@@ -23,6 +29,11 @@ struct Remote(Arc<Client>);
 /// It sends nothing yet. The error says what is wrong with the address.
 pub fn connect(address: Address) -> Result<Arc<dyn Source>, String> {
     Ok(Arc::new(Remote(Arc::new(Client::new(address)?))))
+}
+
+/// The same for an address that names a bucket.
+pub fn shelf(address: Address) -> Result<Arc<dyn cobble_export::Shelf>, String> {
+    Ok(Arc::new(shelf::InBucket::new(address)?))
 }
 
 #[async_trait]

@@ -71,7 +71,7 @@ fn read_page(answer: &Answer, has_versions: bool) -> Result<Page> {
         )]),
         _ => return Err(lacking("IsTruncated")),
     };
-    Ok(Page { versions: rows.into_iter().map(|(key, _, version)| (key, version)).collect(), next })
+    Ok(Page { versions: rows.into_iter().map(|(key, _, version)| (key, version)).collect(), next, gaps: Vec::new() })
 }
 
 /// As in a form, where a plus is a space.
@@ -95,6 +95,7 @@ fn version(node: Node, has_versions: bool) -> Result<Version> {
         etag: child(node, "ETag").unwrap_or_default().trim_matches('"').into(),
         is_marker,
         tags,
+        row: None,
     })
 }
 

@@ -161,6 +161,6 @@ impl Object {
             }
         };
         let pieces = stream::try_unfold((self, pieces.boxed(), Digests::new(&parts)), check).boxed();
-        Ok(Body { attributes, etag, parts, pieces })
+        Ok(Body::new(attributes, etag, &parts, pieces))
     }
 }

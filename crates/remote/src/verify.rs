@@ -6,7 +6,6 @@ use std::{collections::VecDeque, mem::replace};
 use bytes::Bytes;
 use cobble_import::Fault;
 use cobble_objects::{Etag, MAX_PARTS};
-use data_encoding::HEXLOWER;
 use s3s::crypto::{Checksum, Md5};
 
 use crate::Result;
@@ -16,10 +15,7 @@ const LONGEST_IN_PLACE: usize = 16 << 10;
 
 /// With whether it is kept. Any other becomes a hash of itself, with one part, so that no client takes it for an MD5.
 pub(crate) fn parse_etag(text: &str) -> (Etag, bool) {
-    let (digest, parts) = text.split_once('-').unwrap_or((text, "0"));
-    let digest = HEXLOWER.decode(digest.as_bytes()).ok().and_then(|bytes| bytes.try_into().ok());
-    let etag = digest.zip(parts.parse().ok()).map(|(digest, parts)| Etag { digest, parts });
-    match etag.filter(|etag| etag.parts <= MAX_PARTS && etag.to_string() == text) {
+    match Etag::parse(text).filter(|etag| etag.parts <= MAX_PARTS) {
         Some(etag) => (etag, true),
         None => (Etag { digest: Md5::checksum(text.as_bytes()), parts: 1 }, false),
     }

@@ -63,8 +63,10 @@ impl OtherStore {
         versions.retain(|it| id.is_some() || it.id.is_some());
         let (modified, etag, tags) = (Date::from_seconds(number), format!("{number:032x}"), Some(Vec::new()));
         if size.is_some() || versioning.is_some() {
-            versions
-                .insert(0, Version { id, modified, size: size.unwrap_or(0), etag, is_marker: size.is_none(), tags });
+            versions.insert(
+                0,
+                Version { id, modified, size: size.unwrap_or(0), etag, is_marker: size.is_none(), tags, row: None },
+            );
         }
     }
 
@@ -140,7 +142,7 @@ impl Source for OtherStore {
                 versions.extend(is_shown.then(|| (key.clone(), Version { id, ..it })));
             }
         }
-        Ok(Page { versions, next })
+        Ok(Page { versions, next, gaps: Vec::new() })
     }
 
     async fn has(&self, _: &str, key: &str, id: Option<&str>) -> Result<bool, Fault> {
@@ -158,7 +160,7 @@ impl Source for OtherStore {
         let (attributes, size) = (self.attributes(bucket, key, version).await?, version.size);
         let parts = if size % 2 == 1 { vec![size / 2, size - size / 2] } else { Vec::new() };
         let etag = Etag { digest: u128::from(version.modified.seconds()).to_be_bytes(), parts: parts.len() as u16 };
-        Ok(Body { attributes, etag, parts, pieces: stream::iter([Ok(bytes_of(version))]).boxed() })
+        Ok(Body::new(attributes, etag, &parts, stream::iter([Ok(bytes_of(version))]).boxed()))
     }
 }
 

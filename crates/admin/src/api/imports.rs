@@ -11,6 +11,10 @@ use utoipa::ToSchema;
 pub struct BucketImport {
     /// The other store, such as `https://s3.example.org`. The node must be able to reach it.
     pub from: String,
+    /// Restore this run of the export that `from` then names, as in `https://s3.example.org/backups`.
+    pub run: Option<u32>,
+    /// For the audit log, if that export is a folder which the command serves.
+    pub folder: Option<String>,
     /// `us-east-1`, if absent.
     pub region: Option<String>,
     pub access_key_id: String,

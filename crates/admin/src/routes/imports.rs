@@ -12,14 +12,14 @@ use axum::{
 use cobble_host::runtime::expendable;
 use cobble_import::{Address, Event, Request};
 use cobble_objects::{AccountState, Date, Fate, Format, ImportStage, IntakeTerms, OldAccount, OldKey, Permits, Scope};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
 use tokio::sync::{Semaphore, mpsc};
 use utoipa_axum::routes;
 
 use super::{Answer, Noted, Refusal, Routes, noted};
 use crate::{
     Admin,
-    api::{self, AccountImport, BucketImport, FinishedImports, ImportedAccount, ImportedKey},
+    api::{self, AccountImport, BucketImport, FinishedImports, ImportedAccount, ImportedKey, Store},
 };
 
 /// Each takes up to about 200 MB, and they would only share one line.
@@ -83,15 +83,14 @@ fn parse_part(text: &str) -> Result<(u32, u32), Refusal> {
 #[utoipa::path(post, path = "/imports/buckets", request_body = BucketImport,
     responses((status = OK, body = String, content_type = "application/x-ndjson")))]
 async fn import_buckets(State(admin): State<Arc<Admin>>, Json(asked): Json<BucketImport>) -> Result<Response, Refusal> {
-    let source = admin.machine.connect(Address {
+    let address = Address::from(Store {
         url: asked.from,
-        region: asked.region.unwrap_or_else(|| "us-east-1".into()),
+        region: asked.region,
         access_key_id: asked.access_key_id,
         secret_access_key: asked.secret_access_key,
         session_token: asked.session_token,
         ca_bundle: asked.ca_bundle,
     });
-    let source = source.map_err(Refusal::bad_request)?;
     admin.objects.require_format(Format::RELEASE_0_6)?;
     let owner = match &asked.owner {
         Some(name) => Some(admin.objects.account_named(name).await?),
@@ -113,13 +112,30 @@ async fn import_buckets(State(admin): State<Arc<Admin>>, Json(asked): Json<Bucke
         agreed_deletions: asked.agreed_deletions,
         grants: asked.grants,
     };
+    let objects = admin.objects.clone();
+    if asked.run.is_some() {
+        let export = super::exports::open(&admin, address).await?;
+        return run_while_read(&admin, |events| cobble_export::restore(objects, (export, asked.run), request, events));
+    }
+    let source = admin.machine.connect(address).map_err(Refusal::bad_request)?;
+    run_while_read(&admin, |events| cobble_import::run(objects, source, request, events))
+}
+
+/// Answers with the events of a run, and stops that once nobody reads them.
+pub(super) fn run_while_read(
+    admin: &Admin,
+    run: impl FnOnce(mpsc::Sender<Event>) -> BoxFuture<'static, Result<(), cobble_import::Error>>,
+) -> Result<Response, Refusal> {
     let busy = |_| {
-        Refusal::new(StatusCode::CONFLICT, "this node runs enough imports already; let one end, or use another node")
+        Refusal::new(
+            StatusCode::CONFLICT,
+            "this node runs enough imports and exports already; let one end, or use another node",
+        )
     };
     let (turn, (events, told)) = (RUNS.try_acquire().map_err(busy)?, mpsc::channel(EVENTS_IN_QUEUE));
-    let objects = admin.objects.clone();
+    let run = run(events.clone());
     let run = async move {
-        let outcome = cobble_import::run(objects, source, request, events.clone()).await;
+        let outcome = run.await;
         drop(turn);
         let _ = events.send(Event::End { error: outcome.err().map(|error| error.to_string()) }).await;
     };

@@ -5,6 +5,7 @@ mod audit;
 mod buckets;
 mod contacts;
 mod disks;
+mod exports;
 mod health;
 mod imports;
 mod invitations;
@@ -95,6 +96,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .merge(keys::routes())
         .merge(suspensions::routes())
         .merge(audit::routes())
+        .merge(exports::routes())
         .merge(imports::routes())
         .merge(buckets::routes());
     let (api, mut description) = Routes::with_openapi(Description::openapi()).nest("/v1", v1).split_for_parts();

@@ -77,9 +77,11 @@ fn kind_of<'a>(route: &'a str, body: &Value) -> Option<(&'a str, Log, Order)> {
         "buckets/{name}/grants" => ("set grant", Log::Main, Urgent),
         "buckets/{name}/domains" => ("set domain", Log::Main, LogFirst),
         "buckets/{name}/move" => ("move bucket", Log::Main, Urgent),
-        "imports/accounts" | "imports/buckets" if body["dry_run"] == true => return None,
+        "imports/accounts" | "imports/buckets" | "imports/exported-accounts" if body["dry_run"] == true => return None,
         "imports/accounts" => ("import account", Log::Accounts, LogFirst),
         "imports/buckets" => ("import buckets", Log::Main, LogFirst),
+        "imports/exported-accounts" => ("restore accounts", Log::Main, LogFirst),
+        "exports" => ("export", Log::Main, LogFirst),
         "imports/finish" => ("finish import", Log::Main, LogFirst),
         "settings" => ("change settings", Log::Main, Urgent),
         "contacts/{site}/test" => ("test contact", Log::Main, Urgent),
@@ -221,8 +223,9 @@ fn name_target(admin: &Admin, route: &str, given: &str) -> String {
 
 /// Such as `account="ada" name="laptop"`. Each value is cut by itself, so a long one cannot hide the next.
 fn fields(Understood { query, body, .. }: &Understood) -> String {
-    let is_secret =
-        |name: &str| ["secret", "password", "token", "ntfy", "smtp_url"].iter().any(|word| name.contains(word));
+    let is_secret = |name: &str| {
+        ["secret", "password", "passphrase", "token", "ntfy", "smtp_url"].iter().any(|word| name.contains(word))
+    };
     let fields =
         body.as_object().into_iter().flatten().filter(|(name, _)| !["reason", "shown"].contains(&name.as_str()));
     let all: Vec<_> = fields

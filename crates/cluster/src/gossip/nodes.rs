@@ -43,7 +43,7 @@ impl Cluster {
     }
 
     /// The one node that all others have heard of. Nobody admitted it.
-    pub(crate) fn founder(&self) -> NodeId {
+    pub fn founder(&self) -> NodeId {
         self.settings.origin.token.as_ref().map_or(self.id(), |token| token.founder)
     }
 

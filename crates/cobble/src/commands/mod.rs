@@ -5,6 +5,7 @@
 pub mod accounts;
 pub mod buckets;
 pub mod disks;
+pub mod export;
 pub mod health;
 pub mod import;
 pub mod inspect;

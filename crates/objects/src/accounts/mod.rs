@@ -12,6 +12,7 @@ mod last_use;
 mod names;
 mod origins;
 mod permits;
+mod restoring;
 mod scope;
 mod sharing;
 mod sign_in;
@@ -33,6 +34,7 @@ pub use self::{
     keys::{AccessKey, KeyState, MAX_KEYS, Manager, NewKey, Signer},
     names::visible_name,
     permits::{Actions, Permits, Reach},
+    restoring::Restored,
     scope::{Access, Place, Scope},
     sign_in::CHALLENGE_LASTS,
     web::{Credential, Handle, SharedLink, SignInMethod, WebAccess, short_hash},

@@ -10,7 +10,7 @@ use std::{
 };
 
 use cobble_model::{
-    BucketId, Format, PartitionId, Site, Watermark,
+    BucketId, Date, Format, PartitionId, Site, Watermark,
     mutation::rule,
     shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
 };
@@ -29,7 +29,7 @@ use crate::{
 
 /// By then a node on the small side of a cut knows that it is, and acknowledges no bucket.
 const CUT_IS_NOTICED: Duration = Duration::from_secs(30);
-const NO_HOME: &str = "none";
+pub(crate) const NO_HOME: &str = "none";
 /// Enough to tell each site's share of the shards within a tenth, in about a millisecond.
 const SAMPLED_BUCKETS: usize = 512;
 const LOOKUPS_AT_ONCE: usize = 64;
@@ -43,6 +43,8 @@ pub struct NewBucket {
     pub settings: BucketSettings,
     /// Who is charged if the bucket exists and is spread again. Otherwise its owner is.
     pub spender: Option<Spender>,
+    /// For one that is restored from an export: when it was first made, and its standing.
+    pub former: Option<(Date, Standing)>,
 }
 
 impl Objects {
@@ -126,11 +128,12 @@ impl Objects {
             Box::pin(clear(deleted)).await?;
         }
         let (home, id) = (self.home_named(new.location), BucketId(self.random()));
+        let (created, standing) = new.former.unwrap_or((self.now(), Standing::InService));
         let mut bucket = Bucket {
             name: name.to_owned(),
             id,
             owner: owner.to_owned(),
-            created: self.now(),
+            created,
             home: home.as_ref().map(Site::to_string),
             shards: ShardSet {
                 prefix: id,
@@ -145,7 +148,7 @@ impl Objects {
             past: KnownPast::Whole,
             import: None,
             settings: new.settings,
-            standing: Standing::InService,
+            standing,
         };
         // The holding comes first, so that no bucket is ever missing from its owner's list.
         let holding = bucket.holding_key(self.cluster.partitions());

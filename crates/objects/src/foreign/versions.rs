@@ -13,7 +13,7 @@ use cobble_model::{
 };
 
 use crate::{
-    Attributes, Bucket, Condition, Date, Draft, Error, Etag, Object, Objects, Origin, Removal, Result, Segment,
+    Attributes, Began, Bucket, Condition, Date, Draft, Error, Etag, Object, Objects, Origin, Removal, Result, Segment,
     Summary,
     entries::change::{Change, Claims},
     schema::{object::Head, versioning::History},
@@ -26,6 +26,7 @@ pub struct Arrival {
     pub origin: Origin,
     /// It is shown, and lifecycle rules count from it. It is never a stamp.
     pub modified: Date,
+    pub began: Option<Began>,
     pub etag: Etag,
     /// That of the key's current version, or `None` if the key must have no version.
     pub follows: Option<Origin>,
@@ -37,24 +38,28 @@ impl Arrival {
     }
 
     fn head(&self, size: u64, attributes: &Attributes) -> Head {
-        let origin = Some(self.origin.with(&attributes.tags, attributes.lock));
-        Head { modified: Some(self.modified), origin, ..Head::new(size, self.etag, attributes) }
+        let origin = Some(self.origin.with(&attributes.tags, attributes.lock, attributes.acl));
+        Head { modified: Some(self.modified), began: self.began, origin, ..Head::new(size, self.etag, attributes) }
     }
 }
 
 impl Draft {
-    /// Makes the body the newest version of `key`. `parts` are the sizes of those that it was uploaded in, if they are known.
+    /// For a body that its owner had already. A quota may have been lowered since, or overrun.
+    pub fn exempt_from_quotas(&mut self) {
+        self.room.is_exempt = true;
+    }
+
+    /// Makes the body the newest version of `key`. `parts` are those that it was uploaded in, if they are known.
     pub async fn commit_import(
         mut self,
         key: &str,
         arrival: Arrival,
         attributes: &Attributes,
-        parts: &[u64],
+        parts: Vec<Segment>,
     ) -> Result<()> {
         let (objects, bucket, head) = (self.objects.clone(), self.bucket.clone(), arrival.head(self.size, attributes));
-        let segment = |(number, &size)| Segment { size, number, checksum: None, nonce: None };
         self.condition = arrival.condition();
-        self.parts = (1..=u16::MAX).zip(parts).map(segment).collect();
+        self.parts = parts;
         objects.unless_traced(&bucket, (key, Some(arrival.origin)), self.commit_head(head, attributes)).await.map(drop)
     }
 }
@@ -97,7 +102,7 @@ impl Objects {
         self.unless_traced(bucket, (key, None), remove).await
     }
 
-    /// Gives an imported version the tags and the lock that it has in its source now. A compliance retention only grows.
+    /// Gives an imported version the tags, the ACL and the lock that it has in its source now. A compliance retention only grows.
     pub async fn amend_imported(
         self: &Arc<Self>,
         bucket: &Bucket,
@@ -107,7 +112,7 @@ impl Objects {
     ) -> Result<()> {
         let is_it = is_the_same(copy)?;
         let amend = async {
-            let retag = |it: &mut Attributes| it.tags.clone_from(&wanted.tags);
+            let retag = |it: &mut Attributes| (it.tags, it.acl) = (wanted.tags.clone(), wanted.acl);
             let is_meant = |it: &Summary| is_it.check(Some(it)).is_ok();
             if bucket.versioning().is_none()
                 && self.swap_attributes(bucket, (key, &is_meant), 0, retag).await?.is_break()

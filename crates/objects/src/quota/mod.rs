@@ -87,6 +87,8 @@ pub(crate) struct Reservation {
     /// Bytes that have gone into blocks, and stay there for a while even if the write fails.
     pub in_blocks: u64,
     may_have_landed: bool,
+    /// It is counted, but never refused.
+    pub is_exempt: bool,
 }
 
 impl Reservation {
@@ -97,7 +99,8 @@ impl Reservation {
     /// Makes it cover `usage`, if it does not yet.
     pub(crate) async fn cover(&mut self, usage: Usage) -> Result<()> {
         let more = Charge::from(usage).minus(self.charge);
-        if self.limits.is_empty() || more == Charge::default() || self.take(more, Estimate::has_sure_room).is_ok() {
+        let fits = if self.is_exempt { |_: &_, _, _, _, _| true } else { Estimate::has_sure_room };
+        if self.limits.is_empty() || more == Charge::default() || self.take(more, fits).is_ok() {
             return Ok(());
         }
         // Boxed, so that this rare path does not enlarge the future of every request.
@@ -231,7 +234,8 @@ impl Objects {
         if of_owner != Quota::default() {
             limits.push(self.limit(QuotaHolder::Account(bucket.owner.clone()), of_owner));
         }
-        Reservation { objects: self.clone(), limits, charge: Charge::default(), in_blocks: 0, may_have_landed: false }
+        let (charge, in_blocks, may_have_landed, is_exempt) = Default::default();
+        Reservation { objects: self.clone(), limits, charge, in_blocks, may_have_landed, is_exempt }
     }
 
     pub(crate) async fn reserve(self: &Arc<Self>, bucket: &Bucket, usage: Usage) -> Result<Reservation> {

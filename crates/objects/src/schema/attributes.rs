@@ -112,6 +112,16 @@ pub struct Etag {
     pub parts: u16,
 }
 
+impl Etag {
+    /// `None` unless it would be shown as this text.
+    pub fn parse(text: &str) -> Option<Self> {
+        let (digest, parts) = text.split_once('-').unwrap_or((text, "0"));
+        let etag =
+            Self { digest: HEXLOWER.decode(digest.as_bytes()).ok()?.try_into().ok()?, parts: parts.parse().ok()? };
+        (etag.to_string() == text).then_some(etag)
+    }
+}
+
 impl fmt::Display for Etag {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(HEXLOWER.encode_mut_str(&self.digest, &mut [0; 32]))?;

@@ -6,7 +6,7 @@ use std::fmt;
 use cobble_model::{format::digest_of, lock::Lock};
 use serde::{Deserialize, Serialize};
 
-use crate::Tag;
+use crate::{Acl, Tag};
 
 /// MinIO's ids have 36 characters, and Amazon's and Ceph's 32.
 const MAX_ALIAS: usize = 39;
@@ -15,7 +15,7 @@ const MAX_ALIAS: usize = 39;
 pub struct Origin {
     /// Tells this version from every other that its key has had in the source.
     pub fingerprint: [u8; 8],
-    /// Of the tags and the lock that it has now, so that a second run need not read them.
+    /// Of the tags, the lock and the ACL that it has now, so that a second run need not read them.
     digest: [u8; 4],
     pub id: SourceId,
 }
@@ -35,16 +35,16 @@ impl Origin {
     pub(crate) const EXPIRY: Self = Self { fingerprint: [0; 8], digest: [0; 4], id: SourceId::Expiry };
 
     pub fn new(fingerprint: [u8; 8], id: SourceId) -> Self {
-        Self { fingerprint, digest: [0; 4], id }.with(&[], Lock::default())
+        Self { fingerprint, digest: [0; 4], id }.with(&[], Lock::default(), Acl::Private)
     }
 
-    /// Whether its version has these tags, which must be sorted, and this retention and hold.
-    pub fn is_of(&self, tags: &[Tag], lock: Lock) -> bool {
-        *self == self.with(tags, lock)
+    /// Whether its version has these tags, which must be sorted, and this retention, hold and ACL.
+    pub fn is_of(&self, tags: &[Tag], lock: Lock, acl: Acl) -> bool {
+        *self == self.with(tags, lock, acl)
     }
 
-    pub(crate) fn with(self, tags: &[Tag], lock: Lock) -> Self {
-        Self { digest: (digest_of(&(tags, lock.retention, lock.hold)) as u32).to_le_bytes(), ..self }
+    pub(crate) fn with(self, tags: &[Tag], lock: Lock, acl: Acl) -> Self {
+        Self { digest: (digest_of(&(tags, lock.retention, lock.hold)) as u32 ^ acl as u32).to_le_bytes(), ..self }
     }
 
     pub fn is_a_copy(&self) -> bool {
@@ -98,5 +98,8 @@ impl fmt::Debug for Alias {
 
 cobble_model::fixture!(
     "digest of an imported version's tags and lock",
-    bytes & Origin::EXPIRY.with(&[Tag { key: "kind".into(), value: "photo".into() }], Lock::default()).digest
+    bytes
+        & Origin::EXPIRY
+            .with(&[Tag { key: "kind".into(), value: "photo".into() }], Lock::default(), Acl::Private)
+            .digest
 );

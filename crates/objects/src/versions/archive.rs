@@ -96,7 +96,7 @@ impl Version {
         let (mut attributes, manifest, tail) = body::decode(&self.body)?;
         (attributes.tags, attributes.acl) = (tags.clone(), *acl);
         let body = body::encode_stably(&attributes, manifest, &tail);
-        let origin = self.head.origin.map(|origin| origin.with(tags, *lock));
+        let origin = self.head.origin.map(|origin| origin.with(tags, *lock, *acl));
         Ok(Self {
             head: Head { metadata: encoded_len(&attributes), lock: *lock, origin, ..self.head.clone() },
             body,
@@ -152,7 +152,11 @@ impl Objects {
     }
 
     async fn find_version(&self, bucket: &Bucket, key: &str, id: VersionId) -> Result<Option<Object>> {
-        let id = self.own_ids(bucket, key, vec![id]).await?[0];
+        self.version_by_own_id(bucket, key, self.own_ids(bucket, key, vec![id]).await?[0]).await
+    }
+
+    /// By [`Summary::version`], for bulk work. It does not count as a member's request.
+    pub async fn version_by_own_id(&self, bucket: &Bucket, key: &str, id: VersionId) -> Result<Option<Object>> {
         let (place, entry) = self.read_entry(bucket, &bucket.object_key(key)).await?;
         let object = entry.clone().map(|entry| Object::decode(place.clone(), entry)).transpose()?.flatten();
         if object.as_ref().is_none_or(|object| object.summary.version == id || !object.is_versioned) {

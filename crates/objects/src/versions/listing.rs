@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use cobble_cluster::Listed;
 use cobble_model::{
     Kind,
+    format::digest_of,
     mutation::{reached, rule},
     versions::Number,
 };
@@ -31,6 +32,8 @@ const ATTEMPTS: usize = 8;
 pub struct ListedVersion {
     pub summary: Summary,
     pub is_current: bool,
+    /// It changes whenever the version's tags, ACL or lock do, and at some other times.
+    pub edition: u64,
     pub(crate) number: Number,
     /// Of its key's head.
     pub(crate) promotions: u32,
@@ -115,7 +118,9 @@ impl Archive<'_> {
                         let summary =
                             Summary { version: VersionId::of(number, history), ..Summary::decode(head, *stamp)? };
                         let promotions = history.promotions;
-                        items.push(Item::Version(of, ListedVersion { summary, is_current: false, number, promotions }));
+                        let edition = digest_of(&(stamp, history.amendment(number).map(|it| (it, it.lock))));
+                        let listed = ListedVersion { summary, is_current: false, edition, number, promotions };
+                        items.push(Item::Version(of, listed));
                     }
                 }
                 Some(other) if names::parse_object(other.name())?.as_str() > key => break,
@@ -202,7 +207,10 @@ impl Objects {
             });
             if marker.is_none_or(|marker| history.current < marker) {
                 let (summary, number, promotions) = (head.summary(stamp), history.current, history.promotions);
-                items.push(Item::Version(key.clone(), ListedVersion { summary, is_current: true, number, promotions }));
+                items.push(Item::Version(
+                    key.clone(),
+                    ListedVersion { summary, is_current: true, edition: digest_of(&stamp), number, promotions },
+                ));
             }
             if history.current != Number::default() {
                 let below = marker.map_or(history.current, |marker| marker.min(history.current));

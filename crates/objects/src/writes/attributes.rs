@@ -99,7 +99,7 @@ impl Objects {
             revision: vec![revision],
             modified: Some(summary.modified),
             began: summary.began,
-            origin: summary.origin.map(|origin| origin.with(&attributes.tags, attributes.lock)),
+            origin: summary.origin.map(|origin| origin.with(&attributes.tags, attributes.lock, attributes.acl)),
             ..Head::new(summary.size, summary.etag, &attributes)
         };
         (data.content(&head, &attributes), head.metadata.saturating_sub(had))

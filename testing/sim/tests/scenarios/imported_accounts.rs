@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cobble_model::NodeId;
-use cobble_objects::{AccountState, Fate, IntakeTerms, KeyState, Manager, OldAccount, OldKey};
+use cobble_objects::{Account, AccountState, Fate, IntakeTerms, KeyState, Manager, OldAccount, OldKey, Restored};
 use cobble_sim::{Calls, Setup, Started, World, needs_rule};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -23,7 +23,7 @@ fn import(w: &World, node: NodeId, old: OldAccount) -> impl Started<Vec<Fate>> +
 fn secret_of(w: &World, node: NodeId, alias: &'static str) -> impl Started<Option<String>> + use<> {
     w.as_member(node, move |objects| async move {
         let Some(own) = objects.unalias(alias).await? else { return Ok(None) };
-        objects.refresh_account(cobble_objects::Account::id_of(&own).unwrap()).await?;
+        objects.refresh_account(Account::id_of(&own).unwrap()).await?;
         let key = objects.key(&own).await.ok().map(|it| it.key);
         Ok(key.filter(|it| it.state == KeyState::Active).map(|it| it.secret))
     })
@@ -106,6 +106,25 @@ fn no_key_joins_the_account_of_a_namesake_or_one_whose_first_key_was_revoked() {
             super::returning::revoke(w, a, &own_id(w, a, "ada").await.unwrap()).await.unwrap();
             let fates = import(w, a, member("ada", &["ada", "thiefs"])).await.unwrap();
             assert!(matches!(fates[..], [Fate::Kept(_), Fate::Skipped(_)]), "{fates:?}");
+        })
+    });
+}
+
+#[test]
+fn a_restore_replaces_no_account_that_is_here_or_was_deleted() {
+    needs_rule("restore_replaces_no_account", || {
+        Setup::default().run(async |w| {
+            let (a, b) = (w.nodes()[0], w.nodes()[1]);
+            import(w, a, member("ada", &["ada"])).await.unwrap();
+            let saved = w.objects(a).accounts().next().unwrap();
+            let restore = |saved: Account| w.as_member(b, |it| async move { it.restore_account(&saved, false).await });
+            assert_eq!(restore(saved.clone()).await.unwrap(), Restored::Same);
+            super::returning::revoke(w, a, &own_id(w, a, "ada").await.unwrap()).await.unwrap();
+            assert!(matches!(restore(saved.clone()).await.unwrap(), Restored::Kept(_)));
+            assert_eq!(secret_of(w, b, "ada").await.unwrap(), None);
+            let id = saved.id.clone();
+            w.as_member(a, |it| async move { it.set_account_state(&id, AccountState::Deleted).await }).await.unwrap();
+            assert!(matches!(restore(saved).await.unwrap(), Restored::Kept(_)));
         })
     });
 }

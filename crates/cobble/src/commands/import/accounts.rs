@@ -24,6 +24,7 @@ use cobble_objects::{Date, OldAccount, OldKey, Permits};
 use cobble_rosters::{Form, Member, Members, delimiter_named, encoding_named, key_list, minio};
 use encoding_rs::{Encoding, UTF_8};
 
+use super::{place::Passphrase, restore::Restore};
 use crate::commands::{Consent, keys::describe_permits, say, spinner};
 
 /// Each takes a dozen trips between sites. The node decides how many spread at a time.
@@ -34,6 +35,13 @@ const PAUSES: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(4), D
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("file").required(true))]
 pub struct Accounts {
+    /// The folder or the address that `cobble export` has written to
+    #[arg(long, value_name = "FOLDER_OR_URL", group = "file", conflicts_with_all = ["root", "column", "encoding", "delimiter", "merge"])]
+    from: Option<String>,
+    #[command(flatten)]
+    passphrase: Passphrase,
+    #[command(flatten)]
+    restore: Restore,
     /// What `mc admin cluster iam export` has written
     #[arg(long, value_name = "FILE.zip", group = "file")]
     minio_iam: Option<PathBuf>,
@@ -63,7 +71,7 @@ pub struct Accounts {
 }
 
 /// Nothing from the file can act on a terminal. A closed pipe would otherwise count as success.
-fn show(line: &str) -> Result<()> {
+pub(super) fn show(line: &str) -> Result<()> {
     let is_shown = say(line.replace(char::is_control, "\u{fffd}")).is_ok();
     ensure!(is_shown, "the import stopped, since nothing reads its output; run it again");
     Ok(())
@@ -178,6 +186,9 @@ impl Accounts {
     }
 
     pub fn run(self, client: &Client) -> Result<()> {
+        if let Some(from) = &self.from {
+            return self.restore.run(client, (from, &self.passphrase), self.dry_run, &self.consent);
+        }
         let Members { accounts, mut skipped } = self.read()?;
         let plans = self.send_all(client, &Vec::from_iter(&accounts), true)?;
         let planned = || accounts.iter().zip(&plans);

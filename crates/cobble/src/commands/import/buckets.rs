@@ -2,25 +2,30 @@
 
 use std::io::{self, IsTerminal};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use cobble_admin::{
     Client,
-    api::{
-        BucketImport,
-        import::{Event, Subject, Summary},
-    },
+    api::{BucketImport, Store, import::Summary},
     words::{counted, listed, size},
 };
 
-use super::{profile::credentials, progress::Meter};
-use crate::commands::{Consent, say};
+use super::{
+    events::{Undone, follow},
+    place::{Place, is_a_store},
+    profile::credentials,
+    progress::Meter,
+};
+use crate::commands::Consent;
 
 #[derive(clap::Args)]
 pub struct Buckets {
     /// The other store, such as `https://s3.example.org`. Its key comes from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or
-    /// from a profile of the AWS CLI
-    #[arg(long, value_name = "URL")]
+    /// from a profile of the AWS CLI. A folder, or an address with a bucket, is an export to restore
+    #[arg(long, value_name = "URL_OR_FOLDER")]
     from: String,
+    /// The export's run [default: the last]
+    #[arg(long, value_name = "NUMBER")]
+    run: Option<u32>,
     /// The profile that has the key [default: AWS_PROFILE, or `default`]
     #[arg(long)]
     profile: Option<String>,
@@ -52,23 +57,6 @@ pub struct Buckets {
     buckets: Vec<String>,
 }
 
-/// What one run has left undone.
-#[derive(Default)]
-struct Undone {
-    skipped: u64,
-    /// The first of those.
-    first: Option<String>,
-    /// The buckets that have deletions withheld.
-    withheld: Vec<Summary>,
-}
-
-/// Names are quoted, and nothing from the source can act on a terminal.
-fn line_about(Subject { bucket, key, version, cause }: &Subject) -> String {
-    let key = key.as_ref().map(|key| format!(" {key:?}")).unwrap_or_default();
-    let version = version.as_ref().map(|id| format!(" version {id}")).unwrap_or_default();
-    format!("{bucket}{key}{version}: {cause}").replace(char::is_control, "\u{fffd}")
-}
-
 fn line_of(summary: &Summary, is_dry_run: bool) -> String {
     let Summary { bucket, is_new, settings, counts, withheld, lifecycle_waits, rights, .. } = summary;
     let verb = |done: &str, due: &str| if is_dry_run { format!("would {due}") } else { done.to_owned() };
@@ -96,11 +84,24 @@ fn question(withheld: &[Summary]) -> String {
 impl Buckets {
     pub fn run(self, client: &Client) -> Result<()> {
         ensure!(
-            !self.from.contains('@'),
+            !(self.from.contains("://") && self.from.contains('@')),
             "--from takes no user or password: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
         );
+        let place = (!is_a_store(&self.from)).then(|| Place::new(&self.from, self.profile.as_deref())).transpose()?;
+        ensure!(place.is_some() || self.run.is_none(), "--run is for an export, whose address has its bucket");
+        let (store, run) = match &place {
+            Some(place) => (place.store.clone(), Some(place.choose(self.run)?.run)),
+            None => (Store { url: self.from.clone(), ..credentials(self.profile.as_deref())? }, None),
+        };
         let mut request = BucketImport {
-            from: self.from.clone(),
+            folder: place.as_ref().map(|it| it.name.clone()).filter(|name| *name != store.url),
+            from: store.url,
+            run,
+            region: store.region,
+            access_key_id: store.access_key_id,
+            secret_access_key: store.secret_access_key,
+            session_token: store.session_token,
+            ca_bundle: store.ca_bundle,
             owner: self.owner.clone(),
             buckets: self.buckets.clone(),
             dry_run: self.dry_run,
@@ -108,7 +109,7 @@ impl Buckets {
             part: self.part.clone(),
             delete_freely: self.consent.yes,
             grants: (self.grants || self.no_grants).then_some(self.grants),
-            ..credentials(self.profile.as_deref())?
+            agreed_deletions: Default::default(),
         };
         let mut undone = self.follow(client, &request)?;
         while !undone.withheld.is_empty() && !self.dry_run {
@@ -123,42 +124,12 @@ impl Buckets {
             undone =
                 Undone { skipped: undone.skipped.max(later.skipped), first: undone.first.or(later.first), ..later };
         }
-        let Some(first) = undone.first else { return Ok(()) };
         let verb = if self.dry_run { "would be" } else { "had to be" };
-        bail!(
-            "{} {verb} skipped; mend what is listed, and run it again. The first is {first}",
-            counted(undone.skipped, "thing")
-        )
+        undone.judge(&format!("{verb} skipped; mend what is listed, and run it again"))
     }
 
     fn follow(&self, client: &Client, request: &BucketImport) -> Result<Undone> {
-        let (mut meter, mut undone) = (Meter::new(), Undone::default());
-        for event in client.follow::<Event>("imports/buckets", request)? {
-            let Ok(event) = event else { break };
-            let line = match &event {
-                Event::End { error: None } => return Ok(undone),
-                Event::End { error: Some(error) } => bail!("{}", error.replace(char::is_control, " ")),
-                Event::Progress(progress) => {
-                    meter.show(progress);
-                    continue;
-                }
-                Event::Skipped(subject) => {
-                    undone.skipped += 1;
-                    undone.first.get_or_insert_with(|| line_about(subject));
-                    format!("skipped {}", line_about(subject))
-                }
-                Event::Kept(subject) => format!("kept {}", line_about(subject)),
-                Event::WouldDelete(subject) => format!("would delete {}", line_about(subject)),
-                Event::Bucket(summary) => {
-                    undone.withheld.extend((summary.withheld > 0).then(|| summary.clone()));
-                    line_of(summary, self.dry_run)
-                }
-            };
-            let line = if self.json { serde_json::to_string(&event)? } else { line };
-            // A closed pipe would otherwise count as success.
-            let said = meter.line.suspend(|| say(line));
-            ensure!(said.is_ok(), "the import stopped, since nothing reads its output; run it again to resume");
-        }
-        bail!("the node stopped before the import had ended; run it again to resume")
+        let events = client.follow("imports/buckets", request)?;
+        follow(events, ("import", Meter::new(), self.json), |summary| Some(line_of(summary, self.dry_run)))
     }
 }

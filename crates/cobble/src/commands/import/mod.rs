@@ -1,9 +1,12 @@
-//! Moving in from another store.
+//! Moving in from another store, and restoring an export.
 
 mod accounts;
 mod buckets;
+pub(super) mod events;
+pub(super) mod place;
 mod profile;
-mod progress;
+pub(super) mod progress;
+mod restore;
 
 use anyhow::Result;
 use cobble_admin::{Client, api::FinishedImports, words::counted};
@@ -18,9 +21,9 @@ pub struct Import {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Take in members and their keys, from MinIO's export or a list. Run it before `import buckets`
-    Accounts(accounts::Accounts),
-    /// Copy buckets from an S3 store. Run it again to resume, or to bring what has changed
+    /// Take in members and their keys, from an export, MinIO's export or a list. Run it before `import buckets`
+    Accounts(Box<accounts::Accounts>),
+    /// Copy buckets from an S3 store or an export. Run it again to resume, or to bring what has changed
     Buckets(Box<buckets::Buckets>),
     /// End imports into buckets for good, once their members have switched over
     Finish {

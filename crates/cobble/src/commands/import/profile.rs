@@ -4,7 +4,7 @@
 use std::{env, fs, io::ErrorKind, path::PathBuf};
 
 use anyhow::{Context, Result, anyhow};
-use cobble_admin::api::BucketImport;
+use cobble_admin::api::Store;
 use configparser::ini::Ini;
 
 fn variable(name: &str) -> Option<String> {
@@ -27,8 +27,8 @@ fn read(variable_name: &str, file: &str) -> Result<Ini> {
         .map_err(|_| anyhow!("{} is not as the AWS CLI writes it; check it with `aws configure list`", path.display()))
 }
 
-/// A request that has only these fields. A `named` profile goes before a key in the environment.
-pub fn credentials(named: Option<&str>) -> Result<BucketImport> {
+/// It has no URL yet. A `named` profile goes before a key in the environment.
+pub fn credentials(named: Option<&str>) -> Result<Store> {
     let name = named.map(Into::into).or_else(|| variable("AWS_PROFILE")).unwrap_or_else(|| "default".into());
     let is_in_environment = named.is_none() && variable("AWS_ACCESS_KEY_ID").is_some();
     let files =
@@ -41,18 +41,18 @@ pub fn credentials(named: Option<&str>) -> Result<BucketImport> {
     let of_key = |field: &str| if is_in_environment { variable(&field.to_uppercase()) } else { of_profile(field) };
     let (access_key_id, secret_access_key) = of_key("aws_access_key_id").zip(of_key("aws_secret_access_key")).with_context(|| {
         format!(
-            "there is no key for the source: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give the AWS CLI's profile {name:?} one"
+            "there is no key for the other store: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give the AWS CLI's profile {name:?} one"
         )
     })?;
     let ca_bundle = variable("AWS_CA_BUNDLE").or_else(|| of_profile("ca_bundle"));
     let ca_bundle =
         ca_bundle.map(|path| fs::read_to_string(&path).with_context(|| format!("cannot read the CA bundle {path}")));
-    Ok(BucketImport {
+    Ok(Store {
         access_key_id,
         secret_access_key,
         session_token: of_key("aws_session_token"),
         region: variable("AWS_REGION").or_else(|| variable("AWS_DEFAULT_REGION")).or_else(|| of_profile("region")),
         ca_bundle: ca_bundle.transpose()?,
-        ..BucketImport::default()
+        url: String::new(),
     })
 }

@@ -1,4 +1,4 @@
-//! How far an import has come, on standard error: a line that changes on a terminal, and elsewhere a new one now and then.
+//! How far an import or an export has come, on standard error: a line that changes on a terminal, and elsewhere a new one now and then.
 
 use std::time::{Duration, Instant};
 
@@ -19,6 +19,7 @@ pub struct Meter {
     /// When nothing had been done yet.
     began: Instant,
     last_line: Instant,
+    has_total: bool,
 }
 
 fn work(counts: Counts) -> f64 {
@@ -26,7 +27,7 @@ fn work(counts: Counts) -> f64 {
 }
 
 fn describe(progress: &Progress, spent: Duration) -> String {
-    let Progress { listed, is_surveyed, due, done, waits_for } = progress;
+    let Progress { listed, is_surveyed, due, done, .. } = progress;
     let mut text =
         format!("{} of {}, {} of {}", done.steps(), counted(due.steps(), "change"), size(done.bytes), size(due.bytes));
     if work(*done) > 0.0 {
@@ -36,19 +37,29 @@ fn describe(progress: &Progress, spent: Duration) -> String {
     if !is_surveyed {
         text += &format!("; still listing, {listed} so far");
     }
-    waits_for.iter().fold(text, |text, cause| format!("{text}; waiting: {cause}"))
+    text
 }
 
 impl Meter {
     pub fn new() -> Self {
-        Self { line: spinner("Listing"), began: Instant::now(), last_line: Instant::now() }
+        Self { line: spinner("Listing"), began: Instant::now(), last_line: Instant::now(), has_total: true }
+    }
+
+    /// For a run that finds its work as it goes.
+    pub fn without_total() -> Self {
+        Self { has_total: false, ..Self::new() }
     }
 
     pub fn show(&mut self, progress: &Progress) {
         if progress.done == Counts::default() {
             self.began = Instant::now();
         }
-        let text = describe(progress, self.began.elapsed());
+        let Progress { listed, done, waits_for, .. } = progress;
+        let text = match self.has_total {
+            true => describe(progress, self.began.elapsed()),
+            false => format!("{} listed, {} written ({})", counted(listed, "version"), done.copied, size(done.bytes)),
+        };
+        let text = waits_for.iter().fold(text, |text, cause| format!("{text}; waiting: {cause}"));
         if self.line.is_hidden() && self.last_line.elapsed() >= LINE_EVERY {
             self.last_line = Instant::now();
             eprintln!("{text}");

@@ -1,0 +1,279 @@
+//! Exporting one bucket: its listing is walked beside the rows of the last run, and only what differs is read.
+//!
+//! Invariant: a version that exists all through the run is in it, or its row says why not. The run's catalog gets a tree only once
+//! all its packs are durable.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
+
+use bytes::Bytes;
+use cobble_cluster::bulk::in_bulk;
+use cobble_import::{
+    Counts, Error, Event, Fault, Subject, Summary,
+    listing::{MAX_VERSIONS, Pair, Rows, in_cluster, rows, side_by_side},
+};
+use cobble_objects::{Attributes, Bucket, Error as Refusal, ListedVersion, Object, Standing};
+use data_encoding::BASE64;
+use futures::{
+    FutureExt, TryStreamExt,
+    future::{BoxFuture, ready, try_join},
+    stream,
+};
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Semaphore, mpsc},
+    time::{Instant, timeout_at},
+};
+
+use crate::{
+    Result, begun,
+    format::{Link, VersionRow, Whole},
+    packs::{Packer, SMALL},
+    run::Run,
+    tree::{Found, Walk, Writer},
+};
+
+/// In KiB, what a run may have asked the cluster for. It fills 200 Mbit/s for a round trip of 300 ms, and more would only stand
+/// in the queue ahead of members' downloads.
+const UNDER_WAY: u32 = 12 << 10;
+/// The least and the most that one version takes of that.
+const SHARES: [u64; 2] = [16, 4 << 10];
+/// The rows that may wait for a slow one before them.
+const ROWS_AHEAD: usize = 1024;
+/// An object that keeps being overwritten may lose its blocks before they are read.
+const ATTEMPTS: usize = 4;
+
+pub(crate) struct Exporter {
+    run: Arc<Run>,
+    domains: BTreeMap<String, Vec<String>>,
+    is_full: bool,
+    under_way: Arc<Semaphore>,
+}
+
+/// The work on one bucket.
+struct Job {
+    run: Arc<Run>,
+    bucket: Arc<Bucket>,
+    packer: Packer,
+    counts: Mutex<Counts>,
+}
+
+/// `None` if the version has been deleted since it was listed.
+type Coming = BoxFuture<'static, Result<Option<VersionRow>, Error>>;
+
+impl Exporter {
+    pub(crate) fn new(run: &Arc<Run>, domains: BTreeMap<String, Vec<String>>, is_full: bool) -> Self {
+        Self { run: run.clone(), domains, is_full, under_way: Semaphore::new(UNDER_WAY as usize).into() }
+    }
+
+    /// It fails only if the export's own store does. A bucket that cannot be listed stays as the last run has it.
+    pub(crate) async fn export(&self, name: String) -> Result<()> {
+        let run = &self.run;
+        let (had, old) = run.edit_row(&name, |row| {
+            (row.whole.is_some(), row.resume.clone().or_else(|| row.whole.as_ref()?.root.clone()))
+        });
+        let mut summary = Summary { bucket: name.clone(), is_new: !had, ..Summary::default() };
+        match Box::pin(self.write(&name, old.filter(|_| !self.is_full))).await {
+            Ok((whole, counts)) => {
+                (summary.counts, summary.held) = (counts, whole.versions);
+                run.edit_row(&name, |row| (row.whole, row.resume, row.lack) = (Some(whole), None, None));
+                run.has_news.fetch_or(counts.copied > 0, Relaxed);
+            }
+            Err(Error::Cluster(Refusal::NoSuchBucket | Refusal::BucketReplaced)) => {
+                let Some(whole) = run.remove_row(&name).and_then(|row| row.whole) else { return Ok(()) };
+                summary.counts.deleted = whole.versions;
+            }
+            Err(Error::Source(fault)) => return Err(fault),
+            Err(error) => {
+                run.edit_row(&name, |row| row.lack = Some(error.to_string()));
+                run.tell_skipped(&name, error.to_string()).await;
+                return Ok(());
+            }
+        }
+        run.reporter.tell(Event::Bucket(summary)).await;
+        Ok(())
+    }
+
+    async fn record(&self, name: &str) -> Result<Arc<Bucket>, Error> {
+        let found = self.run.reporter.patiently(|| async { Ok(self.run.objects.current_bucket(name).await?) }).await?;
+        if found.standing == Standing::Condemned { Err(Refusal::NoSuchBucket.into()) } else { Ok(found) }
+    }
+
+    async fn write(&self, name: &str, old: Option<Link>) -> Result<(Whole, Counts), Error> {
+        let (run, bucket) = (&self.run, self.record(name).await?);
+        let packer = Packer::new(&run.export, &run.namer);
+        let job = &Arc::new(Job { run: run.clone(), bucket, packer, counts: Mutex::default() });
+        let walk = Walk::new(&run.export, old.as_ref(), String::new());
+        let writer = Writer::new(&run.export, &run.namer, walk.known.clone());
+        let (rows, coming) = mpsc::channel(ROWS_AHEAD);
+        let ((), whole) =
+            try_join(self.compare(job, job.clone().old_rows(walk), rows), job.write_rows(coming, writer, old)).await?;
+        // It may have been given versions or locks meanwhile, and never loses those.
+        let record =
+            Some(self.record(name).await?).filter(|it| it.id == job.bucket.id).ok_or(Refusal::BucketReplaced)?;
+        let (record, domains) =
+            (BASE64.encode(&record.to_saved()), self.domains.get(name).cloned().unwrap_or_default());
+        let counts = *job.counts.lock();
+        Ok((Whole { record, domains, ..whole }, counts))
+    }
+
+    /// Sends each version's row, in order. It begins to read those that the export lacks.
+    async fn compare(&self, job: &Arc<Job>, old: Rows<VersionRow>, rows: mpsc::Sender<Coming>) -> Result<(), Error> {
+        let listed = in_cluster(self.run.objects.clone(), self.run.reporter.clone(), Some(job.bucket.clone()), |it| it);
+        let mut pairs = side_by_side(listed, old);
+        while let Some(Pair { key, mut offered, held }) = pairs.try_next().await? {
+            self.run.reporter.progress.lock().listed += offered.len() as u64;
+            let mut held = BTreeMap::from_iter(held.into_iter().flatten().map(|row| (row.id.clone(), row)));
+            let is_too_long = offered.len() > MAX_VERSIONS;
+            offered.truncate(MAX_VERSIONS);
+            for (index, listed) in offered.into_iter().enumerate() {
+                let row: Coming = match held.remove(&listed.summary.id().to_string()) {
+                    _ if is_too_long && index + 1 == MAX_VERSIONS => {
+                        let cause =
+                            format!("its key has over {MAX_VERSIONS} versions, so it and all older ones are left out");
+                        ready(Ok(Some(lacking(&key, &listed, cause)))).boxed()
+                    }
+                    Some(row) if row.edition == listed.edition && row.has_body_of(&listed.summary) => {
+                        ready(Ok(Some(row))).boxed()
+                    }
+                    old => {
+                        let share = listed.summary.size.div_ceil(1024).clamp(SHARES[0], SHARES[1]);
+                        let share = self.under_way.clone().acquire_many_owned(share as u32).await;
+                        begun(Box::pin(job.clone().fetch(key.clone(), listed, old)).inspect(|_| drop(share))).boxed()
+                    }
+                };
+                let _ = rows.send(row).await;
+            }
+            job.counts.lock().deleted += held.len() as u64;
+        }
+        Ok(())
+    }
+}
+
+fn lacking(key: &str, listed: &ListedVersion, cause: String) -> VersionRow {
+    let mut row = VersionRow::new(key, &listed.summary, listed.edition, Attributes::default());
+    row.lack = Some(cause);
+    row
+}
+
+impl Job {
+    fn old_rows(self: Arc<Self>, walk: Walk<VersionRow>) -> Rows<VersionRow> {
+        rows(stream::try_unfold((self, walk), |(job, mut walk)| async move {
+            let rows = match walk.next().await? {
+                None => return Ok(None),
+                Some(Found::Row(row)) => vec![(row.key.clone(), row)],
+                Some(Found::Gap { cause, .. }) => {
+                    job.run.tell_skipped(&job.bucket.name, format!("{cause}, so they are written again")).await;
+                    Vec::new()
+                }
+            };
+            Ok(Some((rows, (job, walk))))
+        }))
+    }
+
+    fn count(&self, counts: Counts) {
+        *self.counts.lock() += counts;
+        self.run.reporter.progress.lock().done += counts;
+    }
+
+    async fn write_rows(
+        &self,
+        mut coming: mpsc::Receiver<Coming>,
+        mut writer: Writer<VersionRow>,
+        old: Option<Link>,
+    ) -> Result<Whole, Error> {
+        let (run, name, mut whole) = (&self.run, &self.bucket.name, Whole::default());
+        let (mut due, mut next, mut is_saved, mut copied) =
+            (Instant::now() + run.pause_between_checkpoints(), None, true, 0);
+        loop {
+            // It also saves while one large body holds up the rows.
+            if Instant::now() >= due {
+                let (is_saved, now) = (std::mem::replace(&mut is_saved, true), self.counts.lock().copied);
+                if !is_saved && now > 0 && (now > copied || next.is_some()) {
+                    self.packer.flush().await?;
+                    let resume = writer.followed_by(old.as_ref()).await?;
+                    run.edit_row(name, |row| row.resume = resume);
+                    run.has_news.store(true, Relaxed);
+                    copied = now;
+                }
+                due = Instant::now() + run.pause_between_checkpoints();
+            }
+            if next.is_none() {
+                let Ok(received) = timeout_at(due, coming.recv()).await else { continue };
+                next = received;
+            }
+            let Some(row) = &mut next else { break };
+            let Ok(row) = timeout_at(due, row).await else { continue };
+            next = None;
+            let Some(row) = row? else { continue };
+            if let Some(cause) = row.lack.clone() {
+                let (key, version) = (Some(row.key.clone()), self.bucket.versioning().map(|_| row.id.clone()));
+                run.reporter.tell(Event::Skipped(Subject { bucket: name.clone(), key, version, cause })).await;
+                whole.lacking += 1;
+            }
+            (whole.versions, whole.bytes, is_saved) = (whole.versions + 1, whole.bytes + row.size, false);
+            writer.push(&row).await?;
+        }
+        self.packer.flush().await?;
+        Ok(Whole { root: writer.finish().await?, ..whole })
+    }
+
+    async fn fetch(
+        self: Arc<Self>,
+        key: String,
+        listed: ListedVersion,
+        old: Option<VersionRow>,
+    ) -> Result<Option<VersionRow>, Error> {
+        let mut attempts = 0;
+        loop {
+            attempts += 1;
+            match self.run.reporter.patiently(|| self.try_to_fetch(&key, &listed, old.as_ref())).await {
+                Err(Error::Cluster(
+                    error @ (Refusal::Cluster(cobble_cluster::Error::MissingBlock) | Refusal::Unreadable),
+                )) => {
+                    if attempts == ATTEMPTS {
+                        return Ok(Some(lacking(&key, &listed, error.to_string())));
+                    }
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn try_to_fetch(
+        &self,
+        key: &str,
+        listed: &ListedVersion,
+        old: Option<&VersionRow>,
+    ) -> Result<Option<VersionRow>, Error> {
+        let (objects, summary) = (&self.run.objects, &listed.summary);
+        let found = in_bulk(Box::pin(objects.version_by_own_id(&self.bucket, key, summary.version))).await?;
+        // A new null version takes the place of the current one. Beneath others it would be out of order.
+        let Some(object) = found.filter(|it| listed.is_current || it.summary.modified == summary.modified) else {
+            return Ok(None);
+        };
+        let mut row = VersionRow::of(key, &object, listed.edition);
+        if let Some(old) = old.filter(|old| old.has_body_of(&object.summary)) {
+            (row.parts, row.body) = (old.parts.clone(), old.body.clone());
+            self.count(Counts { updated: (row.attributes() != old.attributes()).into(), ..Counts::default() });
+        } else {
+            row.parts = objects.segments(&object).await?;
+            row.body = if row.size == 0 { None } else { Some(self.store(&object).await?) };
+            self.count(Counts { copied: 1, ..Counts::default() });
+        }
+        Ok(Some(row))
+    }
+
+    async fn store(&self, object: &Object) -> Result<crate::format::Stored, Error> {
+        let (run, size) = (&self.run, object.summary.size);
+        let count = |piece: &Bytes| self.count(Counts { bytes: piece.len() as u64, ..Counts::default() });
+        let pieces = run.objects.body(object, 0..size).inspect_ok(count).map_err(Error::from);
+        if size > SMALL {
+            return run.export.write_pack(run.namer.next(), pieces).await;
+        }
+        let body = pieces.try_collect::<Vec<_>>().await?.concat();
+        self.packer.add(&body).await.map_err(Fault::into)
+    }
+}

@@ -1,0 +1,66 @@
+//! What a bucket of another Cobble brings that no other S3 store tells: its owner, grants, home, standing and domains.
+
+use bytes::Bytes;
+
+use crate::{Bucket, BucketSettings, NewBucket, Objects, Quota, Result, Standing, record::Registered};
+
+/// A bucket as an export has it.
+#[derive(Clone, Debug)]
+pub struct Former {
+    pub record: Bucket,
+    pub domains: Vec<String>,
+    /// The run that saw it last, if that is not the one which is restored.
+    pub run: Option<u32>,
+}
+
+impl Bucket {
+    /// Its whole record. Each later release can read it.
+    pub fn to_saved(&self) -> Bytes {
+        self.encode()
+    }
+
+    pub fn from_saved(bytes: &[u8]) -> Result<Self> {
+        Self::decode(bytes)
+    }
+}
+
+impl Former {
+    /// It has only the settings that no import brings later. One that was suspended is never in service.
+    pub fn as_new(&self, with_grants: bool) -> NewBucket {
+        let Bucket { settings: had, home, has_fixed_shards, created, standing, .. } = &self.record;
+        let quota = Quota { bytes: None, ..had.quota };
+        let mut settings = BucketSettings { acl: had.acl, quota, ..BucketSettings::default() };
+        if with_grants {
+            (settings.grants, settings.unasked) = (had.grants.clone(), had.unasked.clone());
+        }
+        let standing = if *standing == Standing::InService { Standing::InService } else { Standing::Suspended };
+        NewBucket {
+            shards: has_fixed_shards.then(|| self.record.shards().len() as u16),
+            location: Some(home.clone().unwrap_or(crate::buckets::catalog::NO_HOME.into())),
+            settings,
+            former: Some((*created, standing)),
+            spender: None,
+        }
+    }
+}
+
+impl Objects {
+    /// Leads the former bucket's links and domains to its copy. Returns the domains that belong to other buckets here.
+    pub async fn take_the_place_of(
+        &self,
+        Former { record, domains, .. }: &Former,
+        copy: &Bucket,
+    ) -> Result<Vec<String>> {
+        let mut taken = Vec::new();
+        if record.id == copy.id || record.owner != copy.owner {
+            return Ok(taken);
+        }
+        for account in record.settings.grants.keys().chain([&record.owner]) {
+            self.move_links(account, record.id, copy.id).await?;
+        }
+        for host in domains {
+            taken.extend(self.add_domain(host, copy).await?.map(|_| host.clone()));
+        }
+        Ok(taken)
+    }
+}

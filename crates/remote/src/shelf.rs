@@ -1,0 +1,132 @@
+//! A bucket of another store, or a folder in one, as the place of an export.
+
+use std::{ops::Range, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cobble_export::Shelf;
+use cobble_import::{Address, Fault};
+use ureq::http::{Method, StatusCode};
+
+use crate::{
+    Result,
+    client::{Answer, Client, Request, child},
+};
+
+/// No folder of an export has so many, so a place that has is something else.
+const MAX_NAMES: usize = 1_000_000;
+
+pub(crate) struct InBucket {
+    client: Arc<Client>,
+    bucket: String,
+    /// Empty, or with a slash at its end.
+    prefix: String,
+    region: String,
+}
+
+/// The store's own address, and what follows that.
+pub fn split_url(url: &str) -> (&str, &str) {
+    let host = url.find("://").map_or(0, |at| at + 3);
+    let (store, path) = url.split_at(url[host..].find('/').map_or(url.len(), |at| host + at));
+    (store, path.trim_matches('/'))
+}
+
+fn refused(answer: &Answer) -> Fault {
+    Fault::Refused(format!("the export's store {}", answer.said()))
+}
+
+impl InBucket {
+    pub(crate) fn new(address: Address) -> Result<Self, String> {
+        let (store, path) = split_url(&address.url);
+        let is_plain = |part: &str| !["", ".", ".."].contains(&part) && !part.contains(['?', '#', '%']);
+        if !path.split('/').all(is_plain) {
+            return Err(
+                "give the export as https://HOST/BUCKET or https://HOST/BUCKET/FOLDER, with no ?, # or %".into()
+            );
+        }
+        let (bucket, prefix) =
+            path.split_once('/').map_or((path, String::new()), |(it, rest)| (it, format!("{rest}/")));
+        let client = Client::new(Address { url: store.into(), ..address.clone() })?.into();
+        Ok(Self { client, bucket: bucket.into(), prefix, region: address.region.clone() })
+    }
+
+    fn request(&self, method: Method, name: &str) -> Request {
+        Request { method, ..Request::get(&format!("{}/{}{name}", self.bucket, self.prefix)) }
+    }
+}
+
+#[async_trait]
+impl Shelf for InBucket {
+    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
+        if range.as_ref().is_some_and(Range::is_empty) {
+            return Ok(Some(Bytes::new()));
+        }
+        let answer = self.client.send(Request { range, ..self.request(Method::GET, name) }).await?;
+        match answer.status.as_u16() {
+            200 | 206 => Ok(Some(answer.body)),
+            404 => Ok(None),
+            416 => Ok(Some(Bytes::new())),
+            // As a lent folder answers for a file that its disk cannot read.
+            422 => Err(Fault::Unfit(answer.of_error("Message").unwrap_or_else(|| answer.said()))),
+            _ => Err(refused(&answer)),
+        }
+    }
+
+    async fn put(&self, name: &str, body: Bytes, must_be_new: bool) -> Result<()> {
+        let request = Request { body, must_be_new, ..self.request(Method::PUT, name) };
+        let mut answer = self.client.send(request.clone()).await?;
+        if must_be_new && answer.status == StatusCode::NOT_IMPLEMENTED {
+            answer = self.client.send(Request { must_be_new: false, ..request }).await?;
+        }
+        let is_there = must_be_new && answer.status == StatusCode::PRECONDITION_FAILED;
+        if answer.status.is_success() || is_there { Ok(()) } else { Err(refused(&answer)) }
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>> {
+        let prefix = format!("{}{folder}{}", self.prefix, if folder.is_empty() { "" } else { "/" });
+        let first = Request::get(&self.bucket).with("list-type", "2").with("prefix", &prefix).with("delimiter", "/");
+        let (mut names, mut request) = (Vec::new(), first.clone());
+        loop {
+            let answer = self.client.send(request).await?;
+            if !answer.status.is_success() {
+                return Err(refused(&answer));
+            }
+            let document = answer.xml()?;
+            let root = document.root_element();
+            let paths =
+                root.children().filter_map(|it| child(it, "Key").or(child(it, "Prefix"))?.strip_prefix(&prefix));
+            names.extend(paths.map(|it| it.trim_end_matches('/').to_owned()).filter(|it| !it.is_empty()));
+            match (child(root, "IsTruncated"), child(root, "NextContinuationToken")) {
+                (Some("false"), _) => return Ok(names),
+                (_, Some(token)) if names.len() < MAX_NAMES => {
+                    request = first.clone().with("continuation-token", token)
+                }
+                _ => return Err(Fault::Refused(format!("the store's listing of {prefix:?} does not end"))),
+            }
+        }
+    }
+
+    async fn delete(&self, name: &str) -> Result<()> {
+        let answer = self.client.send(self.request(Method::DELETE, name)).await?;
+        if answer.status.is_success() || answer.status == StatusCode::NOT_FOUND {
+            Ok(())
+        } else {
+            Err(refused(&answer))
+        }
+    }
+
+    async fn make(&self) -> Result<()> {
+        let bucket = |method| Request { method, ..Request::get(&self.bucket) };
+        if self.client.send(bucket(Method::HEAD)).await?.status != StatusCode::NOT_FOUND {
+            return Ok(());
+        }
+        let body = match &*self.region {
+            "us-east-1" => String::new(),
+            region => format!(
+                "<CreateBucketConfiguration><LocationConstraint>{region}</LocationConstraint></CreateBucketConfiguration>"
+            ),
+        };
+        let answer = self.client.send(Request { body: body.into(), ..bucket(Method::PUT) }).await?;
+        if answer.status.is_success() { Ok(()) } else { Err(refused(&answer)) }
+    }
+}
