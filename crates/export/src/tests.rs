@@ -113,7 +113,8 @@ async fn a_checkpoint_has_the_new_rows_and_then_the_rest_of_the_old() {
 #[tokio::test]
 async fn one_keys_rows_may_fill_many_pages_and_a_damaged_page_hides_no_other() {
     let (shelf, export) = new_export();
-    let root = rewrite(&export, None, (0..40).map(|_| row(7, &"x".repeat(100_000)))).await.finish().await.unwrap();
+    let root =
+        rewrite(&export, None, (0..40).map(|it| row(7, &"x".repeat(100_000 + it)))).await.finish().await.unwrap();
     assert_eq!(notes(&export, root.as_ref(), "000007").await.len(), 40);
     let leaves = Vec::from_iter(
         shelf.0.lock().clone().into_iter().filter(|it| it.0 != root.as_ref().unwrap().file.path("page")),
