@@ -123,6 +123,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [overload.md](decisions/overload.md): refuse early, since a tenth over capacity had raised the median wait to 5 s
 - [stored-data.md](decisions/stored-data.md): archives of what old programs really wrote, after two shapes of format 7 could not read each other
 - [upgrades.md](decisions/upgrades.md): one format in force, which spreads on every call, so that releases work side by side and can go back
+- [restarts-in-turn.md](decisions/restarts-in-turn.md): one turn in a register that never runs out, so an upgrade needs nobody and a broken release takes one node
 - [artefacts.md](decisions/artefacts.md): one static program in every package, which needs no library
 
 ## How we know

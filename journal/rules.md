@@ -598,6 +598,10 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | The switch waits for a day | `switch_waits_a_day`, `going_back_voids_the_trial` | `the_format_switches_a_day_after_the_last_upgrade`, `a_node_that_went_back_has_a_whole_day_again` |
 | And for every node's answer | `absent_node_holds_the_switch_back` | `an_absent_site_holds_the_switch_back_even_if_it_was_upgraded` |
 | Forcing it leaves every quorum | `force_leaves_every_quorum` | `force_passes_over_neither_a_node_that_answers_nor_a_quorum` |
+| Nodes restart by themselves one at a time | `one_node_restarts_at_a_time`, `turn_lasts_until_the_node_is_well` | `every_node_restarts_once_and_only_after_the_last_has_been_well` |
+| And only if they can be spared | `indispensable_node_does_not_restart` | `nodes_that_an_absent_site_makes_indispensable_wait_for_it` |
+| A broken release takes one node | `node_that_went_back_keeps_its_turn` | `a_node_that_is_put_back_to_the_old_release_stops_the_others` |
+| No release is skipped | `upgrade_skips_no_release` | `no_node_restarts_into_a_release_that_cannot_read_the_format` |
 | A planned restart fails no request | `requests_wait_for_a_planned_restart` | `with_a_site_away_requests_wait_for_a_planned_restart` |
 
 ## Accounts

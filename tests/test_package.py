@@ -59,7 +59,7 @@ def environment(package, layers, host):
 
 def test_it_holds_the_binary_the_unit_completions_and_alert_rules(package):
     names = {line.rsplit("/", 1)[-1] for line in run("dpkg-deb", "--contents", package).stdout.splitlines()}
-    assert names >= {"cobble", "cobble.service", "cobble.fish", "_cobble", "alerts.yml", "operators.md"}
+    assert names >= {"cobble", "cobble.service", "cobble.fish", "_cobble", "alerts.yml", "guide.md"}
     assert "libc6" in run("dpkg-deb", "--field", package, "Depends").stdout
 
 
@@ -69,6 +69,23 @@ def test_after_init_as_root_the_unit_s_command_serves_unprivileged(package, tmp_
     output = run("unshare", "--mount", "sh", "-ec", INSTALL + SERVE, env=settings).stdout
     assert output.startswith("No data is stored yet") and "runs as cobble" in output
     assert "blocks cobble.toml meta node.key" in output
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can install a package")
+@pytest.mark.parametrize("older", [False, True])
+def test_it_is_not_installed_over_a_node_whose_format_it_cannot_read(package, tmp_path, older):
+    """A script stands for the installed release, and answers as its running node would."""
+    answer = """
+    cobble serve >&2 &
+    until cobble status --json >/run/status 2>/dev/null; do kill -0 $!; sleep 0.1; done
+    kill $! && wait $!
+    [ -z "$OLDER" ] || sed -i -E 's/^(  "format": )[0-9]+/\\11/' /run/status
+    rm /usr/bin/cobble && printf '#!/bin/sh\\ncat /run/status\\n' >/usr/bin/cobble && chmod +x /usr/bin/cobble
+    dpkg --install "$PACKAGE" >&2
+    """
+    settings = environment(package, tmp_path, private_address()) | {"OLDER": "yes" if older else ""}
+    said = run("unshare", "--mount", "sh", "-ec", INSTALL + answer, env=settings, check=False)
+    assert (said.returncode != 0, "the cluster has format 1." in said.stderr) == (older, older), said.stderr
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can install a package")

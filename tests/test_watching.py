@@ -138,6 +138,20 @@ def test_the_webhook_hears_when_a_person_is_needed_and_when_it_is_over(new_clust
     assert "cannot call the webhook" in lyon.log.read_text() and "secret-path" not in lyon.log.read_text()
 
 
+def test_a_webhook_of_the_cluster_is_called_by_whichever_node_is_left_and_stays_secret(new_cluster, webhook):
+    url, messages = webhook
+    cluster = new_cluster(partitions=64).form()
+    *others, last = sorted(cluster.nodes, key=lambda node: node.id)
+    shown = others[0].cli("settings", "set", f"webhook={url}", "webhook_delay=3s").stdout
+    assert "secret-path" not in shown + last.cli("audit").stdout + last.cli("settings", "show").stdout
+    for node in others:
+        node.stop()
+    assert f"cut_off:{last.zone}" in [finding["name"] for finding in messages.get(timeout=PATIENCE)["findings"]]
+    for node in others:
+        node.start()
+    wait_for("the all-clear", lambda: messages.get(timeout=PATIENCE)["findings"] == [])
+
+
 def test_a_failed_request_is_in_the_log_of_the_node_that_its_id_names(new_cluster):
     cluster = new_cluster(partitions=64).form()
     (lyon, *others), bucket = cluster.nodes, cluster.new_bucket()

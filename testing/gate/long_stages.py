@@ -21,7 +21,7 @@ MIXES = (
     *("--locks", "--shards --locks"),
     *("--imports", "--shards --imports"),
     *("--interruptions", "--shards --interruptions"),
-    *("--deaths", "--absence", "--slow-disks --swaps"),
+    *("--deaths", "--absence", "--upgrade", "--slow-disks --swaps"),
     *("--versions --loss", "--versions --loss --small-limits", "--versions --shards --loss"),
 )
 

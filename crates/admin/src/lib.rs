@@ -15,10 +15,10 @@ pub mod words;
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_cluster::Cluster;
+use cobble_cluster::{Cluster, Program};
 use cobble_model::NodeId;
 use cobble_objects::Objects;
-use futures::FutureExt;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use prometheus_client::{encoding::text, registry::Registry};
 use tokio::net::TcpListener;
@@ -37,6 +37,12 @@ pub use unlogged::UnloggedAct;
 /// What only the real node can tell: the cluster knows its disks and network through narrower interfaces.
 pub trait Machine: Send + Sync + 'static {
     fn host_name(&self) -> &str;
+
+    /// The release of the running program.
+    fn release(&self) -> &str;
+
+    /// The program in the place of the running one, if it is of another release.
+    fn installed_program(&self) -> BoxFuture<'static, Option<Program>>;
 
     /// What was last saved, unless it is lost. This and the next block their thread.
     fn load_history(&self) -> Option<History>;
@@ -142,13 +148,13 @@ impl Admin {
         admin
     }
 
-    pub fn alert_through(self: &Arc<Self>, webhook: Webhook) {
-        self.cluster.spawn(alerts::webhook::run(self.clone(), webhook));
-    }
-
-    /// Has sites' contacts told of what has lasted this long.
-    pub fn tell_contacts_after(self: &Arc<Self>, delay: Duration) {
-        self.cluster.spawn(alerts::contacts::run(self.clone(), delay));
+    /// Has operators and sites' contacts told of what lasts. This node calls `own`, and the cluster's webhook in its turn.
+    pub fn start_alerts(self: &Arc<Self>, own: Option<Webhook>) {
+        self.cluster.spawn(alerts::webhook::run_for_cluster(self.clone()));
+        self.cluster.spawn(alerts::contacts::run(self.clone()));
+        if let Some(webhook) = own {
+            self.cluster.spawn(alerts::webhook::run(self.clone(), webhook));
+        }
     }
 
     pub async fn save_history(self: &Arc<Self>) {

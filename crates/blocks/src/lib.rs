@@ -53,7 +53,7 @@ pub struct Settings {
     /// How often all blocks are read and checked.
     pub block_scrub_interval: Duration,
     /// How long a stand-in lets an old block have one reachable copy.
-    pub stand_in_after: Duration,
+    pub stand_in_after: tokio::sync::watch::Receiver<Duration>,
 }
 
 pub struct Blocks {

@@ -32,7 +32,7 @@ async fn start(rig: &Rig) -> Vec<Arc<Parts>> {
         let settings = Settings {
             collection_delay: COLLECTION_DELAY,
             block_scrub_interval: Duration::from_secs(3600),
-            stand_in_after: Duration::from_secs(900),
+            stand_in_after: tokio::sync::watch::channel(Duration::from_secs(900)).1,
         };
         let parts =
             Arc::new(Parts { blocks: Blocks::new(table.clone(), host.blocks.clone(), backlog, settings), table });

@@ -16,6 +16,7 @@ mod layout;
 mod membership;
 mod paths;
 mod problems;
+mod restarts;
 mod service;
 mod settings;
 mod survey;
@@ -56,6 +57,7 @@ pub use self::{
     gossip::{DELETED, Gossip},
     layout::{LossSurvey, Staged},
     membership::{Draft, Token, TrustList},
+    restarts::{Installation, Program, Turn},
     settings::{Origin, Settings, Tuning},
     survey::{Depth, Survey, WeakPaths},
 };
@@ -67,6 +69,7 @@ pub struct Cluster {
     blocks: Arc<Blocks>,
     host: Host,
     settings: Settings,
+    delays: delays::InForce,
     /// In bytes: the most that this node stores, and the capacity that it gossips. Both begin as the setting.
     ceiling: Arc<AtomicU64>,
     weight: AtomicU64,
@@ -102,7 +105,8 @@ impl Cluster {
         let room = move || disks.room(capacity.load(Relaxed));
         let table =
             Table::open(peers.clone(), host.store.clone(), settings.of_table(), room, backlog.clone(), schema).await?;
-        let blocks = Blocks::new(table.clone(), host.blocks.clone(), backlog, settings.of_blocks());
+        let delays = delays::InForce::new(&settings.tuning);
+        let blocks = Blocks::new(table.clone(), host.blocks.clone(), backlog, settings.of_blocks(&delays));
         host.store = table.replica.store.clone();
         let cluster = Arc::new(Self {
             peers: peers.clone(),
@@ -112,6 +116,7 @@ impl Cluster {
             ceiling,
             weight: settings.capacity.into(),
             settings,
+            delays,
             gossip,
             admitting: Mutex::default(),
             spread_calendar: Mutex::default(),

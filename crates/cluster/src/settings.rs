@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use cobble_model::{Format, NodeId, Site};
 
-use crate::{Contact, Generation, Token, TrustList};
+use crate::{Contact, Generation, Token, TrustList, delays::InForce};
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -44,9 +44,9 @@ impl Settings {
         }
     }
 
-    pub(crate) fn of_blocks(&self) -> cobble_blocks::Settings {
-        let Tuning { collection_delay, block_scrub_interval, stand_in_after, .. } = self.tuning;
-        cobble_blocks::Settings { collection_delay, block_scrub_interval, stand_in_after }
+    pub(crate) fn of_blocks(&self, delays: &InForce) -> cobble_blocks::Settings {
+        let Tuning { collection_delay, block_scrub_interval, .. } = self.tuning;
+        cobble_blocks::Settings { collection_delay, block_scrub_interval, stand_in_after: delays.stand_in_after() }
     }
 }
 
@@ -115,6 +115,8 @@ pub struct Tuning {
     pub least_file_size: ByteSize,
     /// How long every node must have run a release before the cluster switches to its format.
     pub switch_format_after: Duration,
+    /// How long a node that has restarted into a new release must be well before the next restarts.
+    pub well_after: Duration,
     /// Makes this node behave as a release that reads no newer format, which holds the switch back.
     pub newest_format: Format,
 }
@@ -145,6 +147,7 @@ impl Default for Tuning {
             gateway_cache: ByteSize::mib(32),
             least_file_size: ByteSize(0),
             switch_format_after: DAY,
+            well_after: Duration::from_secs(60),
             newest_format: Format::NEWEST,
         }
     }

@@ -36,7 +36,7 @@ use rustix::{
     },
 };
 
-use crate::{lineage, memory};
+use crate::{lineage, program};
 
 /// The group in which the kernel tells of devices. Only it and root can send there.
 const KERNEL_EVENTS: u32 = 1;
@@ -91,7 +91,7 @@ impl Generation {
             tracing::warn!("this machine was resumed from a snapshot, and the node starts again");
             let start_again = || -> Result<()> {
                 lineage::end(&meta)?;
-                Err(memory::this_command()?.exec().into())
+                Err(program::this_command()?.exec().into())
             };
             while let Err(error) = start_again() {
                 tracing::error!("cannot start again: {error}; stop this node, and delete meta/lineage");

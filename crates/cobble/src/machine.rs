@@ -255,6 +255,14 @@ impl Machine for RealMachine {
         cobble_remote::shelf(address)
     }
 
+    fn release(&self) -> &str {
+        crate::program::release()
+    }
+
+    fn installed_program(&self) -> futures::future::BoxFuture<'static, Option<cobble_cluster::Program>> {
+        Box::pin(crate::program::installed())
+    }
+
     fn load_history(&self) -> Option<History> {
         read_dispensable(&self.folder.meta().join(HISTORY_FILE), "the dashboard's history begins anew")
     }

@@ -19,6 +19,7 @@ mod meta_disk;
 #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
 mod name_service;
 mod panics;
+mod program;
 mod rot;
 mod run;
 mod runtime;
@@ -30,23 +31,19 @@ mod spare_layout;
 mod timed_store;
 mod trust_list;
 
-use std::{io, process::ExitCode, sync::LazyLock};
+use std::{io, process::ExitCode};
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand, error::ErrorKind};
-use cobble_model::Format;
 
 use crate::{
     commands::{accounts, buckets, health, inspect, keys, layout, name, nodes, reclaim, say, suspensions, upgrade},
     folder::Folder,
 };
 
-static VERSION: LazyLock<String> =
-    LazyLock::new(|| format!("{} (formats {} to {})", env!("CARGO_PKG_VERSION"), Format::OLDEST, Format::NEWEST));
-
 /// An S3 store for old desktops in many homes
 #[derive(Parser)]
-#[command(name = "cobble", version = VERSION.as_str(), after_help = "To try it on this machine, run `cobble dev`.")]
+#[command(name = "cobble", version = program::VERSION.as_str(), after_help = "To try it on this machine, run `cobble dev`.")]
 struct Arguments {
     #[command(subcommand)]
     command: Command,

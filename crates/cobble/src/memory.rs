@@ -3,7 +3,7 @@
 //! A node has dozens of threads that wait for disks and are mostly idle. Left alone, both allocators give each a heap
 //! of its own, and what is free in one is of no use to the others: a node then keeps twice what it needs.
 
-use std::{env, fs, io, os::unix::process::CommandExt, path::Path, process::Command};
+use std::{env, fs, os::unix::process::CommandExt, path::Path};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -13,9 +13,10 @@ const MOST_HEAPS: &str = "MALLOC_ARENA_MAX";
 
 /// Call this before anything else is done, since it may replace the process with a new one.
 pub fn keep_lean() {
+    let command = crate::program::this_command();
     if env::var_os(MOST_HEAPS).is_none() {
         // If this returns it has failed, which only costs memory.
-        let _ = this_command().map(|mut command| command.env(MOST_HEAPS, "1").exec());
+        let _ = command.map(|mut command| command.env(MOST_HEAPS, "1").exec());
     }
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 0);
 }
@@ -77,13 +78,6 @@ fn limit_under(root: &Path) -> u64 {
     });
     let total = Some(bytes_in(root, "proc/meminfo", "MemTotal:")).filter(|&total| total > 0);
     limits.chain(total).min().unwrap_or(0)
-}
-
-/// The command that started this process.
-pub fn this_command() -> io::Result<Command> {
-    let mut command = Command::new(env::current_exe()?);
-    command.args(env::args_os().skip(1));
-    Ok(command)
 }
 
 #[test]

@@ -63,5 +63,5 @@ pub fn start_again_after(error: Error) -> Result<()> {
         return Err(error);
     }
     tracing::error!("{error:#}; starting again to salvage it; check this disk");
-    Err(crate::memory::this_command()?.exec()).context("cannot start again")
+    Err(crate::program::this_command()?.exec()).context("cannot start again")
 }

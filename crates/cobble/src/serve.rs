@@ -9,7 +9,7 @@ use cobble_cluster::{Cluster, Contact, TrustList};
 use cobble_model::Format;
 use cobble_names::{Local, Names};
 use cobble_objects::Objects;
-use futures::FutureExt;
+use futures::{FutureExt, future::select};
 use prometheus_client::{metrics::gauge::ConstGauge, registry::Registry};
 use tokio::{
     net::TcpListener,
@@ -34,8 +34,6 @@ const PEERS_PAUSE: Duration = Duration::from_millis(25);
 const LABEL_CHECK_EVERY: Duration = Duration::from_secs(1);
 const FOLDER_CHECK_EVERY: Duration = Duration::from_secs(1);
 const COPY_CHECK_EVERY: Duration = Duration::from_millis(200);
-/// Longer than a reboot.
-const DEFAULT_WEBHOOK_DELAY: Duration = Duration::from_secs(600);
 
 /// What takes effect only at a start, so that nothing from before it is under way.
 #[derive(Debug, thiserror::Error)]
@@ -46,13 +44,15 @@ enum Restart {
     Join,
     #[error("this node finds another folder or none in the place of its meta/")]
     Displaced,
+    #[error("release {0} is installed, and it is this node's turn")]
+    Upgrade(String),
 }
 
 impl Restart {
     /// Replaces this process with a new one, and so returns only an error.
     fn carry_out(&self) -> Result<()> {
         tracing::warn!("{self}, and starts again");
-        Err(memory::this_command()?.exec()).context("cannot start again")
+        Err(crate::program::this_command()?.exec()).context("cannot start again")
     }
 }
 
@@ -146,8 +146,7 @@ impl Serve {
         }
         tokio::spawn(clear_suspicion(cluster.clone(), folder.clone()));
         tokio::spawn(keep_label(cluster.clone(), machine.clone(), folder.clone(), labelled_format));
-        let (disks, delay) = (machine.disks.clone(), settings.tuning.shrink_after);
-        tokio::spawn(crate::share::follow_disks(cluster.clone(), disks, folder.clone(), delay));
+        tokio::spawn(crate::share::follow_disks(cluster.clone(), machine.disks.clone(), folder.clone()));
         tokio::spawn(nap.follow_round_trips(cluster.clone()));
         tokio::spawn(remember_peers(cluster.clone(), machine.clone(), folder.clone(), trust_list.clone(), peers));
         tokio::spawn(machine.clone().follow_sites(crate::cap::follow(folder.clone(), &settings), cluster.clone()));
@@ -169,15 +168,15 @@ impl Serve {
             &mut registry,
         );
         let admin = Admin::new(cluster.clone(), objects, Front { names, certificates }, machine.clone(), registry);
-        admin.tell_contacts_after(settings.tuning.contact_after);
-        if let Some(url) = settings.webhook {
-            admin.alert_through(Webhook { url, delay: settings.webhook_delay.unwrap_or(DEFAULT_WEBHOOK_DELAY) });
-        }
+        admin.start_alerts(settings.webhook.map(|url| Webhook::new(url, settings.webhook_delay)));
         tokio::spawn(admin.clone().serve(admin_port, folder.ensure_admin_token()?));
 
         let (release, site) = (env!("CARGO_PKG_VERSION"), settings.site);
         tracing::info!(release, node = ?key.id(), site, s3 = %settings.s3_listen, "serving");
         machine.rows().keep_warm();
+        let (turns, judge) = (cluster.clone(), admin.clone());
+        let turn = async move { turns.until_turn_to_restart(&*judge).await }.boxed().shared();
+        let (told_to_stop, stop) = (stop.clone(), select(stop, turn.clone()).map(drop).shared());
         let mut outcome = Ok(());
         tokio::select! {
             () = until_another_trust_list(folder, trust_list) => outcome = Err(Restart::TrustList.into()),
@@ -201,7 +200,10 @@ impl Serve {
         }
         run.stop(machine.rows().progress());
         tracing::info!("stopped");
-        outcome
+        match turn.peek().filter(|_| told_to_stop.now_or_never().is_none()) {
+            Some(program) => outcome.and(Err(Restart::Upgrade(program.release.clone()).into())),
+            None => outcome,
+        }
     }
 }
 

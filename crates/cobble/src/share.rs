@@ -58,7 +58,7 @@ impl Share {
     }
 }
 
-pub async fn follow_disks(cluster: Arc<Cluster>, disks: Arc<Disks>, folder: Folder, delay: Duration) -> Option<()> {
+pub async fn follow_disks(cluster: Arc<Cluster>, disks: Arc<Disks>, folder: Folder) -> Option<()> {
     let files = [folder.path().join(FILE), folder.meta().join(FILE)];
     let paths = files.clone();
     let read = move || paths.map(|path| read_dispensable(&path, "a loss of disks may be forgotten"));
@@ -68,6 +68,7 @@ pub async fn follow_disks(cluster: Arc<Cluster>, disks: Arc<Disks>, folder: Fold
     loop {
         let blocks = disks.blocks.clone();
         let measured = spawn_blocking(move || blocks.working_size()).await.ok()?;
+        let delay = cluster.tuning().shrink_after;
         match share.due(disks.capacity(), measured) {
             None => was_right = Instant::now(),
             Some(due) if was_right.elapsed() >= if due < share.weight { delay } else { delay / SOONER } => {

@@ -31,7 +31,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_cluster::Cluster;
+use cobble_cluster::{Cluster, delays};
 use cobble_model::{NodeId, record};
 use cobble_objects::Objects;
 use futures::FutureExt;
@@ -55,7 +55,6 @@ pub use self::{
 /// After running out of file descriptors, for instance.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 
-record!(const SETTINGS: Stored = "cluster settings");
 record!(const TEXTS: Vec<(String, String)> = "TXT records");
 
 /// How often the node looks at its copy of the settings, and at what its checks have shown.
@@ -109,7 +108,7 @@ impl Names {
             cluster: cluster.clone(),
             objects,
             local: local.settings,
-            stored: Register::new(&cluster, "settings/cluster", SETTINGS),
+            stored: Register::new(&cluster, delays::SETTINGS_NAME, delays::SETTINGS),
             settings: RwLock::default(),
             texts: Register::new(&cluster, "acme/challenges", TEXTS),
             sites: Sites::new(cluster.clone(), locate.clone()),

@@ -6,8 +6,10 @@ use std::{
     collections::BTreeMap,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     str::FromStr,
+    time::Duration,
 };
 
+use cobble_cluster::{Tuning, delays};
 use cobble_model::Site;
 use deunicode::deunicode;
 
@@ -62,6 +64,10 @@ pub struct Settings {
     /// For the proofs of members' domains, in place of the machine's own.
     pub resolver: Option<SocketAddr>,
     pub mail: MailSettings,
+    /// With one, a node posts every lasting finding there. It is off since only operators can name an address. Set it
+    /// if they share a chat. See `journal/decisions/operating.md`.
+    pub webhook: Option<String>,
+    pub webhook_delay: Option<Duration>,
 }
 
 /// The server through which sites' contacts get e-mail. The admin API, which sends it, also checks these values.
@@ -133,6 +139,8 @@ impl Default for Settings {
             provider: ProviderSettings::default(),
             resolver: None,
             mail: MailSettings::default(),
+            webhook: None,
+            webhook_delay: None,
         }
     }
 }
@@ -191,7 +199,13 @@ impl Settings {
             "smtp_user" => self.mail.user = Some(value),
             "smtp_password" => self.mail.password = Some(value),
             "resolver" => self.resolver = Some(parse(&value, "an address with its port, such as 192.0.2.1:53")?),
+            "webhook" => self.webhook = Some(value),
+            "webhook_delay" => self.webhook_delay = Some(delays::parse_from(Duration::ZERO, &value)?),
             _ => {
+                // The cluster's own crate reads these.
+                if let Some(outcome) = Tuning::default().set_delay(key, &value) {
+                    return outcome;
+                }
                 let unknown = "there is no such setting; `cobble settings --help` lists them";
                 let (site, what) = key.strip_prefix("site.").and_then(|rest| rest.rsplit_once('.')).ok_or(unknown)?;
                 // Which of the two it goes by depends on the other sites' names.
@@ -327,6 +341,10 @@ mod tests {
             ("site.lyon.colour", "1"),
             ("site.lyon.contact", "two\nlines"),
             ("acme_root", "root.pem"),
+            ("stand_in_after", "15"),
+            ("replace_node_after", "3s"),
+            ("replace_site_after", "1M"),
+            ("webhook_delay", "500years"),
         ];
         for (key, value) in slips {
             assert!(Settings::check(key, value).is_err(), "{key}={value}");

@@ -30,6 +30,7 @@ mod moves;
 mod open_ballots;
 mod registers;
 mod removed_rules;
+mod restart_turns;
 mod shard_moves;
 mod split_sites;
 mod survivors;

@@ -63,6 +63,9 @@ struct Options {
     /// Has a node dead, with stand-ins, during all faults. A third of the clusters have four sites of one node
     #[arg(long, global = true, conflicts_with = "deaths")]
     absence: bool,
+    /// Has the nodes restart by themselves into a new release
+    #[arg(long, global = true)]
+    upgrade: bool,
     /// Ends with the loss of two replicas of a versioned bucket, while the third is catching up
     #[arg(long, global = true, conflicts_with_all = ["deaths", "absence"])]
     loss: bool,
@@ -112,6 +115,7 @@ fn main() -> anyhow::Result<ExitCode> {
         small_limits,
         deaths,
         absence,
+        upgrade,
         loss,
     } = Options::parse();
     let mix = match (moves, expiries) {
@@ -131,6 +135,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let mix = &if small_limits { mix.with_small_limits() } else { mix.clone() };
     let mix = &if deaths { mix.with_deaths() } else { mix.clone() };
     let mix = &if absence { mix.with_an_absence() } else { mix.clone() };
+    let mix = &if upgrade { mix.with_an_upgrade() } else { mix.clone() };
     let mix = &if loss { mix.with_a_loss() } else { mix.clone() };
     match command {
         Command::Run { seeds, first, threads, only_edits, strict } => {

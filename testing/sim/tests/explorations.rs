@@ -130,6 +130,12 @@ fn the_first_seeds_with_a_dead_node_besides_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_with_an_upgrade_keep_every_promise_and_finish_it() {
+    let mix = explore::Mix::BROAD.with_an_upgrade();
+    assert_eq!(sum_of((0..6).into_par_iter().map(|seed| explore::run_in(&mix, seed))).runs, 6);
+}
+
+#[test]
 fn the_first_seeds_that_begin_with_stand_ins_keep_every_promise_and_come_to_rest() {
     let mix = explore::Mix::BROAD.with_an_absence();
     let report = sum_of((0..8).into_par_iter().map(|seed| explore::run_in(&mix, seed)));

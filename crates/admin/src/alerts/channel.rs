@@ -54,6 +54,7 @@ pub(crate) fn check_setting(key: &str, value: &str) -> Result<(), String> {
     match key.rsplit('.').next() {
         Some("email" | "smtp_from") => address(value).map(drop),
         Some("smtp_url") => mail_server(value).map(drop),
+        Some("webhook") => web_address(value).map(drop).ok_or("give a URL, as in https://HOST/PATH".into()),
         Some("ntfy") => {
             let topic = web_address(value).filter(|url| url.path().len() > 1);
             topic.map(drop).ok_or("give a topic's URL, as in https://ntfy.sh/TOPIC".into())

@@ -77,14 +77,15 @@ impl Watch {
     }
 }
 
-pub(crate) async fn run(admin: Arc<Admin>, delay: Duration) {
-    let turn = (delay / 10).clamp(TURN.0, TURN.1);
-    let micros = turn.as_micros() as u64;
+pub(crate) async fn run(admin: Arc<Admin>) {
     loop {
+        let delay = admin.cluster.tuning().contact_after;
+        let turn = (delay / 10).clamp(TURN.0, TURN.1);
+        let micros = turn.as_micros() as u64;
         sleep(turn).await;
         let (mut lookout, mut watch) = (Lookout::default(), Watch::new(delay, Instant::now()));
         let mut complaints = BTreeSet::new();
-        while watchers(&admin).contains(&admin.cluster.id()) {
+        while watchers(&admin).contains(&admin.cluster.id()) && admin.cluster.tuning().contact_after == delay {
             let (status, is_unseen) = lookout.look(&admin).await;
             watch.note(lookout.in_force.iter().map(|finding| &*finding.name), Instant::now());
             let now = admin.cluster.now().micros();

@@ -19,9 +19,12 @@ use crate::{
 
 /// What Cobble copes with by itself is reported only once it has lasted this long.
 const WARNING_DELAY: Duration = Duration::from_secs(24 * 3600);
+/// Longer than a reboot.
+const DEFAULT_DELAY: Duration = Duration::from_secs(600);
+const SETTINGS_READ_EVERY: Duration = Duration::from_secs(2);
 const LOOK_EVERY: (Duration, Duration) = (Duration::from_secs(1), Duration::from_secs(60));
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Webhook {
     /// A secret, since it usually holds one.
     pub url: String,
@@ -30,6 +33,10 @@ pub struct Webhook {
 }
 
 impl Webhook {
+    pub fn new(url: String, delay: Option<Duration>) -> Self {
+        Self { url, delay: delay.unwrap_or(DEFAULT_DELAY) }
+    }
+
     pub fn can_call(url: &str) -> bool {
         web_address(url).is_some()
     }
@@ -67,11 +74,36 @@ impl Watch {
 }
 
 pub(crate) async fn run(admin: Arc<Admin>, webhook: Webhook) {
+    call_while(&admin, &webhook, |_| true).await
+}
+
+/// The cluster's webhook is called by the first node that is up, so by one on each side of a cut. A node that has
+/// reported something goes on until it has said that this is over.
+pub(crate) async fn run_for_cluster(admin: Arc<Admin>) {
+    let (cluster, names) = (&admin.cluster, &admin.front.names);
+    let set = || Some(Webhook::new(names.settings().webhook.clone()?, names.settings().webhook_delay));
+    let is_first = || {
+        let layout = cluster.layout().unwrap_or_default();
+        layout.nodes.iter().map(|node| node.id).filter(|&node| cluster.is_up(node)).min() == Some(cluster.id())
+    };
+    loop {
+        sleep(SETTINGS_READ_EVERY).await;
+        if let Some(webhook) = set() {
+            let goes_on = |watch: &Watch| set().as_ref() == Some(&webhook) && (watch.owes_all_clear || is_first());
+            call_while(&admin, &webhook, goes_on).await;
+        }
+    }
+}
+
+async fn call_while(admin: &Admin, webhook: &Webhook, goes_on: impl Fn(&Watch) -> bool) {
     let (mut watch, mut failing) = (Watch::default(), false);
     let mut lookout = Lookout::default();
-    loop {
+    while goes_on(&watch) {
         sleep((webhook.delay / 5).clamp(LOOK_EVERY.0, LOOK_EVERY.1)).await;
-        let (status, _) = lookout.look(&admin).await;
+        if !goes_on(&watch) {
+            return;
+        }
+        let (status, _) = lookout.look(admin).await;
         let Some(findings) = watch.news(lookout.in_force.clone(), webhook.delay, Instant::now()) else { continue };
         let mut text =
             format!("Cobble, seen from node {} in {}. {}", short(&status.node_id), status.site, status.summary);

@@ -311,6 +311,11 @@ pub struct Work {
     pub seconds_left: Option<u64>,
 }
 
+impl Work {
+    /// The title of an upgrade's work.
+    pub const RESTARTS: &str = "Restarting into the new release";
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Sample {
     /// When the sampled interval ended, in seconds: since the node started in an overview, and since 1970 in trends.

@@ -392,7 +392,7 @@ impl Findings {
                 Severity::Warning,
                 "mixed_releases",
                 format!("Nodes run the releases {}.", listed(releases)),
-                "Finish the upgrade, one node at a time.",
+                "Install the newest on the other nodes. `cobble status` lists each node's release.",
             );
         }
     }

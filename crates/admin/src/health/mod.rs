@@ -13,6 +13,7 @@ mod safety;
 mod sampling;
 mod smart;
 mod trends;
+mod upgrades;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -96,11 +97,15 @@ impl Admin {
         findings.extend(layout::findings(&layout, &self.cluster.nodes(), &self.cluster.weak_paths(), &links));
         findings.extend(layout::absent_leavers(&status));
         findings.extend(layout::lost_votes(&self.cluster.lost_votes()));
+        let (of_upgrade, restarts) = self.upgrade(&status).await;
+        findings.extend(of_upgrade);
+        let mut backlogs = backlogs(&layout, &status, &vitals);
+        backlogs.push(restarts);
         findings.sort_by_key(|finding| finding.severity);
         findings.iter_mut().for_each(|finding| self.name_contact(finding, &status));
         Overview {
             findings,
-            work: self.progress.lock().observe(backlogs(&layout, &status, &vitals), Instant::now()),
+            work: self.progress.lock().observe(backlogs, Instant::now()),
             history: self.sampled.lock().history(),
             status,
             vitals,
@@ -142,11 +147,11 @@ impl Admin {
 
     /// Asks nobody, and so takes every other node that is up to be well. It is no ground for saying that data is safe.
     pub(crate) fn verdict_alone(&self) -> Verdict {
-        self.verdict(
-            self.cluster.layout().as_deref(),
-            &[(self.cluster.id(), Some(self.own_report(Depth::Brief)))].into(),
-            &WeakPaths::default(),
-        )
+        self.verdict(self.cluster.layout().as_deref(), &self.own_brief_report(), &WeakPaths::default())
+    }
+
+    fn own_brief_report(&self) -> Reports {
+        [(self.cluster.id(), Some(self.own_report(Depth::Brief)))].into()
     }
 
     pub(crate) async fn recent_verdict(&self) -> Verdict {
@@ -179,10 +184,8 @@ impl Admin {
         self.cluster.nodes().into_iter().map(|node| node.id).filter(is_sound).collect()
     }
 
-    fn verdict(&self, layout: Option<&Layout>, reports: &Reports, paths: &WeakPaths) -> Verdict {
-        let (nodes, here) = (self.cluster.nodes(), self.cluster.site());
-        let is_cut_off = !nodes.iter().any(|node| node.site != *here && self.cluster.is_up(node.id));
-        let seen = nodes.into_iter().map(|node| {
+    fn seen(&self, reports: &Reports, paths: &WeakPaths) -> BTreeMap<NodeId, Seen> {
+        let seen = self.cluster.nodes().into_iter().map(|node| {
             let up = self.has_answered(reports, node.id) && !paths.twins.contains(&node.id);
             let report = reports.get(&node.id).and_then(Option::as_ref);
             let problems = report.map(|it| it.problems.clone()).unwrap_or_default();
@@ -190,9 +193,15 @@ impl Admin {
             let unreached = paths.unreached.get(&node.site).cloned().unwrap_or_default();
             (node.id, Seen { site: node.site, up, is_only_relay, unreached, problems })
         });
+        seen.collect()
+    }
+
+    fn verdict(&self, layout: Option<&Layout>, reports: &Reports, paths: &WeakPaths) -> Verdict {
+        let (seen, here) = (self.seen(reports, paths), self.cluster.site());
+        let is_cut_off = !seen.iter().any(|(&id, node)| node.site != *here && self.cluster.is_up(id));
         let counted_sites = layout.map(|layout| self.cluster.counted_sites(layout)).unwrap_or_default();
         let proposed = layout.map(|layout| self.cluster.proposed_grantors(layout)).unwrap_or_default();
-        safety::verdict(layout, &counted_sites, &proposed, &seen.collect(), is_cut_off.then_some(here))
+        safety::verdict(layout, &counted_sites, &proposed, &seen, is_cut_off.then_some(here))
     }
 
     async fn status_given(&self, reports: &Reports) -> Status {

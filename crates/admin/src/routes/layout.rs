@@ -31,6 +31,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(show))
         .routes(routes!(apply))
         .routes(routes!(finish_upgrade))
+        .routes(routes!(resume_upgrade))
         .routes(routes!(time_to_confirm, confirm_time))
         .routes(routes!(pair_sites))
 }
@@ -151,6 +152,12 @@ async fn apply(State(admin): State<Arc<Admin>>, Query(agreed): Query<Agreed>) ->
         Err(error) => Err(error.into()),
         Ok(version) => noted(format!("version {version}"), Applied { version }),
     }
+}
+
+/// Lets nodes go on restarting into a new release, although one has not come back well. Returns that node's id, if any
+#[utoipa::path(post, path = "/upgrade/resume", responses((status = OK, body = Option<String>)))]
+async fn resume_upgrade(State(admin): State<Arc<Admin>>) -> Answer<Option<String>> {
+    Ok(Json(admin.cluster.resume_restarts().await?.map(|node| node.to_string())))
 }
 
 /// Switches the cluster to this node's newest format now. No node can go back afterwards

@@ -98,6 +98,7 @@ fn kind_of<'a>(route: &'a str, body: &Value) -> Option<(&'a str, Log, Order)> {
         "layout/accept-loss" => ("accept loss", Log::Main, Urgent),
         "layout/confirm-folder" => ("confirm folder", Log::Main, Urgent),
         "upgrade/finish" => ("finish upgrade", Log::Main, Urgent),
+        "upgrade/resume" => ("resume upgrade", Log::Main, Urgent),
         "time/confirm" => ("confirm time", Log::Main, Urgent),
         other => (other, Log::Main, LogFirst),
     })
@@ -224,7 +225,8 @@ fn name_target(admin: &Admin, route: &str, given: &str) -> String {
 /// Such as `account="ada" name="laptop"`. Each value is cut by itself, so a long one cannot hide the next.
 fn fields(Understood { query, body, .. }: &Understood) -> String {
     let is_secret = |name: &str| {
-        ["secret", "password", "passphrase", "token", "ntfy", "smtp_url"].iter().any(|word| name.contains(word))
+        name == "webhook"
+            || ["secret", "password", "passphrase", "token", "ntfy", "smtp_url"].iter().any(|word| name.contains(word))
     };
     let fields =
         body.as_object().into_iter().flatten().filter(|(name, _)| !["reason", "shown"].contains(&name.as_str()));

@@ -34,7 +34,7 @@ struct Watch {
 pub(crate) async fn run(blocks: Arc<Blocks>) {
     let mut watches = BTreeMap::<PartitionId, Watch>::new();
     loop {
-        sleep((blocks.settings.stand_in_after / LOOKS_PER_DELAY).max(MIN_PAUSE)).await;
+        sleep((blocks.stand_in_after() / LOOKS_PER_DELAY).max(MIN_PAUSE)).await;
         for partition in (0..blocks.table.partitions()).map(PartitionId) {
             if !blocks.guards(partition) {
                 watches.remove(&partition);
@@ -51,6 +51,10 @@ pub(crate) async fn run(blocks: Arc<Blocks>) {
 }
 
 impl Blocks {
+    fn stand_in_after(&self) -> Duration {
+        *self.settings.stand_in_after.borrow()
+    }
+
     fn guards(&self, partition: PartitionId) -> bool {
         let duty = self.duty(partition);
         duty.defers && duty.has_joined && self.condition().fill < MAX_FILL && rule("stand_in_fetches_last_copies")
@@ -60,7 +64,7 @@ impl Blocks {
         let (last_copies, next) = self.last_copies(partition, watch.from.clone()).await?;
         if last_copies.is_empty() {
             *watch = Watch { from: next.unwrap_or_default(), short_since: None };
-        } else if watch.short_since.get_or_insert_with(Instant::now).elapsed() >= self.settings.stand_in_after {
+        } else if watch.short_since.get_or_insert_with(Instant::now).elapsed() >= self.stand_in_after() {
             self.fetch_last_copies(partition).await?;
             self.backlog.audit_soon(partition);
         }

@@ -65,15 +65,16 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 
 /// Has this node treated as a silent one while its disk hangs. See [`Silences::were_kept`](super::silences::Silences::were_kept).
 pub(super) async fn run(cluster: Arc<Cluster>, was_kept: bool) {
-    let (tuning, tick, started) = (&cluster.settings.tuning, tick(&cluster), Instant::now());
+    let started = Instant::now();
     let mut timer = Timer::load(&cluster, was_kept).await;
     loop {
+        let tick = tick(&cluster);
         timer.save(&cluster).await;
         // A look can commit, so only a data disk that is known to hang brings it forward.
         let _ = timeout(tick, until_blocks_stall(&cluster)).await;
         let (mut recovery, mut complaint) = (pin!(until_disks_work(&cluster, tick)), Complaint::default());
         let (mut counted_at, mut has_hung) = (Instant::now(), false);
-        while timeout(timer.until_due(tuning).min(next_pause(tick, started).max(POLL_LIMIT)), &mut recovery)
+        while timeout(timer.until_due(&cluster.tuning()).min(next_pause(tick, started).max(POLL_LIMIT)), &mut recovery)
             .await
             .is_err()
         {
@@ -84,6 +85,7 @@ pub(super) async fn run(cluster: Arc<Cluster>, was_kept: bool) {
             if cluster.host.blocks.health().is_stalled() {
                 timer.save(&cluster).await;
             }
+            let tuning = cluster.tuning();
             let is_due = |limit| timer.hung_for >= limit && rule("hung_node_is_replaced");
             let (relief, replacement) = futures::join!(
                 async { if is_due(tuning.stand_in_after) { ask_a_voter(&cluster, &RelieveMe).await } else { Ok(()) } },

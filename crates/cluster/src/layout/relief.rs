@@ -144,7 +144,6 @@ impl Cluster {
 /// Takes this node's places back from its stand-ins.
 pub(super) async fn run(cluster: Arc<Cluster>) {
     let (tick, mut well_since) = (replace::tick(&cluster).min(POLL_LIMIT), Instant::now());
-    let probation = cluster.settings.tuning.stand_in_after / PROBATION_DIVISOR;
     loop {
         sleep(tick).await;
         let layout = cluster.layout().unwrap_or_default();
@@ -155,6 +154,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
             well_since = Instant::now();
             continue;
         }
+        let probation = cluster.tuning().stand_in_after / PROBATION_DIVISOR;
         // Where its stand-in has not joined yet, the node has never stopped voting, and the move is just called off.
         let is_owner = |&it: &PartitionId| layout.placement(it).is_some_and(|it| it.owners().contains(&cluster.id()));
         let absences = layout.partitions().filter(|(_, it)| it.is_absent(cluster.id())).map(|(partition, _)| partition);

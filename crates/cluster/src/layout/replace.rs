@@ -61,7 +61,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 }
 
 pub(super) fn tick(cluster: &Cluster) -> Duration {
-    let tuning = &cluster.settings.tuning;
+    let tuning = cluster.tuning();
     let soonest_relief = tuning.stand_in_after.min(tuning.stand_in_for_site_after);
     (tuning.replace_node_after.min(tuning.replace_site_after).min(soonest_relief) / LOOKS_PER_DELAY)
         .clamp(MIN_TICK, MAX_TICK)
@@ -105,10 +105,10 @@ pub(super) fn is_one_fault_now(cluster: &Cluster, layout: &Layout, leavers: &[No
 }
 
 async fn watch(cluster: Arc<Cluster>, mut silences: Silences) {
-    let (tick, started) = (tick(&cluster), Instant::now());
+    let started = Instant::now();
     let (mut replacing, mut relieving) = (Complaint::default(), Complaint::default());
     loop {
-        let began = Instant::now();
+        let (tick, began) = (tick(&cluster), Instant::now());
         sleep(next_pause(tick, started)).await;
         let layout = cluster.layout().unwrap_or_default();
         // When a site returns, all its nodes seem to be up for some seconds. So only an answer ends a silence.

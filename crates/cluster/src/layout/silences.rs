@@ -139,7 +139,7 @@ impl Silences {
 
     /// The replacements that were due when the last run ended. From now on it says so to whoever asks.
     pub(super) fn resume(&self, cluster: &Cluster, layout: &Layout) -> Overdue {
-        let mut overdue = self.lasting.clone().advance(&cluster.settings.tuning, layout, &self.nodes(), Duration::ZERO);
+        let mut overdue = self.lasting.clone().advance(&cluster.tuning(), layout, &self.nodes(), Duration::ZERO);
         overdue.retain(|&(remedy, _)| remedy == Remedy::Replacement && rule("due_replacement_resumes_at_the_start"));
         cluster.layouts.overdue.lock().clone_from(&overdue);
         overdue
@@ -164,7 +164,7 @@ impl Silences {
         waited: Duration,
     ) -> Overdue {
         let [mut overdue, lasting] = [&mut self.since_the_start, &mut self.lasting]
-            .map(|timers| timers.advance(&cluster.settings.tuning, layout, silent, waited));
+            .map(|timers| timers.advance(&cluster.tuning(), layout, silent, waited));
         let doubtful = &lasting - &overdue;
         *cluster.layouts.overdue.lock() = lasting;
         self.save(cluster).await;

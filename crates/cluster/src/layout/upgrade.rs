@@ -16,6 +16,8 @@ use crate::{Cluster, Error, Result};
 /// A node counts its trial in this many steps, and loses the one that a restart interrupts.
 const STEPS_OF_A_TRIAL: u32 = 100;
 const SHORTEST_STEP: Duration = Duration::from_millis(500);
+/// So that a shorter trial takes effect.
+const LONGEST_STEP: Duration = Duration::from_mins(15);
 
 #[derive(Serialize, Deserialize)]
 struct AskRelease;
@@ -43,12 +45,12 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         sleep(SHORTEST_STEP).await;
         cluster.choose_first_format();
     }
-    let step = (cluster.settings.tuning.switch_format_after / STEPS_OF_A_TRIAL).max(SHORTEST_STEP);
     if cluster.format() < cluster.newest_format() {
         // It has begun, even if an operator ends it before the first step.
         *cluster.peers.formats.trial.lock() += Duration::from_nanos(1);
     }
     while cluster.format() < cluster.newest_format() {
+        let step = (cluster.tuning().switch_format_after / STEPS_OF_A_TRIAL).clamp(SHORTEST_STEP, LONGEST_STEP);
         sleep(step).await;
         *cluster.peers.formats.trial.lock() += step;
         let _ = cluster.save_format_note().await;
@@ -173,7 +175,7 @@ impl Cluster {
     }
 
     fn has_finished_trial(&self) -> bool {
-        *self.peers.formats.trial.lock() >= self.settings.tuning.switch_format_after
+        *self.peers.formats.trial.lock() >= self.tuning().switch_format_after
     }
 
     async fn save_format_note(&self) -> Result<()> {

@@ -256,7 +256,7 @@ impl Wait {
             if let Ok(Overview { work, .. }) = &mut overview
                 && backlogs.are_only_brief(work.iter().map(|work| &work.title), Instant::now())
             {
-                work.clear();
+                work.retain(|work| work.title == Work::RESTARTS);
             }
             if let Some(why) = overview.as_ref().ok().and_then(|overview| overview.status.join_problem.as_ref()) {
                 ensure!(start.elapsed() < ABSENCE_AWAITED, "this node cannot join its cluster: {why}");

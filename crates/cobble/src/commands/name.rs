@@ -39,7 +39,19 @@ Keys (a list has commas between its items):
   oidc_sign_up         Whether everybody whom the provider knows gets an account, uninvited [default: false]
   tls_proxies          The IP addresses of proxies that end TLS, whose X-Forwarded-Proto policies believe
   resolver             The IP:PORT at which members' domains are looked up [default: each machine's own]
-  sigv2                Whether the old signature is accepted [default: true]";
+  sigv2                Whether the old signature is accepted [default: true]
+  webhook              A URL to which one node posts every finding of `doctor` that lasts
+  webhook_delay        How long a critical finding lasts before it is posted [default: 10m]
+
+Delays, such as 90m or 3d. Each goes before the same key under [tuning] in a node's cobble.toml:
+  stand_in_after           How long a node is silent before others vote in its place [default: 15m]
+  stand_in_for_site_after  That delay for a site of several nodes, of which none answers [default: 12h]
+  replace_node_after       How long a node stays dead before the others take over its partitions for good [default: 3d]
+  replace_site_after       That delay for a site in which no node answers [default: 14d]
+  shrink_after             How long a node's disks stay shrunk before it takes a smaller share [default: 1d]
+  contact_after            How long trouble lasts before its site's contact is told [default: 10m]
+  well_after               How long a node must be well on a new release before the next restarts [default: 1m]
+  switch_format_after      How long all nodes must run a release before its format is used [default: 1d]";
 
 #[derive(clap::Args)]
 #[command(after_help = KEYS)]
@@ -90,7 +102,7 @@ impl Settings {
 
 fn describe_settings(ClusterSettings(settings): &ClusterSettings) -> String {
     let row = |(key, value): (&String, &String)| match key.as_str() {
-        "smtp_password" | "oidc_client_secret" => [key.clone(), "(hidden)".to_owned()],
+        "smtp_password" | "oidc_client_secret" | "webhook" => [key.clone(), "(hidden)".to_owned()],
         _ => [key.clone(), value.lines().next().unwrap_or_default().to_owned()],
     };
     table(["KEY", "VALUE"], settings.iter().map(row))

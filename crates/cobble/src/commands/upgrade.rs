@@ -1,4 +1,4 @@
-//! Switching to a new release's format without waiting for the cluster to do it.
+//! The two steps of an upgrade that an operator may hurry: nodes' restarts, and the switch to the new format.
 
 use anyhow::Result;
 use cobble_admin::{
@@ -25,11 +25,18 @@ enum Command {
         #[command(flatten)]
         consent: Consent,
     },
+    /// Let nodes go on restarting into a new release, although one has not come back well
+    Resume,
 }
 
 impl Upgrade {
     pub fn run(self, client: &Client) -> Result<()> {
-        let Command::Finish { force, consent } = self.command;
+        let Command::Finish { force, consent } = self.command else {
+            return say(match client.post::<Option<String>>("upgrade/resume", &())? {
+                Some(node) => format!("The other nodes no longer wait for node {}.", short(&node)),
+                None => "No node holds the others up.".into(),
+            });
+        };
         consent.ask("No node can go back to the earlier release afterwards. Switch?")?;
         let Switched { format, passed_over } = client.post("upgrade/finish", &FinishUpgrade { force })?;
         say(format!("Format {format} is in force."))?;

@@ -46,6 +46,7 @@ pub struct Mix {
     pub(super) has_small_limits: bool,
     /// Whether a node dies before each bout of faults, which begins once others stand in for it.
     pub(super) has_deaths: bool,
+    pub(super) has_upgrade: bool,
     /// Whether a node is dead, with stand-ins, during all faults.
     pub(super) has_absence: bool,
     /// Whether two replicas of a versioned bucket are lost at the end.
@@ -80,6 +81,7 @@ impl Mix {
         has_slow_disks: false,
         has_small_limits: false,
         has_deaths: false,
+        has_upgrade: false,
         has_absence: false,
         ends_in_a_loss: false,
     };
@@ -122,6 +124,7 @@ impl Mix {
         has_slow_disks: false,
         has_small_limits: false,
         has_deaths: false,
+        has_upgrade: false,
         has_absence: false,
         ends_in_a_loss: false,
     };
@@ -129,6 +132,12 @@ impl Mix {
     #[must_use]
     pub fn with_deaths(&self) -> Self {
         Self { has_deaths: true, has_ambush: false, ..self.clone() }
+    }
+
+    /// In a spell the nodes restart afterwards, since a fault that begins amid a restart would be a second one.
+    #[must_use]
+    pub fn with_an_upgrade(&self) -> Self {
+        Self { has_upgrade: true, ..self.clone() }
     }
 
     #[must_use]

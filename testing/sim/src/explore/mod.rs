@@ -37,7 +37,7 @@ mod versions;
 use std::{collections::BTreeMap, fmt, time::Duration};
 
 use cobble_cluster::Tuning;
-use cobble_model::mutation;
+use cobble_model::{Format, mutation};
 use futures::{future::OptionFuture, join};
 use tokio::time::sleep;
 
@@ -46,7 +46,7 @@ use self::{
     importers::Importers, load::Load, lockers::Lockers, swappers::Swappers, versions::Versions,
 };
 pub use self::{known::KnownFailure, mix::Mix, verdict::demand_two_sites};
-use crate::{Setup, World, fake::Dice};
+use crate::{Setup, Upgrades, World, fake::Dice, world::PATIENCE};
 
 /// What one or more runs did.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -123,6 +123,7 @@ pub fn run_in(mix: &Mix, seed: u64) -> Report {
         block_scrub_interval: dice.millis(10_000..=30_000),
         quiet_after: Some(dice.millis(mix.quiet_after.clone())),
         least_read_time: Duration::from_millis(if mix.has_slow_disks { 40 } else { 0 }),
+        well_after: dice.of("upgrade").millis(1_000..=9_000),
         ..Tuning::default()
     };
     let spares = if (seed / 2 + 1).is_multiple_of(mix.changes_every) { dice.within(1..=4) } else { 0 };
@@ -192,11 +193,14 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let expiring = OptionFuture::from(expirers.as_ref().map(|expirers| expirers.run(world, &weather)));
     let inviting = OptionFuture::from(mix.has_interruptions.then(|| invitations::keep_inviting(world, &weather)));
     let rights = async { join!(rights::keep_changing(world, &weather), inviting) };
+    let upgrades = mix.has_upgrade.then(|| Upgrades::install(world, (Format::OLDEST, Format::NEWEST)));
+    let upgrading =
+        OptionFuture::from(upgrades.as_ref().filter(|_| is_storm).map(|it| it.run_until(|| weather.is_over())));
     // Members are at work by then, so that the dead node holds what they later delete.
     let faults = async {
         let absence = OptionFuture::from(mix.has_absence.then(|| Absence::begin(world, &weather))).await;
         let watch = OptionFuture::from(absence.as_ref().map(|it| it.end_early_if_needed(world, &weather)));
-        join!(weather.run(), changes.run(), verdict::keep_judging(world, &weather), watch);
+        join!(weather.run(), changes.run(), verdict::keep_judging(world, &weather), watch, upgrading);
         absence
     };
     let (absence, ..) = join!(faults, load.run(), rights, editing, swapping, versioning, completing, expiring);
@@ -205,6 +209,12 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     }
     world.settle().await;
     world.recover_while(mix.moves_buckets).await;
+    if let Some(upgrades) = &upgrades {
+        let end = world.elapsed() + PATIENCE;
+        upgrades.run_until(|| upgrades.is_done() || world.elapsed() > end).await;
+        assert!(upgrades.is_done(), "the upgrade has stopped after {:?}", upgrades.restarted());
+        world.recover_while(mix.moves_buckets).await;
+    }
     if mix.has_deaths || mix.has_absence {
         absences::takes_further_changes(world).await;
         world.recover_while(mix.moves_buckets).await;

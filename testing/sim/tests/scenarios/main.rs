@@ -67,6 +67,7 @@ mod redirected_moves;
 mod registers;
 mod removed_rules;
 mod replacement;
+mod restarts_in_turn;
 mod returning;
 mod rivals;
 mod room;
