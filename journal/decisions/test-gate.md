@@ -82,3 +82,8 @@ Seeking the rare ones would cost the gate minutes, and another number of them af
 
 Of the 17 fault tests with a mark, four passed on `f7d41da`: those of issues 34, 86 and 87, and one of 60. They may pass, and so they must be `slow`. What these four accept is our guess from their assertions, and was not seen.
 We guessed three messages wrong: issue 59, for one, gives 400 and not 503. The old mark would have accepted either.
+
+## A command that came before its node
+
+`test_the_guides_next_command_works_as_soon_as_the_service_has_been_started` failed once on a crowded machine, with a refused connection. The unit's `ExecStartPost` waits while `kill -0 $MAINPID` succeeds.
+With the default type it starts as soon as systemd has forked the node, which may not have given up root yet. The `kill` is then refused, and the wait ends. That cause was found by reading, and not reproduced. The unit now has `Type=exec`.
