@@ -30,8 +30,14 @@ pub fn is_filler(bytes: &[u8]) -> bool {
     bytes.chunks(FILLER.len()).all(|piece| FILLER.starts_with(piece))
 }
 
+/// Whether a member's body has put some of the text into this frame. A flaw beside it could then pass for a tear, and a
+/// flipped bit could complete a sector of it. So such a frame gets a receipt.
+pub fn resembles_filler(frame: &[u8]) -> bool {
+    frame.as_chunks().0.contains(&FILLER) && rule("frame_that_resembles_filler_gets_a_receipt")
+}
+
 /// Whether any whole sector is filler.
-pub fn has_filler(bytes: &[u8]) -> bool {
+fn has_filler(bytes: &[u8]) -> bool {
     bytes.chunks(SECTOR).any(is_filler)
 }
 

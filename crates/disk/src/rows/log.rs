@@ -127,7 +127,7 @@ impl Log {
         if terms.is_framed {
             reached("frames");
             record.bytes = frame::around(&record.bytes, self.last.salt, (log.number, offset as u32));
-            record.is_own_receipt = !frame::has_filler(&record.bytes);
+            record.is_own_receipt = !frame::resembles_filler(&record.bytes);
         }
         let written = disk.sync(record.bytes.len(), || {
             // A write that fails in the padding leaves a whole record.

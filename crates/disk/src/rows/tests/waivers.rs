@@ -66,11 +66,14 @@ fn a_log_that_is_put_back_is_noticed_although_no_receipt_has_changed() {
 
 #[test]
 fn a_record_that_looks_unwritten_gets_a_receipt() {
-    let (rig, ..) = strained();
-    let (key, before) = (Bytes::from("v-filler"), rig.marks().map(|mark| fs::read(mark).unwrap()));
-    let rows = vec![(key, Some(frame::FILLER.repeat(100).into()))];
-    rig.engine.commit(Batch { erase: Vec::new(), rows }).unwrap();
-    assert!(rig.marks().map(|mark| fs::read(mark).unwrap()) != before);
+    for flipped in [0, 1] {
+        let (rig, ..) = strained();
+        let (key, before) = (Bytes::from("v-filler"), rig.marks().map(|mark| fs::read(mark).unwrap()));
+        let mut body = frame::FILLER.repeat(100);
+        body.iter_mut().step_by(record::SECTOR).for_each(|byte| *byte ^= flipped);
+        rig.engine.commit(Batch { erase: Vec::new(), rows: vec![(key, Some(body.into()))] }).unwrap();
+        assert!(rig.marks().map(|mark| fs::read(mark).unwrap()) != before);
+    }
 }
 
 #[tokio::test]

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 
 use super::{
-    Faults,
+    Dare, Faults,
     index::FakeIndex,
     model::{Map, Model, Shown, Sight, TABLES},
 };
@@ -209,7 +209,8 @@ impl Life {
         let sight = Sight { rows: rows.collect(), lists_losses };
         self.fs.state().weather = weather;
         self.note_failures();
-        let verdict = self.world.lock().model.judge(&sight, has_started);
+        let faults = self.world.lock().faults;
+        let verdict = self.world.lock().model.judge(faults, &sight, has_started);
         verdict.unwrap_or_else(|why| self.fail(&why));
     }
 
@@ -262,7 +263,7 @@ impl Life {
             for _ in 0..dice.random_range(1..=3) {
                 let kind = *[".log", ".log", "mark-", ".values"].choose(dice).unwrap();
                 let kind = if faults.strain && dice.random_bool(0.1) { "revoked" } else { kind };
-                let spares_filler = !faults.strain || dice.random_bool(0.9);
+                let spares_filler = !faults.strain || dice.random_bool(if faults.filler_in_bodies { 0.5 } else { 0.9 });
                 image.damage(|path| is_of_kind(path, kind), if spares_filler { is_filler } else { |_| false }, dice);
             }
             // Without any file of values it would be a new disk, which the node notices by other means.
@@ -291,7 +292,8 @@ impl Life {
             self.vary_the_load();
         }
         // A backup from before the first acknowledgement need hold no claim.
-        if faults.restores && self.chance(0.2) && self.world.lock().model.has_acknowledged {
+        let may_back_up = faults.dare == Some(Dare::EarlyBackups) || self.world.lock().model.has_acknowledged;
+        if faults.restores && self.chance(0.2) && may_back_up {
             self.tell("a backup is made");
             let backup = (self.fs.state().image.clone(), self.index.after_a_crash(&mut self.dice.lock()));
             self.world.lock().backup = Some(backup.into());
@@ -346,8 +348,9 @@ impl Life {
         let mut world = self.world.lock();
         let mends = world.model.is_harmed && self.chance(0.3);
         self.tell(format!("commit {}{}", world.model.commits, if mends { ", which mends" } else { "" }));
+        let faults = world.faults;
         let mut batch =
-            if mends { world.model.mending_batch() } else { world.model.random_batch(&mut self.dice.lock()) };
+            if mends { world.model.mending_batch() } else { world.model.random_batch(faults, &mut self.dice.lock()) };
         world.model.begin(&mut batch);
         drop(world);
         engine.commit(batch)?;

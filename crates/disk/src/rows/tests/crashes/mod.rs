@@ -25,16 +25,28 @@ struct Faults {
     restores: bool,
     /// Most commits then waive the next one's receipt.
     strain: bool,
+    filler_in_bodies: bool,
+    dare: Option<Dare>,
+}
+
+/// What only the tests of known issues demand.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Dare {
+    ShownCommitStays,
+    EarlyBackups,
 }
 
 /// The seeds from this one on have a strained disk.
 const STRAINED: u64 = 10_000_000_000;
+/// And from this one on, half of the values are the text that fills unused logs.
+const WITH_FILLER: u64 = 2 * STRAINED;
 
 impl Faults {
     /// Seeds go through all combinations in turn.
     fn of(seed: u64) -> Self {
         let [failing_writes, damage, restores, fills, failing_reads] = [0, 1, 2, 3, 4].map(|bit| seed >> bit & 1 == 1);
-        Self { failing_writes, failing_reads, fills, damage, restores, strain: seed >= STRAINED }
+        let [strain, filler_in_bodies] = [STRAINED, WITH_FILLER].map(|first| seed >= first);
+        Self { failing_writes, failing_reads, fills, damage, restores, strain, filler_in_bodies, dare: None }
     }
 
     fn weather(self, dice: &mut Dice) -> Weather {
@@ -76,10 +88,16 @@ fn nor_does_one_on_a_strained_disk() {
 }
 
 #[test]
+fn nor_does_one_after_bodies_that_look_like_an_unused_log() {
+    let Range { start, end } = seeds(32);
+    assert_safe(WITH_FILLER + start % STRAINED..WITH_FILLER + end % STRAINED);
+}
+
+#[test]
 #[ignore = "takes over an hour"]
 fn no_crash_loses_a_commit_in_silence_with_new_seeds() {
     let first = u64::from(rand::random::<u32>());
-    [first, STRAINED + first].into_iter().for_each(|first| assert_safe(first..first + 20_000));
+    [first, STRAINED + first, WITH_FILLER + first].into_iter().for_each(|first| assert_safe(first..first + 20_000));
 }
 
 #[test]
@@ -113,6 +131,30 @@ fn a_waiver_is_not_used_once_its_revocation_has_failed() {
     needs_rule("waiver_ends_before_its_revocation", 0, false, run);
 }
 
+/// Demands a silent loss in a seed that passes without the `dare`. The search begins at a seed that has shown it before.
+fn known_issue(number: u32, dare: Dare, first: u64) {
+    let fails = |&seed: &u64| {
+        set_small_limits(true);
+        let world = || World::new(seed, Faults { dare: Some(dare), ..Faults::of(seed) }, true);
+        let Err(panic) = catch_unwind(|| world().run(0)) else { return false };
+        assert!(panic.downcast_ref::<String>().is_some_and(|text| text.contains("differ in silence")), "another panic");
+        true
+    };
+    let seed = (first..first + 10_000).find(fails).unwrap_or_else(|| panic!("known issue {number} no longer shows"));
+    println!("known issue {number} shows with seed {seed}");
+    run(seed, true);
+}
+
+#[test]
+fn a_commit_that_a_start_has_shown_is_not_taken_back_in_silence() {
+    known_issue(1103, Dare::ShownCommitStays, 119);
+}
+
+#[test]
+fn a_backup_from_before_the_first_acknowledgement_is_noticed() {
+    known_issue(1104, Dare::EarlyBackups, 6);
+}
+
 macro_rules! needs_rules {
     ($minds_alarms:literal: $($rule:ident $first:literal),*) => {
         $(#[test]
@@ -129,6 +171,7 @@ mod silent_loss_without {
         claim_excludes_later_times 55,
         claim_is_checked 4,
         empty_commit_follows_a_failure 11,
+        frame_that_resembles_filler_gets_a_receipt 20_000_000_002,
         gap_is_noted_before_it_is_passed 1602,
         log_reaches_its_receipt 3,
         losses_are_saved_first 14,

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use cobble_host::{Batch, disk::LOST_TABLE};
 use rand::Rng;
 
+use super::{Dare, Faults};
 use crate::{
     rows::{
         files::{Place, checksum},
+        frame::FILLER,
         is_large,
     },
     vfs::fake::Dice,
@@ -54,9 +56,13 @@ pub struct Model {
 }
 
 /// Each value tells its commit, so that any can be checked by itself. One in four is mostly zeros, as a torn one is.
+/// One of an odd length is filler, as a backup of a log is.
 fn value(key: &[u8], commit: u32, len: usize) -> Bytes {
     let word = checksum(&[key, &commit.to_be_bytes(), &len.to_be_bytes()]);
     let mut value = if word.is_multiple_of(4) { 0 } else { word }.to_be_bytes().repeat(len / 4);
+    if len % 2 == 1 {
+        value = FILLER.into_iter().cycle().take(len).collect();
+    }
     value[..4].copy_from_slice(&commit.to_be_bytes());
     value.into()
 }
@@ -66,7 +72,7 @@ fn was_written(key: &[u8], found: &Bytes) -> bool {
 }
 
 impl Model {
-    pub fn random_batch(&mut self, dice: &mut Dice) -> Batch {
+    pub fn random_batch(&mut self, faults: Faults, dice: &mut Dice) -> Batch {
         let key =
             |table: u8, dice: &mut Dice| Bytes::from(vec![table, b'0' + dice.random_range(0..KEYS_PER_TABLE) as u8]);
         let mut batch = Batch::default();
@@ -77,6 +83,7 @@ impl Model {
         for _ in 0..dice.random_range(0..4) {
             let key = key(TABLES[usize::from(dice.random_bool(0.7))], dice);
             let len = 4 * dice.random_range(1..if is_large(&key) { 1500 } else { 300 });
+            let len = len + usize::from(faults.filler_in_bodies && dice.random());
             batch.rows.push((key.clone(), dice.random_bool(0.8).then(|| value(&key, self.commits, len))));
         }
         batch
@@ -114,7 +121,7 @@ impl Model {
     }
 
     /// Judges what the store shows. After a start that may be a commit in doubt, which then has to stay.
-    pub fn judge(&mut self, sight: &Sight, has_started: bool) -> Result<(), String> {
+    pub fn judge(&mut self, faults: Faults, sight: &Sight, has_started: bool) -> Result<(), String> {
         for (key, shown) in &sight.rows {
             match shown {
                 Shown::Value(found) if !was_written(key, found) => return Err(format!("{key:?} has wrong bytes")),
@@ -136,7 +143,8 @@ impl Model {
         if is_shown(&self.rows) {
             return Ok(());
         }
-        let mut others = self.in_doubt.iter().chain(self.passed_over.iter().filter(|_| self.is_harmed));
+        let may_go_back = self.is_harmed && faults.dare != Some(Dare::ShownCommitStays);
+        let mut others = self.in_doubt.iter().chain(self.passed_over.iter().filter(|_| may_go_back));
         let Some(rows) = others.find(|rows| has_started && is_shown(rows)).cloned() else {
             let number = |value: &Bytes| value.first_chunk().copied().map(u32::from_be_bytes);
             let shown =
