@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use cobble_cluster::{Error::Moved, ListQuery, Listed, Listing};
 use cobble_model::{
-    Content, Entry, Key, Kind, PartitionId, Stamp,
+    BucketId, Content, Entry, Key, Kind, PartitionId, Stamp, Watermark,
     mutation::{Limit, reached, rule},
     shard_move::Access,
     shard_move::Stage,
@@ -56,6 +56,8 @@ pub(crate) struct Scan<'a> {
     pub step: u64,
     /// The sum of its [listings'](Listing::passed_over).
     pub passed_over: u64,
+    /// It has missed no tombstone above this, unless a move has left that behind.
+    pub resolved: Watermark,
 }
 
 impl Scan<'_> {
@@ -73,6 +75,17 @@ impl Scan<'_> {
     pub(crate) fn hiding_markers(mut self) -> Self {
         self.query.hides_markers = rule("listing_hides_delete_markers");
         self
+    }
+
+    /// It then skips no run of deleted names.
+    pub(crate) fn showing_removed_copies(mut self, shows: bool) -> Self {
+        self.query.shows_removed_copies = shows;
+        self
+    }
+
+    /// The [route](Bucket::route) by which it has last gone.
+    pub(crate) fn route(&self) -> Option<(BucketId, Option<u64>)> {
+        self.bucket.as_ref().map(Bucket::route)
     }
 
     /// Lets it stop in a long run of deleted keys.
@@ -127,7 +140,7 @@ impl Scan<'_> {
                 None => listing.items,
             });
             self.passed_over += listing.passed_over;
-            self.step = self.step.max(signs.step());
+            (self.step, self.resolved) = (self.step.max(signs.step()), self.resolved.max(listing.resolved));
             match listing.next {
                 Some(next) => self.query.from = next,
                 None => self.ended = true,
@@ -275,6 +288,7 @@ impl Scan<'_> {
                     next,
                     passed_over,
                     effort,
+                    resolved: new.resolved.max(old.resolved),
                     ..Listing::default()
                 },
                 signs,
@@ -319,7 +333,15 @@ fn query_in(bucket: &Bucket, set: &ShardSet, query: &ListQuery) -> ListQuery {
 impl Objects {
     pub(crate) fn scan(&self, partitions: Vec<PartitionId>, prefix: Bytes) -> Scan<'_> {
         let query = ListQuery { partitions, from: prefix.clone(), prefix, ..ListQuery::default() };
-        Scan { objects: self, bucket: None, query, ended: false, step: 0, passed_over: 0 }
+        Scan {
+            objects: self,
+            bucket: None,
+            query,
+            ended: false,
+            step: 0,
+            passed_over: 0,
+            resolved: Watermark::default(),
+        }
     }
 
     /// Of one set alone, whatever has become of its bucket.

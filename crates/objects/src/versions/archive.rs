@@ -14,7 +14,7 @@ use cobble_model::{
     BucketId, Content, Date, Entry, Format, Key, Stamp, Watermark,
     format::encoded_len,
     mutation::{reached, rule},
-    versions::{Number, Token, Write},
+    versions::{Number, Token, Write, is_removed_copy},
 };
 use futures::future::try_join_all;
 use tokio::time::Instant;
@@ -65,6 +65,13 @@ pub(crate) enum Archive {
     IsAhead,
     /// The next token must pass this watermark.
     NeedsRenewal(Watermark),
+}
+
+/// Why a version is not where a head says.
+#[derive(PartialEq)]
+enum Missing {
+    Deleted,
+    MayBePromoted,
 }
 
 impl Version {
@@ -162,17 +169,32 @@ impl Objects {
         if object.as_ref().is_none_or(|object| object.summary.version == id || !object.is_versioned) {
             return Ok(object.filter(|object| object.summary.version == id));
         }
-        let mut seen = Self::decode_head(bucket.clone(), key, place, entry)?;
+        self.follow_version(Self::decode_head(bucket.clone(), key, place, entry)?, |it| id.number(it)).await
+    }
+
+    /// The version with this number, whether or not it is the null one.
+    pub(crate) async fn find_numbered(&self, bucket: &Bucket, key: &str, number: Number) -> Result<Option<Object>> {
+        self.follow_version(self.read_head(bucket, key).await?, |_| Some(number)).await
+    }
+
+    /// Looks in the head and the archive in turn, for as long as the version may be moving between them.
+    async fn follow_version(
+        &self,
+        mut seen: Seen<'_>,
+        number_in: impl Fn(&History) -> Option<Number>,
+    ) -> Result<Option<Object>> {
         loop {
-            let Some((history, number)) = seen.history().and_then(|it| Some((it, id.number(it)?))) else {
+            let Some((history, number)) = seen.history().and_then(|it| Some((it, number_in(it)?))) else {
                 return Ok(None);
             };
-            if let Some(version) = self.version_under(&seen, number).await? {
-                return seen.object(&version, number, history).map(Some);
-            }
-            let later = self.read_head(&seen.bucket, key).await?;
+            let is_deleted = match self.look_up(&seen, number).await? {
+                Ok(version) => return seen.object(&version, number, history).map(Some),
+                Err(why) => why == Missing::Deleted,
+            };
+            let later = self.read_head(&seen.bucket, seen.key).await?;
             // If the null version has been replaced, the key has had one all along.
-            let may_have_moved = |it: &History| history.may_have_promoted(it) || id.number(it) != Some(number);
+            let may_have_moved =
+                |it: &History| (!is_deleted && history.may_have_promoted(it)) || number_in(it) != Some(number);
             if !later.history().is_some_and(may_have_moved) {
                 return Ok(None);
             }
@@ -253,18 +275,27 @@ impl Objects {
 
     /// The version with this number. `None` may also mean that it has become the current one since `seen`.
     pub(crate) async fn version_under(&self, seen: &Seen<'_>, number: Number) -> Result<Option<Version>> {
-        let Some((current, history)) = &seen.current else { return Ok(None) };
-        if number == history.current || !history.shows(number) {
-            return Ok((number == history.current).then(|| current.clone()));
-        }
-        let Some(version) = self.read_archived(seen, number).await? else { return Ok(None) };
-        history.amendment(number).map_or(Ok(version.clone()), |to| version.amended(to)).map(Some)
+        Ok(self.look_up(seen, number).await?.ok())
     }
 
-    async fn read_archived(&self, seen: &Seen<'_>, number: Number) -> Result<Option<Version>> {
+    async fn look_up(&self, seen: &Seen<'_>, number: Number) -> Result<Result<Version, Missing>> {
+        let Some((current, history)) = &seen.current else { return Ok(Err(Missing::Deleted)) };
+        if number == history.current || !history.shows(number) {
+            return Ok((number == history.current).then(|| current.clone()).ok_or(Missing::Deleted));
+        }
+        Ok(match (self.read_archived(seen, number).await?, history.amendment(number)) {
+            (Ok(version), Some(to)) => Ok(version.amended(to)?),
+            (found, _) => found,
+        })
+    }
+
+    async fn read_archived(&self, seen: &Seen<'_>, number: Number) -> Result<Result<Version, Missing>> {
         let (_, entry) = self.read_entry(&seen.bucket, &seen.bucket.archived_key(seen.key, number)).await?;
-        let Some(Entry { stamp, content: Some(content) }) = entry else { return Ok(None) };
-        Ok(Some(Version::decode(stamp, content)?.0))
+        Ok(match entry {
+            Some(Entry { stamp, content: Some(content) }) => Ok(Version::decode(stamp, content)?.0),
+            Some(tombstone) if !is_removed_copy(tombstone.version()) => Err(Missing::Deleted),
+            _ => Err(Missing::MayBePromoted),
+        })
     }
 
     /// The numbers of the `count` newest old versions that are not among `except`.
@@ -342,8 +373,8 @@ impl Objects {
             Write::CopyCurrent => (history.current, Some(current.clone())),
             Write::Remove(number) => (number, None),
             Write::Amend(number, to) => match self.read_archived(seen, number).await? {
-                Some(version) => (number, Some(version.amended(to)?)),
-                None => return Ok(()),
+                Ok(version) => (number, Some(version.amended(to)?)),
+                Err(_) => return Ok(()),
             },
         };
         let blocks = match version.as_ref().filter(|_| rule("archived_version_claims_its_blocks")) {

@@ -4,6 +4,9 @@
 //! its head was read is shown from the head. One that has left it for the head is noticed by the second look. So
 //! is a null version that has left it because a new one replaced it: a page that covers its whole key shows one of the two.
 //! If it is replaced between two pages of its key, neither may be shown: known issue 345.
+//!
+//! A key may have versions promoted faster than a listing can look twice. So a page that begins again also lists the
+//! tombstones that promotions leave in the archive, and fetches their versions. Then no promotion outdates it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -25,7 +28,7 @@ use crate::{
     },
 };
 
-/// How often a page begins again because its very first key has had a version promoted, or an old null one replaced.
+/// How often a page begins again because its very first key has changed in a way that it could not follow.
 const ATTEMPTS: usize = 8;
 
 #[derive(Clone, Copy, Debug)]
@@ -60,18 +63,22 @@ struct Walked {
     history: History,
     /// Whether its null version was an old one, which the page does not show.
     lacks_null: bool,
+    /// Whether the walk has met the tombstone of every promotion since.
+    follows_promotions: bool,
 }
 
 impl Walked {
     /// Whether the page may lack a version that the key has had all along, given a `later` history.
     fn is_outdated_by(&self, later: &History) -> bool {
         let is_replaced = self.lacks_null && later.null.is_some() && rule("listing_follows_the_null_version");
-        self.history.may_have_promoted(later) || (is_replaced && later.null != self.history.null)
+        (!self.follows_promotions && self.history.may_have_promoted(later))
+            || (is_replaced && later.null != self.history.null)
     }
 }
 
 /// A walk over the archive, which is begun only where a head has a history.
 struct Archive<'a> {
+    objects: &'a Objects,
     bucket: &'a Bucket,
     scan: Scan<'a>,
     fetched: VecDeque<Listed>,
@@ -85,6 +92,12 @@ enum Stopped {
 }
 
 impl Archive<'_> {
+    async fn fetch_promoted(&self, key: &str, number: Number) -> Result<Option<Summary>> {
+        reached("version_listing_fetched_a_promoted_version");
+        let found = Box::pin(self.objects.find_numbered(self.bucket, key, number)).await?;
+        Ok(found.filter(|_| rule("listing_fetches_a_promoted_version")).map(|it| it.summary))
+    }
+
     /// Adds the old versions of `key` that are below `below`, until `items` has `wanted`.
     async fn add(
         &mut self,
@@ -115,12 +128,23 @@ impl Archive<'_> {
                     if of.as_str() > key {
                         break;
                     } else if of == key && number < below && history.shows(number) {
-                        let summary =
-                            Summary { version: VersionId::of(number, history), ..Summary::decode(head, *stamp)? };
-                        let promotions = history.promotions;
-                        let edition = digest_of(&(stamp, history.amendment(number).map(|it| (it, it.lock))));
-                        let listed = ListedVersion { summary, is_current: false, edition, number, promotions };
-                        items.push(Item::Version(of, listed));
+                        let (summary, edition) = match head.is_empty() {
+                            // The tombstone says nothing of what has changed since.
+                            true => {
+                                (self.fetch_promoted(key, number).await?, u64::from_le_bytes(self.objects.random()))
+                            }
+                            false => {
+                                let edition = digest_of(&(stamp, history.amendment(number).map(|it| (it, it.lock))));
+                                (Some(Summary::decode(head, *stamp)?), edition)
+                            }
+                        };
+                        if let Some(summary) =
+                            summary.map(|it| Summary { version: VersionId::of(number, history), ..it })
+                        {
+                            let promotions = history.promotions;
+                            let listed = ListedVersion { summary, is_current: false, edition, number, promotions };
+                            items.push(Item::Version(of, listed));
+                        }
                     }
                 }
                 Some(other) if names::parse_object(other.name())?.as_str() > key => break,
@@ -153,8 +177,11 @@ impl Objects {
         is_bounded: bool,
     ) -> Result<VersionPage> {
         self.note_request(bucket);
-        for _ in 0..ATTEMPTS {
-            if let Some(page) = self.try_listing(bucket, &request, after_version, is_bounded).await? {
+        for attempt in 0..ATTEMPTS {
+            let later = (attempt > 0).then(|| self.known_later(bucket)).flatten();
+            let bucket = later.as_ref().unwrap_or(bucket);
+            let is_thorough = attempt > 0 && rule("listing_follows_promotions");
+            if let Some(page) = self.try_listing(bucket, &request, after_version, is_bounded, is_thorough).await? {
                 return Ok(page);
             }
         }
@@ -167,6 +194,7 @@ impl Objects {
         request: &ListRequest,
         after_version: Option<VersionId>,
         is_bounded: bool,
+        is_thorough: bool,
     ) -> Result<Option<VersionPage>> {
         let scan = |kind| {
             let scan = self.scan_bucket(bucket, kind, request.prefix.as_bytes()).with_delimiter(&request.delimiter);
@@ -178,13 +206,14 @@ impl Objects {
         heads.skip_to(
             bucket.prefix(Kind::OBJECT, &if resumes { request.after.clone().into() } else { request.start() }),
         );
-        let mut second_look = heads.clone();
+        let (mut second_look, route) = (heads.clone(), heads.route());
         // One more than is wanted tells whether the page is the last.
         let wanted = request.limit.saturating_add(1);
         let listed = heads.take(wanted.saturating_add(resumes.into())).await?;
         heads.confirm(Shows::an_object_if(!listed.is_empty())).await?;
 
-        let mut archive = Archive { bucket, scan: scan(ARCHIVED), fetched: VecDeque::new() };
+        let scan = scan(ARCHIVED).showing_removed_copies(is_thorough);
+        let mut archive = Archive { objects: self, bucket, scan, fetched: VecDeque::new() };
         let (mut items, mut walked, mut looked_at) = (Vec::new(), BTreeMap::new(), 0);
         let mut stopped = None;
         for item in listed {
@@ -218,7 +247,9 @@ impl Objects {
                 stopped = archive.add(&key, (&history, below), &mut items, wanted).await?;
                 let is_null = |item: &Item| matches!(item, Item::Version(_, it) if Some(it.number) == history.null);
                 let lacks_null = history.null.is_some_and(|null| null < below) && !items[start..].iter().any(is_null);
-                walked.insert(key, Walked { history, lacks_null });
+                // Such a tombstone is stamped above the head's token, and no move copies it.
+                let is_all_there = archive.scan.resolved.time <= history.token.time && archive.scan.route() == route;
+                walked.insert(key, Walked { history, lacks_null, follows_promotions: is_thorough && is_all_there });
             }
         }
 

@@ -77,6 +77,8 @@ pub struct ListQuery {
     pub is_final: bool,
     /// Whether delete markers count as tombstones.
     pub hides_markers: bool,
+    /// Whether the [tombstones of promotions](cobble_model::versions::is_removed_copy) count as entries, with empty heads.
+    pub shows_removed_copies: bool,
     /// The [effort](Listing::effort) after which the page ends, however little it holds.
     pub patience: Option<u64>,
 }
@@ -166,7 +168,7 @@ impl Table {
         let (mut wanted, narrow) = (rows, NARROW_ROWS.max(rows.saturating_mul(partitions.len())));
         // A sealed range must reach its replicas.
         let has_sketches = query.seal.is_none();
-        let may_skip = !shows_tombstones && rule("listing_skips_dead_runs");
+        let may_skip = !shows_tombstones && !query.shows_removed_copies && rule("listing_skips_dead_runs");
         let may_tell = has_sketches && rule("found_folders_are_not_sent_again");
 
         let start = Cursor { from: from.clone(), ..Cursor::default() };

@@ -7,7 +7,7 @@ use cobble_model::{
     Content, Entry, Key, PartitionId, Seal, Watermark,
     mutation::{Limit, reached, rule},
     verdict::{Holding, Verdict, Version, verdict},
-    versions::is_delete_marker,
+    versions::{is_delete_marker, is_removed_copy},
 };
 use cobble_peers::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -105,7 +105,7 @@ impl Table {
         votes: &Votes<Page>,
         range: &Range,
         skipped_to: Option<Bytes>,
-        &ListQuery { is_final, hides_markers, .. }: &ListQuery,
+        &ListQuery { is_final, hides_markers, shows_removed_copies, .. }: &ListQuery,
     ) -> Result<Listing> {
         let shard = votes.partition_epoch().partition;
         let cuts = votes.answers().filter_map(|page| page.cut.clone());
@@ -135,6 +135,9 @@ impl Table {
         for (key, ends_group, Found { mut entry, .. }) in settled {
             if let Some(entry) = entry.as_mut().filter(|_| hides_markers) {
                 entry.content.take_if(|content| is_delete_marker(&key.name, &content.head));
+            }
+            if let Some(entry) = entry.as_mut().filter(|it| shows_removed_copies && is_removed_copy(it.version())) {
+                entry.content = Some(Content::default());
             }
             let is_tombstone = entry.as_ref().is_some_and(|entry| entry.content.is_none());
             match (entry.and_then(|entry| Some((entry.stamp, entry.content?.head))), range.group(&key.name)) {

@@ -346,3 +346,35 @@ fn a_far_writer_gets_its_turn_beside_a_near_one_that_never_stops() {
         [(10, 250), (10, 60), (40, 80), (100, 150), (100, 250), (200, 300)].into_iter().for_each(scenario)
     });
 }
+
+/// Each writer keeps deleting the version that it has just made, far faster than the listing's trips.
+fn list_among_promotions(writers: usize) {
+    scene_in(calm(), async |s| {
+        let (first, is_listing) = (s.put().await, std::cell::Cell::new(true));
+        for (a, b) in s.w.nodes().into_iter().flat_map(|a| s.w.replicas("").map(|b| (a, b))).filter(|(a, b)| a != b) {
+            let trip = Duration::from_millis(if a == s.far { 200 } else { 10 });
+            s.w.net().set_round_trip(&s.w.site_of(a), &s.w.site_of(b), trip);
+        }
+        let write = async |_| {
+            while is_listing.get() {
+                s.remove(s.add().await).await;
+            }
+        };
+        let list = async {
+            for _ in 0..6 {
+                let (bucket, request) = (s.bucket.clone(), ListRequest { limit: 100, ..Default::default() });
+                let listed = s.w.as_member(s.far, |it| async move { it.list_versions(&bucket, request, None).await });
+                let items = listed.await.unwrap().page.items;
+                assert_eq!(items.iter().filter(|(_, it)| it.summary.version == first).count(), 1);
+            }
+            is_listing.set(false);
+        };
+        futures::join!(futures::future::join_all((0..writers).map(write)), list);
+    })
+}
+
+#[test]
+fn a_listing_ends_and_misses_nothing_however_fast_versions_are_promoted() {
+    needs_rule("listing_follows_promotions", || list_among_promotions(3));
+    needs_rule("listing_fetches_a_promoted_version", || list_among_promotions(1));
+}
