@@ -357,6 +357,8 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Nor from a survivor that does not count | `joiner_drops_last`, `full_joiner_keeps_what_it_could_not_replace`, `joiner_drops_what_it_kept_aside`, `resync_keeps_nothing_aside`, `dropped_version_is_displaced`, `heir_gathers_displaced_versions`, `heir_adopts_nothing_dead`, `resync_takes_counterparts_first`, `damaged_heir_puts_versions_back` | those of `versions/recovering_survivors.rs` |
 | A loss hides no version, and leaves none to appear later | `loss_reconciles_heads`, `loss_removes_stray_copies`, `loss_believes_a_listed_deletion`, `reconciled_token_passes_the_archive`, `missed_head_beats_a_reconciled_one`, `promotion_needs_no_earlier_head`, `moved_copy_is_no_step`, `claims_outlast_the_review_of_a_loss` | those of `versions/reconciling.rs`, and the model `displaced/reconciling.rs` |
 | Nor amid a bucket's move | `archive_lies_with_its_head`, `loss_looks_beneath_a_new_set`, `moving_key_may_have_its_head_elsewhere` | those of `versions/losses_in_moves.rs`, and the same model |
+| A newcomer's copy is among what is left | `heir_gathers_from_newcomers`, `newcomer_of_an_ended_plan_drains` | `an_accepted_loss_keeps_what_only_a_newcomer_has_left`, the unit test `a_change_that_is_taken_back_leaves_only_its_newcomers_to_drain`, and the model `heirs.rs` |
+| So is a set that its bucket has left, but for what was deleted since | `loss_forwards_left_sets`, `heir_that_saw_the_move_end_takes_nothing`, `forwarded_tombstone_hides_an_earlier_set`, `forwarded_head_denies_no_later_version` | those of `versions/left_sets.rs` |
 | A loss hides no version, and leaves none to appear later | `loss_reconciles_heads`, `loss_removes_stray_copies`, `reconciled_token_passes_the_archive`, `missed_head_beats_a_reconciled_one`, `promotion_needs_no_earlier_head`, `moved_copy_is_no_step`, `claims_outlast_the_review_of_a_loss` | those of `versions/reconciling.rs`, and the model `displaced/reconciling.rs` |
 | Nor amid a bucket's move | `archive_lies_with_its_head`, `loss_looks_beneath_a_new_set`, `loss_copies_the_head_under_a_promise`, `loss_buries_what_a_new_head_has_deleted`, `moving_key_may_have_its_head_elsewhere` | those of `versions/losses_in_moves.rs`, and the same model |
 | Nor a record that only a stopped node has | `record_newer_than_the_loss_is_put_back` | `a_record_that_only_a_stopped_node_has_is_put_back_although_another_was_deleted_later` |
@@ -479,6 +481,7 @@ The scenarios are in `shard_moves.rs`. So is the model, in `testing/proofs`.
 | A key with an intent is made final by a quorum | `key_with_an_intent_is_closed`, `swap_heeds_a_closed_key` | `closed_keys.rs` |
 | A move makes its own room | `stalled_move_erases_what_is_copied` | `a_move_ends_although_disks_hold_its_bucket_only_once` |
 | The old set stays until each entry has three copies | `move_waits_for_the_third_copy` | `an_old_object_outlasts_the_loss_of_the_two_replicas_that_took_its_copy` |
+| And so has each version that a later write has moved | `third_copy_holds_the_version`, `promoted_version_is_not_erased_early` | `a_version_that_was_promoted_or_archived_amid_a_move_outlasts_a_loss_however_long_after`, and the next |
 | | `full_replica_is_sent_its_copies` | `a_move_ends_although_the_replica_that_missed_its_copies_has_no_capacity_for_them` |
 | Holds outlast an accepted loss | `loss_may_have_taken_a_hold`, `lost_holds_are_placed_again` | `a_move_whose_hold_was_lost_ends_and_undoes_no_later_deletion` |
 | A tombstone in the new set hides the old entry for good | `move_holds_the_closed_watermark` | `a_deletion_in_the_new_shards_outlasts_any_number_of_collections` |
@@ -511,6 +514,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | | `housekeeping_completes_deletions` | `housekeeping_frees_the_blocks_of_a_deletion_that_never_reached_the_archive` |
 | No reader misses a version | `reader_follows_a_promotion` | `a_read_finds_a_version_that_is_promoted_between_its_two_trips`, `a_listing_shows_once_a_version_that_is_promoted_or_archived_between_its_trips` |
 | Nor a page the null version (between two pages, known issue 345) | `listing_follows_the_null_version` | `a_listing_shows_a_null_version_that_is_replaced_between_its_trips` |
+| Promotions neither starve a listing nor hide a version from it | `listing_follows_promotions`, `listing_fetches_a_promoted_version` | `a_listing_ends_and_misses_nothing_however_fast_versions_are_promoted` |
 | A key has one null version | `null_version_replaces_the_last` | `while_versioning_is_suspended_a_key_has_one_null_version` |
 | LIST shows no marker | `listing_hides_delete_markers` | `a_delete_marker_hides_its_key_and_its_folder_but_keeps_its_bucket` |
 | Versions move | `move_copies_old_versions` | `versions_move_with_their_bucket` |

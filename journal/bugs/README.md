@@ -310,3 +310,5 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-850-1001-1003-1007-who-vouches.md](bug-850-1001-1003-1007-who-vouches.md): notes vouched for backups, read errors passed for absence, and a copy waited for an emptied disk
 - [bug-1102-a-survey-that-skips-a-node.md](bug-1102-a-survey-that-skips-a-node.md): `accept-loss` did not ask an empty replica that seemed away
 - [bug-1280-1283-failures-by-chance.md](bug-1280-1283-failures-by-chance.md): a dead node silenced its site in surveys, a copied folder rebuilt empty partitions, and a writer's own replica missed confirmations
+- [bug-1250-1300-1302-what-a-loss-passed-over.md](bug-1250-1300-1302-what-a-loss-passed-over.md): `accept-loss` passed over a newcomer's copy and a set that its bucket had left, and a move took a promotion for a third copy
+- [bug-1284-1285-starved-listings-and-filler.md](bug-1284-1285-starved-listings-and-filler.md): promotions starved a listing of versions, and a body could nearly pass for an unused log

@@ -108,6 +108,7 @@ Earlier stagings had failed because small heads always fitted the reserve. This 
 - **A move takes any later write for a third copy** (known issue 1250). That may be a promotion's tombstone without its head, or a head without the copy of the version that it replaced. Once the old set is given up, that version is on two replicas until repair brings it to the third.
   The random runs found it in one seed of 80. A cure would have the move wait until each replica has pulled from the others once more.
 - A backup from before a move has given up its old set has those entries under names that the bucket no longer uses. If it is the survivor, they are not looked for. The first random run with a move showed that, and its judge now goes by the bucket's present sets.
+- The last two have [since been mended](bug-1250-1300-1302-what-a-loss-passed-over.md).
 - A `null` version whose head was lost comes back under a number.
 
 ## Wrong guesses

@@ -222,7 +222,7 @@ impl Cluster {
         self.table.seal_all(shard, prefix, seal, limit).await
     }
 
-    pub async fn replicas_holding(&self, key: &Key, limit: Duration) -> Vec<bool> {
+    pub async fn replicas_holding(&self, key: &Key, limit: Duration) -> Vec<Option<Entry>> {
         self.table.replicas_holding(key, limit).await
     }
 

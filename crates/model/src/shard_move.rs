@@ -56,8 +56,28 @@ pub trait Overlay: Send + Sync {
     /// The place in the old set that lies under this one.
     fn beneath(&self, key: &Key) -> Key;
 
-    /// The copy at `key` of a head or an old version, unless that is deleted.
+    /// The copy at `key` of an old entry, unless that is deleted.
     fn copy(&self, key: &Key, old: Entry) -> Option<Entry>;
+}
+
+/// A set of shards whose entries a move has copied. A disk from before that move may be all that is left of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeftSet {
+    pub prefix: BucketId,
+    /// That of the move.
+    pub base: u64,
+}
+
+/// A bucket that has left some sets, as the crates see it that cannot read its record.
+pub trait Forwarding: Send + Sync {
+    /// The latest comes first.
+    fn left_sets(&self) -> &[LeftSet];
+
+    /// Those of the set to which the latest was copied.
+    fn shards(&self) -> &[PartitionId];
+
+    /// An entry of a left set, as it would lie in those shards. It loses to the true copy, and to every later write.
+    fn forward(&self, key: &Key, old: Entry) -> Option<(Key, Entry)>;
 }
 
 /// What a replica takes for a bucket's shard.
@@ -182,6 +202,11 @@ const COPIES_SPAN: u64 = 1 << 20;
 pub fn copy_stamp(base: u64, key: &Key) -> Stamp {
     let hash = short_hash(&[&key.name]);
     Stamp { time: base.saturating_add(((hash >> 40) % COPIES_SPAN) & !1), writer: Stamp::writer(hash | 1) }
+}
+
+/// The stamp of a [forwarded](Forwarding::forward) entry. Its bytes may be older than the copy's, so it is below all copies.
+pub fn forwarded_stamp(base: u64, key: &Key) -> Stamp {
+    copy_stamp(base.saturating_sub(COPIES_SPAN), key)
 }
 
 /// Whether this is the [`copy_stamp`] of some move.

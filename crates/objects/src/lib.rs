@@ -85,6 +85,8 @@ pub const SCHEMA: cobble_cluster::Schema = cobble_cluster::Schema {
     split_head: schema::object::split_head,
     join_head: schema::object::join_head,
     overlay: upkeep::moving::overlay_of,
+    names_of_buckets: <Bucket as record::Registered>::PREFIX.as_bytes(),
+    forwarding: schema::left_sets::forwarding_of,
 };
 
 /// How long a request goes on while others keep coming first. It is less than clients wait.

@@ -39,7 +39,13 @@ use self::{
     },
 };
 pub use self::{
-    recovery::{Layouts, gathering::Gather, reconciling::Reconcile, underlying::Underlay},
+    recovery::{
+        Layouts,
+        forwarding::{Forward, ListSets},
+        gathering::Gather,
+        reconciling::Reconcile,
+        underlying::Underlay,
+    },
     repair::EntryBacklog,
 };
 

@@ -2,15 +2,18 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use cobble_judge::{Action, Value, Version, VersionAction};
 use cobble_model::{
     Entry, Key, Kind, NodeId, PartitionId,
     lock::{Locked, Mode},
     reference::Reference,
+    versions::head_and_number,
 };
 use cobble_objects::{
-    Attributes, Bucket, Error, ListRequest, Objects, Removal, Summary, Tag, VersionId, VersionPage, Versioning,
+    Attributes, Bucket, Error, ListRequest, Objects, Removal, SCHEMA, Summary, Tag, VersionId, VersionPage, Versioning,
 };
+use cobble_table::replica::rows::{HEAD, Keyspace, key_of_head};
 
 use crate::{
     Started, World,
@@ -19,6 +22,13 @@ use crate::{
 
 fn version(summary: &Summary) -> Version {
     Version { id: summary.version.to_string(), value: (!summary.is_marker).then(|| value_of(summary.etag)) }
+}
+
+/// The version in a row of heads, if it is a live one of an object or of its archive.
+pub(crate) fn version_in(row: &Bytes, value: &Bytes) -> Option<VersionId> {
+    let (key, entry) = (key_of_head(row)?, HEAD.decode(value).ok()?);
+    let (history, _) = (SCHEMA.split_head)(&entry.head?, entry.stamp)?;
+    Some(VersionId::Numbered(if key.kind() == Kind::ARCHIVED { head_and_number(&key)?.1 } else { history.current }))
 }
 
 /// The name of the register that a version's tags are.
@@ -204,6 +214,17 @@ impl World {
             }
             Ok(found.into_iter().map(|(key, all)| (key, all.iter().map(|it| it.version).collect())).collect())
         })
+    }
+
+    /// The versions on this node's disk, of any bucket, with the keys of their entries. The node need not run.
+    pub fn versions_held_by(&self, node: NodeId) -> Vec<(Key, VersionId)> {
+        let image = self.disk(node).image();
+        let rows = image.rows.range(Keyspace::Heads.key(&[])..Bytes::from(vec![Keyspace::Heads as u8 + 1]));
+        let version = |(row, value)| {
+            let key = key_of_head(row).filter(|key| [Kind::OBJECT, Kind::ARCHIVED].contains(&key.kind()))?;
+            Some((key, version_in(row, value)?))
+        };
+        rows.filter_map(version).collect()
     }
 
     /// The live entries of the bucket's present shards and the references for them, on one replica of each partition.

@@ -3,7 +3,7 @@
 import shutil
 
 from support.folders import copy
-from support.harness import eventually, known_issue, need, slow, with_control
+from support.harness import eventually, need, slow, with_control
 from support.injector import hold_the_same
 from support.layouts import join
 from support.losses import accept_loss
@@ -11,7 +11,6 @@ from support.steps import kill, move, stage
 
 
 @slow
-@known_issue(1300, "objects that the backup holds")
 @with_control
 def test_accept_loss_keeps_what_a_backup_holds_of_a_bucket_that_has_moved_since(new_cluster, control):
     """The objects never change. graz holds no partition, and remembers the bucket as it is now. In the control the

@@ -1,14 +1,13 @@
 """A loss is accepted amid a large change of the layout, whose newcomer copies its partitions first."""
 
 from support.checked_load import make_buckets
-from support.harness import each, eventually, known_issue, need, slow, with_control
+from support.harness import each, eventually, need, slow, with_control
 from support.layouts import join
 from support.losses import accept_loss
 from support.steps import done, entries, kill
 
 
 @slow
-@known_issue(1302, "objects that graz held", by_chance=True)
 @with_control
 def test_accept_loss_keeps_what_only_a_newcomer_has_left(new_cluster, control):
     """The three old nodes lose their disks while graz joins. In the control all partitions move at once."""

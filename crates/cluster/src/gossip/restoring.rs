@@ -127,15 +127,15 @@ impl Cluster {
     }
 
     /// Call it before the `lost` partitions answer again. It fails unless the `replicas` have all taken the records,
-    /// and the `witnesses` have all given theirs. Any other node is asked unless it is away.
+    /// and the `witnesses` have all given theirs. Any other node is asked unless it is away. Returns the names and values.
     pub(crate) async fn restore_registers(
         self: &Arc<Self>,
         lost: BTreeSet<PartitionId>,
         replicas: &BTreeSet<NodeId>,
         witnesses: &BTreeSet<NodeId>,
-    ) -> Result<()> {
+    ) -> Result<Vec<(Bytes, Bytes)>> {
         if lost.is_empty() || !rule("accepted_loss_keeps_gossiped_records") {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let (layout, mut known) = (self.layout().ok_or(Error::NoLayout)?, Recollection::default());
         let nodes = BTreeSet::from_iter(self.nodes().into_iter().map(|node| node.id).chain(witnesses.iter().copied()));
@@ -162,9 +162,10 @@ impl Cluster {
                 (some, next) = page(records.range(from..).filter(|(name, _)| is_its_own(name)));
                 self.insist(node, &KeepChosen(some), || false).await?;
             }
-            Ok(())
+            Result::<_>::Ok(())
         };
-        try_join_all(replicas.iter().map(fill)).await.map(drop)
+        try_join_all(replicas.iter().map(fill)).await?;
+        Ok(records.iter().map(|(name, record)| (name.clone(), record.value.clone())).collect())
     }
 
     /// `None` if the node is away, and not needed. Also returns how far it had dropped tombstones by its last page.

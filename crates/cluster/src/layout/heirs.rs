@@ -17,7 +17,7 @@ use cobble_model::{
     BucketId, Epoch, Kind, Layout, NodeId, PartitionId, Placement, Watermark, mutation::rule, ranges::Ranges,
 };
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
-use cobble_table::{Gather, Reconcile, Underlay, replica::rows};
+use cobble_table::{Forward, Gather, ListSets, Reconcile, Underlay, replica::rows};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -74,7 +74,7 @@ pub(super) struct Succession {
     counting: Vec<NodeId>,
     /// None if two owners count, since those have everything. If every owner is gone, all the learners.
     heirs: Vec<NodeId>,
-    /// The nodes that hold any of its entries.
+    /// The nodes that hold any of its entries. A newcomer's copy may be partial, so it is a source and never an heir.
     sources: Vec<NodeId>,
 }
 
@@ -87,7 +87,11 @@ impl Succession {
             Some((_, best)) => vec![best],
             None => placement.learners().filter(|&node| remains(node).is_some()).collect(),
         };
-        let sources = placement.holders().filter(|&node| remains(node).is_some_and(|it| it.holds_any)).collect();
+        let mut sources = Vec::from_iter(placement.holders());
+        let newcomers =
+            placement.newcomers().filter(|node| !sources.contains(node) && rule("heir_gathers_from_newcomers"));
+        sources.extend(Vec::from_iter(newcomers));
+        sources.retain(|&node| remains(node).is_some_and(|it| it.holds_any));
         Self { counting, heirs, sources }
     }
 
@@ -142,6 +146,55 @@ impl Cluster {
             while let Some(from) = next {
                 next = self.call_patiently(taker, &Gather { partition, source, from, is_heir }).await?;
             }
+        }
+        Ok(())
+    }
+
+    /// Has the heirs [forward](Forward) what they hold in sets of shards that its bucket has left. `registers` are the newest
+    /// records of the lost partitions, which this node's gossip may lack.
+    pub(super) async fn forward_left_sets(
+        self: &Arc<Self>,
+        successions: &BTreeMap<PartitionId, Succession>,
+        lost: &BTreeMap<PartitionId, Ranges>,
+        registers: Vec<(Bytes, Bytes)>,
+    ) -> Result<()> {
+        let schema = self.table.replica.schema;
+        let mut records = BTreeMap::from_iter(self.gossip().with_prefix(schema.names_of_buckets));
+        records.extend(registers.into_iter().filter(|(name, _)| name.starts_with(schema.names_of_buckets)));
+        let moved = Vec::from_iter(records.into_values().filter_map(|it| Some(((schema.forwarding)(&it)?, it))));
+        if moved.is_empty() || !rule("loss_forwards_left_sets") {
+            return Ok(());
+        }
+        let heirs = successions.iter().flat_map(|(&partition, it)| it.heirs.iter().map(move |&heir| (heir, partition)));
+        let ask = |(heir, partition)| async move {
+            Result::<_>::Ok((
+                heir,
+                partition,
+                self.call_if_known(heir, &ListSets(partition)).await?.unwrap_or_default(),
+            ))
+        };
+        let answers: Vec<_> = stream::iter(Vec::from_iter(heirs)).map(ask).buffered(AT_ONCE).try_collect().await?;
+        let mut places = BTreeMap::<BucketId, Vec<(NodeId, PartitionId)>>::new();
+        for (heir, partition, sets) in answers {
+            sets.into_iter().for_each(|set| places.entry(set).or_default().push((heir, partition)));
+        }
+
+        // A name takes the first entry that comes, so each bucket's later sets go first.
+        let mut rounds = BTreeMap::<usize, Vec<_>>::new();
+        for (bucket, record) in moved {
+            let takers = |&it: &PartitionId| Some((it, (successions.get(&it)?.heirs.clone(), lost[&it].clone())));
+            let takers = BTreeMap::from_iter(bucket.shards().iter().filter_map(takers));
+            let found = Vec::from_iter(bucket.left_sets().iter().filter_map(|&it| Some((it, places.get(&it.prefix)?))));
+            for (round, &(set, places)) in found.iter().enumerate().filter(|_| !takers.is_empty()) {
+                for &(heir, partition) in places {
+                    let (record, takers, covers_another) = (record.clone(), takers.clone(), round + 1 < found.len());
+                    let call = Forward { partition, from: Bytes::new(), set, covers_another, record, takers };
+                    rounds.entry(round).or_default().push((heir, call));
+                }
+            }
+        }
+        for jobs in rounds.into_values() {
+            self.step_through(jobs, |call| &mut call.from).await?;
         }
         Ok(())
     }

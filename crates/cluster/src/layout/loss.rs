@@ -114,7 +114,7 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
                 // A mark that is lost may have been an open one.
                 let references = references.chain(names.within(only(&Key::loss_mark(partition).name)));
                 let id = txn.state().id;
-                let holds = txn.state().placement(partition).is_some_and(|at| at.holders().any(|node| node == id));
+                let holds = txn.state().placement(partition).is_some_and(|at| at.keepers().any(|node| node == id));
                 txn.change_partition(partition, |state| {
                     state.lost_references.extend(references.filter(|_| holds && rule("accepted_loss_keeps_blocks")));
                     state.accepted_loss.extend(names.iter().filter(|_| own.contains(&partition)));
@@ -182,10 +182,10 @@ impl LossSurvey {
         damaged.fold(ALL_NAMES.into(), |all: Ranges, damaged| all.intersection(&damaged))
     }
 
-    /// The nodes that have to take part: the holders of the lost partitions under this layout that are not gone.
+    /// The nodes that have to take part: all that keep anything of the lost partitions under this layout, and are not gone.
     fn holders_in(&self, layout: &Layout) -> BTreeSet<NodeId> {
         let placements = self.lost().into_keys().filter_map(|partition| layout.placement(partition));
-        placements.flat_map(Placement::holders).filter(|node| !self.gone.contains(node)).collect()
+        placements.flat_map(Placement::keepers).filter(|node| !self.gone.contains(node)).collect()
     }
 
     /// The voters that answered with a life that the layout does not name, because their disks were replaced.
@@ -267,8 +267,9 @@ impl Cluster {
             self.call_patiently(node, &accept).await
         };
         try_join_all(holders.iter().map(|&node| tell(node, false))).await?;
-        self.restore_registers(lost.keys().copied().collect(), holders, &survey.answers.keys().copied().collect())
-            .await?;
+        let witnesses = survey.answers.keys().copied().collect();
+        let registers = self.restore_registers(lost.keys().copied().collect(), holders, &witnesses).await?;
+        self.forward_left_sets(successions, lost, registers).await?;
         self.reconcile(successions, |it| (lost[&it].clone(), survey.unsound(it))).await?;
         try_join_all(holders.iter().map(|&node| tell(node, true))).await.map(drop)
     }

@@ -129,7 +129,7 @@ impl Placement {
 
     /// Starts a move to `target`, or gives the move under way that destination instead. It replaces any planned one.
     pub fn move_to(&mut self, target: [NodeId; 3], epoch: Epoch) {
-        self.planned = None;
+        self.end_plan();
         let is_target = |trio: [NodeId; 3]| trio.iter().all(|node| target.contains(node));
         if is_target(self.replicas) {
             return;

@@ -6,7 +6,10 @@
 use std::collections::BTreeSet;
 
 use super::{Epoch, Layout, Placement};
-use crate::{NodeId, PartitionId, mutation::Limit};
+use crate::{
+    NodeId, PartitionId,
+    mutation::{Limit, rule},
+};
 
 /// One partition in this many may need both quorums at a time, unless there are few.
 const PARTITIONS_PER_HANDOVER: usize = 50;
@@ -31,6 +34,18 @@ impl Placement {
     /// Whether the replicas that stay and are up will make a quorum while the newcomer checks its copy.
     pub fn can_wait_for_newcomer(&self, is_up: impl Fn(NodeId) -> bool) -> bool {
         self.destination().into_iter().filter(|&node| self.replicas.contains(&node) && is_up(node)).count() >= 2
+    }
+
+    /// A newcomer may have the last copy of some entries, so it drains like any other node that leaves.
+    pub(super) fn end_plan(&mut self) {
+        let newcomers = Vec::from_iter(self.newcomers().filter(|_| rule("newcomer_of_an_ended_plan_drains")));
+        self.planned = None;
+        self.also_drain(&newcomers);
+    }
+
+    fn also_drain(&mut self, nodes: &[NodeId]) {
+        let more = Vec::from_iter(nodes.iter().filter(|node| !self.draining.contains(node)));
+        self.draining.extend(more);
     }
 
     pub fn begin_planned_move(&mut self, epoch: Epoch) {
@@ -58,7 +73,8 @@ impl Layout {
     pub fn postpone(&mut self, base: &Self, partitions: &BTreeSet<PartitionId>) {
         for ((partition, was), now) in base.partitions().zip(&mut self.placements) {
             if partitions.contains(&partition) {
-                *now = Placement { planned: Some(now.replicas), ..was.clone() };
+                let at_once = std::mem::replace(now, Placement { planned: Some(now.replicas), ..was.clone() });
+                now.also_drain(&at_once.draining);
             }
         }
     }
@@ -112,11 +128,14 @@ mod tests {
     }
 
     #[test]
-    fn a_change_that_is_taken_back_leaves_no_trace_of_its_plans() {
+    fn a_change_that_is_taken_back_leaves_only_its_newcomers_to_drain() {
         let base = plan(None, &nodes(3), 8, 0).unwrap().layout;
         let mut planned = plan(Some(&base), &nodes(4), 8, 0).unwrap().layout;
         planned.postpone(&base, &planned.postponable_moves(&base, |_| true));
         assert!(planned.planned_moves() > 0);
-        assert_eq!(plan(Some(&planned), &nodes(3), 8, 0).unwrap().layout.placements, base.placements);
+        let drained =
+            |(was, now): (&Placement, &Placement)| Placement { draining: now.newcomers().collect(), ..was.clone() };
+        let expected = Vec::from_iter(base.placements.iter().zip(&planned.placements).map(drained));
+        assert_eq!(plan(Some(&planned), &nodes(3), 8, 0).unwrap().layout.placements, expected);
     }
 }

@@ -146,6 +146,7 @@ impl Objects {
             // Nobody can know of it without knowing of its versioning, so its shards need no seal.
             fence: new.settings.versioning.map(|_| Fence { set: id, floor: Watermark::default() }),
             past: KnownPast::Whole,
+            left_sets: Vec::new(),
             import: None,
             settings: new.settings,
             standing,

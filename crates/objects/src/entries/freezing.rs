@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cobble_cluster::{Doubt, Outcome, Rank, requester::regardless};
 use cobble_model::{
-    Content, Entry, Key, Kind, PartitionId, Placement,
+    Entry, Format, Key, Kind, PartitionId, Placement,
     mutation::{reached, rule},
     shard_move::{self, Stage, is_final},
 };
@@ -17,8 +17,7 @@ use crate::{
     schema::{
         bucket_state::State,
         names::{ARCHIVED, PART},
-        object, part,
-        shards::{Move, ShardSet},
+        shards::{Move, ShardSet, copy_of},
     },
 };
 
@@ -62,6 +61,8 @@ impl Objects {
         let end = |held: &mut Bucket| {
             if held.state == bucket.state && held.state.take_step() {
                 (held.shards, held.moving) = (shards.clone(), moving.clone());
+                let has_left = |it: &&Move| it.stage == Stage::Clearing && self.cluster.has_format(Format::RELEASE_0_6);
+                moving.iter().filter(has_left).for_each(|it| held.note_left_set(it));
             }
         };
         self.change_bucket(bucket, end).await
@@ -152,18 +153,14 @@ impl Objects {
         let Some(Entry { stamp, content: Some(content) }) = self.cluster.read_final(from).await?.entry else {
             return Ok(());
         };
-        let (head, blocks) = match from.kind() {
-            Kind::OBJECT | ARCHIVED => {
-                (object::dated_head(&content.head, stamp)?, self.blocks_of_object(&content.body, stamp.upload()).await?)
-            }
-            PART => {
-                (part::dated_head(&content.head, stamp)?, self.blocks_of_part(&content.body, stamp.upload()).await?)
-            }
-            _ => (content.head, Vec::new()),
+        let content = copy_of(from.kind(), stamp, content)?;
+        let blocks = match from.kind() {
+            Kind::OBJECT | ARCHIVED => self.blocks_of_object(&content.body, stamp.upload()).await?,
+            PART => self.blocks_of_part(&content.body, stamp.upload()).await?,
+            _ => Vec::new(),
         };
         let to = bucket.current_place(from);
-        let copy =
-            Entry { stamp: shard_move::copy_stamp(moving.base, &to), content: Some(Content { head, ..content }) };
+        let copy = Entry { stamp: shard_move::copy_stamp(moving.base, &to), content: Some(content) };
         reached("entry_copied");
         let blocks = if rule("copy_claims_its_blocks") { &blocks[..] } else { &[] };
         match self.cluster.store_copy(&to, copy, blocks, rank).await? {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Date, lock::BucketLock};
+use cobble_model::{BucketId, Date, lock::BucketLock, shard_move::LeftSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -44,6 +44,9 @@ pub struct Bucket {
     pub(crate) fence: Option<Fence>,
     #[serde(skip)]
     pub(crate) past: KnownPast,
+    /// The latest comes first.
+    #[serde(skip)]
+    pub(crate) left_sets: Vec<LeftSet>,
     /// From the first import into it, or into an earlier bucket of its name.
     #[serde(skip)]
     pub import: Option<Import>,
@@ -163,6 +166,7 @@ impl Bucket {
             held_bytes: 0,
             fence: None,
             past: KnownPast::Unsaid,
+            left_sets: Vec::new(),
             import: None,
             settings: BucketSettings::default(),
             standing: Standing::InService,

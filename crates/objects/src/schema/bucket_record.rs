@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cobble_model::{Date, lock::BucketLock};
+use cobble_model::{Date, lock::BucketLock, shard_move::LeftSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -22,6 +22,8 @@ enum Stored {
     V4(Bucket, Additions, Option<BucketLock>),
     /// With the date from which its shards know the past, since [`Format::RELEASE_0_6`](cobble_model::Format::RELEASE_0_6).
     V5(Bucket, Additions, Option<BucketLock>, Date),
+    /// One that has moved, since the same format.
+    V6(Bucket, Additions, Option<BucketLock>, Option<Date>, Vec<LeftSet>),
 }
 
 /// The fields that [`Bucket`] leaves out of its own bytes.
@@ -57,6 +59,10 @@ impl Registered for Bucket {
         let (mut bucket, mut additions) = (self.clone(), Additions::default());
         additions.exchange_with(&mut bucket);
         let stored = match (self.past, self.settings.lock) {
+            (past, lock) if !self.left_sets.is_empty() => {
+                let date = if let KnownPast::Since(date) = past { Some(date) } else { None };
+                Stored::V6(bucket, additions, lock, date, self.left_sets.clone())
+            }
             (KnownPast::Since(date), lock) => Stored::V5(bucket, additions, lock, date),
             (KnownPast::Whole, lock) => Stored::V4(bucket, additions, lock),
             (_, Some(lock)) => Stored::V3(bucket, additions, lock),
@@ -77,6 +83,10 @@ impl Registered for Bucket {
             Stored::V4(bucket, additions, lock) => (Bucket { past: KnownPast::Whole, ..bucket }, additions, lock),
             Stored::V5(bucket, additions, lock, date) => {
                 (Bucket { past: KnownPast::Since(date), ..bucket }, additions, lock)
+            }
+            Stored::V6(bucket, additions, lock, date, left_sets) => {
+                let past = date.map_or(KnownPast::Unsaid, KnownPast::Since);
+                (Bucket { past, left_sets, ..bucket }, additions, lock)
             }
         };
         additions.exchange_with(&mut bucket);

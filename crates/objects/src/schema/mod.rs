@@ -7,6 +7,7 @@ pub(crate) mod bucket_record;
 pub(crate) mod bucket_state;
 pub(crate) mod compression;
 pub(crate) mod import;
+pub(crate) mod left_sets;
 pub(crate) mod lifecycle;
 pub(crate) mod names;
 pub(crate) mod note;

@@ -2,14 +2,17 @@
 
 use bytes::Bytes;
 use cobble_model::{
-    BucketId, Key, NodeId, PartitionId, Seal, Watermark,
+    BucketId, Content, Key, Kind, NodeId, PartitionId, Seal, Stamp, Watermark,
     id::short_hash,
     mutation::rule,
     shard_move::{self, Access, Stage},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, schema::names};
+use crate::{
+    Bucket, Result,
+    schema::{names, object, part},
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ShardSet {
@@ -43,6 +46,16 @@ impl Move {
     pub(crate) fn above_copies(&self) -> Watermark {
         shard_move::above_copies(self.base)
     }
+}
+
+/// What an entry with this stamp holds in another set. It gets another stamp there, so its head must carry its date.
+pub(crate) fn copy_of(kind: Kind, stamp: Stamp, Content { head, body }: Content) -> Result<Content> {
+    let head = match kind {
+        Kind::OBJECT | Kind::ARCHIVED => object::dated_head(&head, stamp)?,
+        Kind::PART => part::dated_head(&head, stamp)?,
+        _ => head,
+    };
+    Ok(Content { head, body })
 }
 
 impl ShardSet {

@@ -10,10 +10,11 @@ use cobble_cluster::{
     Rank,
 };
 use cobble_model::{
-    BucketId, Content, Entry, Key, PartitionId, Site,
+    BucketId, Entry, Key, PartitionId, Site,
     mutation::{reached, rule},
     shard_move::{self, Overlay, Stage, is_final},
     shards::MAX_SHARDS,
+    versions::is_removed_copy,
 };
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -26,8 +27,7 @@ use crate::{
     schema::{
         bucket_state::State,
         names::{ARCHIVED, KINDS},
-        object::dated_head,
-        shards::{Move, ShardSet},
+        shards::{Move, ShardSet, copy_of},
     },
 };
 
@@ -81,8 +81,7 @@ impl Overlay for Overlaid {
     }
 
     fn copy(&self, key: &Key, Entry { stamp, content }: Entry) -> Option<Entry> {
-        let Content { head, body } = content?;
-        let content = Some(Content { head: dated_head(&head, stamp).ok()?, body });
+        let content = Some(copy_of(key.kind(), stamp, content?).ok()?);
         Some(Entry { stamp: shard_move::copy_stamp(self.1.base, key), content })
     }
 }
@@ -314,7 +313,13 @@ impl Objects {
                     Err(DiskFull) if rule("lone_copy_holds_up_no_erasure") => None,
                     found => found?.entry,
                 };
-                if over.is_some_and(|over| shard_move::may_erase_early(over.content.is_none())) {
+                // That version is in its head, which the third replica may lack.
+                let is_promoted = |over: &Entry| {
+                    key.kind() == ARCHIVED
+                        && is_removed_copy(over.version())
+                        && rule("promoted_version_is_not_erased_early")
+                };
+                if over.is_some_and(|over| shard_move::may_erase_early(over.content.is_none() && !is_promoted(&over))) {
                     objects.cluster.erase(&key).await?;
                 }
                 Ok(())

@@ -1,7 +1,8 @@
 //! Waiting until a [move](super::moving) has put each entry on all three replicas of its new shard.
 //!
 //! Invariant: the old set is given up only then. A copy on two replicas is as safe as a recent write, but its object may be
-//! years old, and an accepted loss must not take it.
+//! years old, and an accepted loss must not take it. A later write stands for the copy only if it has deleted that object,
+//! and not if it has moved a version between its key's head and its archive.
 //!
 //! A replica may have no room for all copies beside the old entries. Those that have their three are then **erased early**.
 
@@ -9,7 +10,12 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{Error::DiskFull, Rank};
-use cobble_model::{Key, Kind, mutation::rule};
+use cobble_model::{
+    Entry, Key, Kind,
+    mutation::{reached, rule},
+    shard_move::is_copy,
+    versions::Number,
+};
 use futures::{FutureExt, future::try_join_all};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -17,7 +23,11 @@ use tokio::time::{Instant, sleep};
 use crate::{
     Bucket, Error, Objects, Result,
     entries::freezing::MOVERS_LIMIT,
-    schema::{names::KINDS, shards::Move},
+    schema::{
+        names::{self, ARCHIVED, KINDS},
+        object::Head,
+        shards::Move,
+    },
 };
 
 /// Lets a copy that two replicas have acknowledged reach the third.
@@ -27,7 +37,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 const ERASURES_IN_ROUND: usize = 16_384;
 
 impl Objects {
-    /// Returns once all three replicas of the new set hold a copy, or a later write, of each live entry of the old set.
+    /// Returns once all three replicas of the new set hold what is left of each live entry of the old set.
     /// After an error the stage must begin again.
     pub(super) async fn await_third_copies(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
         for kind in KINDS {
@@ -64,12 +74,11 @@ impl Objects {
             async move {
                 let (bucket, moving, failed) = &*job;
                 let check = async {
-                    let place = bucket.current_place(&key);
-                    match objects.require_three_copies(&place).await {
+                    match objects.require_three_copies(bucket, &key).await {
                         Err(Error::ReplicaAway) if sends_again && rule("full_replica_is_sent_its_copies") => {
                             objects.copy_entry(bucket, moving, &key, Rank::Successor).await?;
                             sleep(SHORTEST_PAUSE).await;
-                            objects.require_three_copies(&place).await
+                            objects.require_three_copies(bucket, &key).await
                         }
                         checked => checked,
                     }
@@ -111,7 +120,7 @@ impl Objects {
             let job = shared.clone();
             async move {
                 let (bucket, found) = &*job;
-                if objects.require_three_copies(&bucket.current_place(&key)).await.is_ok() {
+                if objects.require_three_copies(bucket, &key).await.is_ok() {
                     found.lock().push(key);
                 }
                 Ok(())
@@ -147,13 +156,49 @@ impl Objects {
         Ok(!try_join_all(seals).await?.contains(&false))
     }
 
-    /// [`Error::ReplicaAway`] passes by waiting. If two replicas hold nothing, an accepted loss has taken the copy.
-    async fn require_three_copies(&self, key: &Key) -> Result<()> {
-        let answers = self.cluster.replicas_holding(key, MOVERS_LIMIT).await;
-        match answers.iter().filter(|&&holds| !holds).count() {
-            0 if answers.len() == 3 => Ok(()),
-            0 | 1 => Err(Error::ReplicaAway),
-            _ => Err(Error::StillMoving),
+    /// For an entry of the old set. [`Error::ReplicaAway`] passes by waiting. If two replicas hold nothing, an accepted loss has
+    /// taken the copy.
+    async fn require_three_copies(&self, bucket: &Bucket, old: &Key) -> Result<()> {
+        let place = bucket.current_place(old);
+        let answers = self.cluster.replicas_holding(&place, MOVERS_LIMIT).await;
+        match answers.iter().filter(|held| held.is_none()).count() {
+            0 if answers.len() == 3 => {}
+            0 | 1 => return Err(Error::ReplicaAway),
+            _ => return Err(Error::StillMoving),
         }
+        let may_have_moved_it = |held: &Entry| match place.kind() {
+            _ if is_copy(&place, held.stamp) => false,
+            Kind::OBJECT => held.head().is_some_and(|head| Head::decode(head).is_ok_and(|it| it.history.is_some())),
+            kind => kind == ARCHIVED && held.content.is_none(),
+        };
+        if answers.iter().flatten().any(may_have_moved_it) && rule("third_copy_holds_the_version") {
+            return Box::pin(self.require_version_on_three(bucket, old)).await;
+        }
+        Ok(())
+    }
+
+    /// A replica that has once held a version keeps it aside, in whatever order it gets the later writes.
+    async fn require_version_on_three(&self, bucket: &Bucket, old: &Key) -> Result<()> {
+        let current_in = |entry: &Entry| -> Option<Number> {
+            Some(Head::decode(entry.head()?).ok()?.history.map(|it| it.current).unwrap_or_default())
+        };
+        let (key, number) = match old.kind() {
+            ARCHIVED => names::parse_archived(&old.name)?,
+            _ => match self.cluster.read_final(old).await?.entry.as_ref().and_then(current_in) {
+                Some(number) => (names::parse_object(&old.name)?, number),
+                None => return Ok(()),
+            },
+        };
+        let places = [bucket.object_key(&key), bucket.archived_key(&key, number)];
+        let [heads, archived] = places.each_ref().map(|place| self.cluster.replicas_holding(place, MOVERS_LIMIT));
+        let (heads, archived) = futures::join!(heads, archived);
+        if heads.iter().flatten().filter(|it| current_in(it) == Some(number)).count() == 3
+            || archived.iter().flatten().filter(|it| it.content.is_some()).count() == 3
+            || self.find_numbered(bucket, &key, number).await?.is_none()
+        {
+            return Ok(());
+        }
+        reached("move_waits_for_a_version");
+        Err(Error::ReplicaAway)
     }
 }

@@ -65,14 +65,16 @@ impl Table {
         Ok(may_begin(self.ask_all(shard, sealing(shard, prefix, seal), limit).await?.votes.len()))
     }
 
-    /// For each replica that answers, whether it holds an entry or a tombstone of this key. None is asked while the
+    /// For each replica that answers, the entry or tombstone that it holds of this key, without a body. None is asked while the
     /// partition moves to other nodes.
-    pub async fn replicas_holding(self: &Arc<Self>, key: &Key, limit: Duration) -> Vec<bool> {
+    pub async fn replicas_holding(self: &Arc<Self>, key: &Key, limit: Duration) -> Vec<Option<Entry>> {
         // Unlike a read, a listing is answered by a replica that has made a promise to a swap.
         let range = Range { prefix: key.name.clone(), from: key.name.clone(), delimiter: None, limit: 1, seal: None };
         let Ok(votes) = self.ask_all(key.partition, range, limit).await else { return Vec::new() };
         let first_rows = votes.answers().map(|page| page.rows.first());
-        first_rows.map(|row| row.is_some_and(|row| row.suffix.is_empty() && row.stamp != Stamp::default())).collect()
+        let held = first_rows.map(|row| row.filter(|row| row.suffix.is_empty() && row.stamp != Stamp::default()));
+        let content = |head| Content { head, body: Bytes::new() };
+        held.map(|row| row.map(|row| Entry { stamp: row.stamp, content: row.head.clone().map(content) })).collect()
     }
 
     /// The votes of all replicas that answer within `limit`, in a partition that is not moving.

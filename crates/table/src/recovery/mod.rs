@@ -6,12 +6,14 @@
 //! - A read or the [`scrub`] finds damage. What the replica cannot rebuild alone it [`resync`]s from peers'
 //!   [`excerpt`]s.
 //! - Where two replicas have lost something and an operator accepts that, it begins with [`gathering`] what is left,
-//!   and [`reconciling`] the versions of each key. A bucket that is moving needs [`underlying`] entries for that.
+//!   and [`reconciling`] the versions of each key. A bucket that is moving needs [`underlying`] entries for that,
+//!   and one that has moved since the disk's time needs [`forwarding`].
 
 mod copied;
 pub(crate) mod copying;
 pub(crate) mod counterparts;
 mod excerpt;
+pub(crate) mod forwarding;
 pub(crate) mod gathering;
 pub(crate) mod join;
 pub(crate) mod reconciling;
@@ -41,6 +43,7 @@ pub trait Layouts: Send + Sync + 'static {
 pub(crate) fn routes(router: &mut Router<Table>) {
     copied::routes(router);
     excerpt::routes(router);
+    forwarding::routes(router);
     gathering::routes(router);
     reconciling::routes(router);
     returning::routes(router);

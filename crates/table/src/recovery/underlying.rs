@@ -111,8 +111,13 @@ async fn underlay(table: Arc<Table>, _: NodeId, call: Underlay) -> Result<Option
     table.require_rebuilt(partition)?;
     let overlay = (table.replica.schema.overlay)(&record).ok_or(Refusal::Denied("the bucket is not moving".into()))?;
     let [_, (set, _)] = overlay.sets();
-    let [heads, archive] = [Kind::OBJECT, Kind::ARCHIVED].map(|kind| Key::new(partition, kind, &[&set.0]));
-    let promises = heads.swap_promise().filter(|_| rule("loss_copies_the_head_under_a_promise"));
+    let [heads, uploads, archive] =
+        [Kind::OBJECT, Kind::MULTIPART, Kind::ARCHIVED].map(|kind| Key::new(partition, kind, &[&set.0]));
+    let promises = [&heads, &uploads]
+        .map(Key::swap_promise)
+        .into_iter()
+        .flatten()
+        .filter(|_| rule("loss_copies_the_head_under_a_promise"));
     let names = Ranges::from_iter([heads, archive].into_iter().chain(promises).map(|it| rows::all_with(it.name)));
     let Some(names) = names.within(from..ALL_NAMES.end).next() else { return Ok(None) };
     let (_, own) = table.replica.unguarded_snapshot().await;
@@ -129,7 +134,7 @@ async fn underlay(table: Arc<Table>, _: NodeId, call: Underlay) -> Result<Option
     try_join_all(heads.iter().zip(held).filter_map(|(key, held)| Some(old.bury_deleted(key, held?)))).await?;
     let copies = try_join_all(wanted.into_iter().map(|key| old.copy_of(key))).await?;
     let copies = Vec::from_iter(copies.into_iter().flatten());
-    let keys = copies.iter().flat_map(|it| [it.head.clone(), it.archived.clone()]).collect();
+    let keys = copies.iter().flat_map(OldCopy::keys).collect();
     let take_all = move |txn: &mut Txn| copies.into_iter().for_each(|it| it.lay_under(txn, &lost, &unsound));
     table.replica.update_unguarded(SyncPriority::Now, keys, take_all).await?;
     Ok(Some(next))
@@ -147,7 +152,7 @@ async fn wanted(
             heads.extend(head_and_number(&key).map(|(head, _)| head));
             is_removed_copy(held.version())
         } else if key.kind() == Kind::SWAP_PROMISE {
-            // Without a head, the next read would settle the key as deleted.
+            // Without an entry, the next read would settle the key or the upload as deleted.
             heads.insert(Key { partition: key.partition, name: key.name.slice(1..) });
             false
         } else {
@@ -182,7 +187,8 @@ impl OldSet<'_> {
             }
             None => Box::pin(self.table.read_final(&place)).await.map_err(of_old_set)?.entry,
         };
-        Ok(found.and_then(|old| OldCopy::new(self.table, self.overlay.copy(&key, old)?, key)))
+        let copy = found.and_then(|old| self.overlay.copy(&key, old));
+        Ok(copy.map(|entry| OldCopy { version: OldVersion::new(self.table, &key, &entry), key, entry }))
     }
 
     /// Some names in the archive of the `old` head, newest first, and where the rest begin.
@@ -233,36 +239,50 @@ impl OldSet<'_> {
     }
 }
 
-/// The copy of an old entry, with both entries in which its version may belong.
-struct OldCopy {
-    head: Key,
-    archived: Key,
-    /// If it is a head's.
-    as_head: Option<Entry>,
-    as_version: Displaced,
+/// The version in the copy of a head or of an old version, with both entries in which it may belong.
+pub(super) struct OldVersion {
+    pub head: Key,
+    pub archived: Key,
+    pub version: Displaced,
 }
 
-impl OldCopy {
-    fn new(table: &Table, copy: Entry, key: Key) -> Option<Self> {
-        let (history, head) = (table.replica.schema.split_head)(copy.head()?, copy.stamp)?;
-        let content = Some(Content { head, body: copy.content.as_ref()?.body.clone() });
+impl OldVersion {
+    pub(super) fn new(table: &Table, key: &Key, copy: &Entry) -> Option<Self> {
+        let content = copy.content.as_ref().filter(|_| [Kind::OBJECT, Kind::ARCHIVED].contains(&key.kind()))?;
+        let (history, head) = (table.replica.schema.split_head)(&content.head, copy.stamp)?;
+        let content = Some(Content { head, body: content.body.clone() });
         Some(if key.kind() == Kind::ARCHIVED {
-            let as_version = Displaced { content, is_null: false };
-            Self { head: head_and_number(&key)?.0, archived: key, as_head: None, as_version }
+            let version = Displaced { content, is_null: false };
+            Self { head: head_and_number(key)?.0, archived: key.clone(), version }
         } else {
-            let as_version = Displaced { content, is_null: history.null == Some(history.current) };
-            Self { archived: archived_key(&key, history.current), head: key, as_head: Some(copy), as_version }
+            let version = Displaced { content, is_null: history.null == Some(history.current) };
+            Self { archived: archived_key(key, history.current), head: key.clone(), version }
         })
     }
 
+    pub(super) fn keys(&self) -> [Key; 2] {
+        [self.head.clone(), self.archived.clone()]
+    }
+}
+
+struct OldCopy {
+    key: Key,
+    entry: Entry,
+    version: Option<OldVersion>,
+}
+
+impl OldCopy {
+    fn keys(&self) -> impl Iterator<Item = Key> {
+        self.version.iter().flat_map(OldVersion::keys).chain([self.key.clone()])
+    }
+
     fn lay_under(self, txn: &mut Txn, lost: &Ranges, unsound: &Ranges) {
-        let Self { head, archived, as_head, as_version } = self;
-        let Some(copy) = as_head.filter(|_| txn.held(&head).is_none()) else {
-            return txn.put_back(&archived, as_version, lost, unsound);
-        };
-        if lost.contains(&head.name) && (!txn.state().hides(&head) || unsound.contains(&head.name)) {
+        let Self { key, entry, version } = self;
+        if key.kind() == Kind::ARCHIVED || txn.held(&key).is_some() {
+            version.into_iter().for_each(|it| txn.put_back(&it.archived, it.version, lost, unsound));
+        } else if lost.contains(&key.name) && (!txn.state().hides(&key) || unsound.contains(&key.name)) {
             reached("head_is_underlaid");
-            txn.merge(&head, &copy);
+            txn.merge(&key, &entry);
         }
     }
 }

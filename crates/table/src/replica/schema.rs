@@ -1,7 +1,12 @@
 //! The little that replicas must know of what the crates above them store, so that an accepted loss keeps every version.
 
 use bytes::Bytes;
-use cobble_model::{Stamp, reconciliation::HeldHead, shard_move::Overlay, versions::History};
+use cobble_model::{
+    Stamp,
+    reconciliation::HeldHead,
+    shard_move::{Forwarding, Overlay},
+    versions::History,
+};
 
 use super::rows::Head;
 
@@ -16,11 +21,21 @@ pub struct Schema {
     pub join_head: JoinHead,
     /// The move that a watched record of the gossip map shows, if any.
     pub overlay: fn(&Bytes) -> Option<Box<dyn Overlay>>,
+    /// How the names of buckets' records begin.
+    pub names_of_buckets: &'static [u8],
+    /// The sets that the bucket with this record has left, if any.
+    pub forwarding: fn(&Bytes) -> Option<Box<dyn Forwarding>>,
 }
 
 impl Schema {
     /// For a table that never accepts a loss of versions.
-    pub const OPAQUE: Self = Self { split_head: |_, _| None, join_head: |_, _, _| None, overlay: |_| None };
+    pub const OPAQUE: Self = Self {
+        split_head: |_, _| None,
+        join_head: |_, _, _| None,
+        overlay: |_| None,
+        names_of_buckets: b"",
+        forwarding: |_| None,
+    };
 
     /// `None` if the row is no object's.
     pub(crate) fn held_head(&self, held: Option<&Head>) -> Option<HeldHead> {

@@ -1,4 +1,5 @@
 //! The end of a run in which two replicas of a versioned bucket are lost, while the third is amid catching up.
+//! Where changes of the layout copy first, half of the losses strike amid one, and may take the third replica too.
 //!
 //! The judge of histories is not told of these requests, since the loss may take any that only those two had. What is demanded
 //! instead is what the survivor's disk shows to be possible. It has dice of its own, so it changes nothing in the run before it.
@@ -11,8 +12,8 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_model::{Kind, NodeId, shard_move::Stage, versions::head_and_number};
-use cobble_objects::{Attributes, Bucket, Error, SCHEMA, VersionId, Versioning};
+use cobble_model::{Kind, NodeId, PartitionId, shard_move::Stage};
+use cobble_objects::{Attributes, Bucket, Error, VersionId, Versioning};
 use cobble_table::replica::rows::{HEAD, Keyspace, key_of_head};
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -22,7 +23,7 @@ use crate::{
     Calls, World,
     fake::{Dice, Image, Trap},
     member::upload,
-    versions::list_all,
+    versions::{list_all, version_in},
 };
 
 const KEYS: usize = 6;
@@ -77,8 +78,14 @@ pub async fn suffer(world: &World, amid_a_move: bool) -> String {
     replicas.rotate_left(loss.dice.within(0..=2));
     (loss.survivor, loss.gateway) = (replicas[0], replicas[1]);
     let mut long_deleted = loss.ids(true);
+    if !amid_a_move && world.setup().tuning.copy_first_from == 0 && loss.dice.of("newcomer").chance(0.5) {
+        let held = loss.lose_all_but_a_newcomer(shard, replicas).await;
+        loss.accept().await;
+        loss.check(&(&held - &loss.ids(true)), &long_deleted).await;
+        return "LossBesideANewcomer".into();
+    }
     loss.log_rows("before the survivor falls behind");
-    let (kind, held) = loss.fall_behind_and_catch_up_in_part().await;
+    let (kind, mut held) = loss.fall_behind_and_catch_up_in_part().await;
     // A backup that counts again has pulled from both others.
     if kind == Survivor::IsABackup
         && world.is_ready(loss.survivor)
@@ -88,13 +95,9 @@ pub async fn suffer(world: &World, amid_a_move: bool) -> String {
     }
     world.crash(loss.survivor);
     loss.log_rows("at the loss");
+    held.extend(loss.held_in_left_sets(replicas));
     replicas[1..].iter().for_each(|&node| world.wipe(node));
-    world.heal().await;
-    world.wait(30).await;
-    let accept =
-        world.on(loss.survivor, |cluster| async move { cluster.accept_loss(&cluster.survey_loss().await?).await });
-    accept.await.expect("an accepted loss");
-    loss.log_rows("after the loss");
+    loss.accept().await;
     if stalled.take_if(|_| loss.dice.chance(0.5)).is_some() {
         world.buckets_have_moved().await;
     }
@@ -216,7 +219,7 @@ impl Loss<'_> {
         ]);
         let (disk, backup) = (world.disk(*survivor), world.disk(*survivor).image());
         let missed = dice.pick(&[&["Store"][..], &["AcceptSwap", "PullSwap", "Read"]]).iter();
-        let mut behind = (kind == MissedSomeWrites).then(|| {
+        let behind = (kind == MissedSomeWrites).then(|| {
             (world.stop_repair(), Vec::from_iter(missed.map(|it| world.net().lose(Calls::named(it).to(*survivor)))))
         });
         if ![MissedSomeWrites, IsABackup].contains(&kind) {
@@ -231,11 +234,6 @@ impl Loss<'_> {
             if self.record().moving_to().is_some_and(|(stage, _)| stage >= Stage::Copying) {
                 world.buckets_have_moved().await;
             }
-        }
-        // Known issue 1250.
-        let has_moved = self.record().moving_to().is_none_or(|(stage, _)| stage == Stage::Clearing);
-        if behind.take_if(|_| has_moved && self.bucket.moving_to().is_some()).is_some() {
-            world.converge().await;
         }
         world.crash(*survivor);
         drop(behind);
@@ -268,6 +266,62 @@ impl Loss<'_> {
         (kind, held)
     }
 
+    /// What the survivor has in sets that the bucket has left, in partitions that lose both other replicas: known issue 1310.
+    fn held_in_left_sets(&self, replicas: [NodeId; 3]) -> Ids {
+        let (layout, bucket) = (self.world.layout(), self.record());
+        let is_lost = |it| layout.placement(it).is_some_and(|it| it.replicas.iter().all(|it| replicas.contains(it)));
+        let mut held = self.world.versions_held_by(self.survivor);
+        held.retain(|(key, _)| key.bucket().is_some_and(|set| bucket.has_left(set)) && is_lost(key.partition));
+        held.into_iter().map(|(_, id)| id).collect()
+    }
+
+    /// Plans to replace one of the shard's replicas. The survivor is then empty, a backup, or whole. Returns the versions that
+    /// it and the newcomers hold of the shard.
+    async fn lose_all_but_a_newcomer(&self, shard: PartitionId, replicas: [NodeId; 3]) -> Ids {
+        let Self { world, dice, survivor, .. } = self;
+        let (backup, leaver) = (world.disk(*survivor).image(), replicas[2]);
+        self.change_versions().await;
+        let successor = world.add_node((0..).find(|&it| world.site(it).contains(&leaver)).expect("its site")).await;
+        world.until("the new node is ready", async || world.is_ready(successor)).await;
+        world.wait(15).await;
+        let no_copies = world.net().hold(Calls::named("Open"));
+        world.remove(self.gateway, &[leaver]).await.expect("a change after healing");
+        let no_handovers = world.net().lose(Calls::named("RequestVote"));
+        no_copies.release();
+        let newcomers = Vec::from_iter(world.layout().placements[usize::from(shard.0)].newcomers());
+
+        sleep(dice.millis(0..=dice.pick(&[1_000, 5_000]))).await;
+        if dice.chance(0.5) {
+            if dice.chance(0.5) {
+                newcomers.iter().for_each(|&node| world.crash(node));
+            }
+            self.change_versions().await;
+            sleep(world.setup().tuning.collection_delay * dice.pick(&[0, 6])).await;
+        }
+        let holders = Vec::from_iter(newcomers.into_iter().chain([*survivor]));
+        holders.iter().for_each(|&node| world.crash(node));
+        replicas[1..].iter().for_each(|&node| world.wipe(node));
+        match dice.within(0..=2) {
+            0 => world.wipe(*survivor),
+            1 => world.restore_files(*survivor, backup),
+            _ => {}
+        }
+        drop(no_handovers);
+        self.log_rows("at the loss");
+        let rows = holders.into_iter().flat_map(|node| self.rows_in(&world.disk(node).image()));
+        rows.filter_map(|(row, value)| version_in(&row, &value)).collect()
+    }
+
+    async fn accept(&self) {
+        self.world.heal().await;
+        self.world.wait(30).await;
+        let accept = self
+            .world
+            .on(self.survivor, |cluster| async move { cluster.accept_loss(&cluster.survey_loss().await?).await });
+        accept.await.expect("an accepted loss");
+        self.log_rows("after the loss");
+    }
+
     async fn check(&self, held: &Ids, long_deleted: &Ids) {
         let listed = self.listed().await;
         self.log_rows(&format!("once {listed:?} are listed"));
@@ -292,10 +346,4 @@ impl Loss<'_> {
         let gone = &(&expected - &listed) - &self.ids(true);
         assert!(gone.is_empty(), "{gone:?} have vanished since the loss");
     }
-}
-
-fn version_in(row: &Bytes, value: &Bytes) -> Option<VersionId> {
-    let (key, entry) = (key_of_head(row)?, HEAD.decode(value).ok()?);
-    let (history, _) = (SCHEMA.split_head)(&entry.head?, entry.stamp)?;
-    Some(VersionId::Numbered(if key.kind() == Kind::ARCHIVED { head_and_number(&key)?.1 } else { history.current }))
 }

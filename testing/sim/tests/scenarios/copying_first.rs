@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use cobble_cluster::Tuning;
+use cobble_cluster::{Staged, Tuning};
 use cobble_model::{Format, NodeId};
 use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use crate::staging::{
-    add_successor, assert_held_nowhere, put_unknown_to, recover, stop_anti_entropy, until_purged, write_in_bulk,
-    write_only_to,
+    accept_loss, add_successor, assert_held_nowhere, put_unknown_to, recover, stop_anti_entropy, until_purged,
+    write_in_bulk, write_only_to,
 };
 
 fn copying_first(partitions: u16) -> Setup {
@@ -263,6 +263,62 @@ fn a_newcomer_gives_up_its_copy_and_votes_if_the_disk_of_a_staying_replica_stall
             let began = w.elapsed();
             w.put(gateway, "k").await.unwrap();
             assert!(w.elapsed() - began < Duration::from_secs(6));
+        })
+    });
+}
+
+/// All three owners lose their disks. In the second case accepting that also ends the plan, since the operator has removed
+/// the newcomer, and one owner is gone.
+#[test]
+fn an_accepted_loss_keeps_what_only_a_newcomer_has_left() {
+    for ends_the_plan in [false, true] {
+        let scenario = || {
+            copying_first(1).run(async |w| {
+                let owners @ [_, gateway, _] = w.replicas("k");
+                let value = w.put(gateway, "k").await.unwrap();
+                let idle = w.nodes_except(&owners)[0];
+                let no_handover = w.net().lose(Calls::named("AskReady"));
+                let (leaver, newcomer, later) = plan_a_move(w).await;
+                w.until("it has copied", async || w.held(newcomer, "k").await.is_some()).await;
+                owners.into_iter().for_each(|node| w.wipe(node));
+                drop(later);
+                futures::future::join_all(owners.map(|node| w.restart(node))).await;
+                if ends_the_plan {
+                    w.crash(leaver);
+                    w.stage(newcomer, idle, Staged::Restore).await.unwrap();
+                    w.stage(newcomer, newcomer, Staged::Remove).await.unwrap();
+                }
+                w.wait(30).await;
+                accept_loss(w, gateway, true).await.unwrap();
+                no_handover.release();
+                w.settle().await;
+                assert_eq!(w.get(gateway, "k").await.unwrap(), Some(value));
+            })
+        };
+        if ends_the_plan { scenario() } else { needs_rule("heir_gathers_from_newcomers", scenario) }
+    }
+}
+
+#[test]
+fn an_accepted_loss_brings_back_nothing_from_a_copy_that_the_survivor_has_purged() {
+    needs_rule("heir_takes_nothing_dead", || {
+        copying_first(1).run(async |w| {
+            let [a, b, survivor] = w.replicas("k");
+            w.put(survivor, "k").await.unwrap();
+            let (_, newcomer, later) = plan_a_move(w).await;
+            w.until("it has copied", async || w.held(newcomer, "k").await.is_some()).await;
+            let no_passes = w.net().lose(Calls::named("Open").from(newcomer));
+            w.delete(survivor, "k").await.unwrap();
+            until_purged(w, "k").await;
+            [a, b].into_iter().for_each(|node| w.wipe(node));
+            drop((later, no_passes));
+            w.heal().await;
+            w.wait(30).await;
+            assert!(w.held(newcomer, "k").await.is_some());
+            accept_loss(w, survivor, true).await.unwrap();
+            w.settle().await;
+            assert_eq!(w.get(survivor, "k").await.unwrap(), None);
+            assert_held_nowhere(w, "k").await;
         })
     });
 }

@@ -39,7 +39,7 @@ async fn copy_without_the_third(w: &World) -> (Arc<Bucket>, u64) {
 
 #[test]
 fn an_old_object_outlasts_the_loss_of_the_two_replicas_that_took_its_copy() {
-    needs_rule("move_waits_for_the_third_copy", || {
+    needs_rule_without("loss_forwards_left_sets", "move_waits_for_the_third_copy", || {
         collecting().run(async |w| {
             let [a, b, c] = w.replicas("");
             let (bucket, value) = copy_without_the_third(w).await;

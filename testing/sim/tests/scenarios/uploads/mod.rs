@@ -4,6 +4,7 @@ mod copies;
 mod deaths;
 mod inherited;
 mod long_jobs;
+mod losses;
 mod races;
 mod sightings;
 mod trips;

@@ -1,14 +1,14 @@
 //! Two replicas are lost while a bucket with versions moves, and the third has missed some of its writes.
 
 use cobble_model::shard_move::Stage;
-use cobble_sim::{Calls, Shows, fake::Trap, known_issue};
+use cobble_sim::{Calls, fake::Trap};
 use futures::future::try_join_all;
 
 use super::*;
-use crate::staging::{accept_loss, missing_writes};
+use crate::staging::{accept_loss, missing_writes, needs_rule_without};
 
 /// Stops a move at this stage. Once it copies, it does so only for the keys that members change.
-async fn amid_a_move(s: Scene<'_>, stage: Stage) -> (Scene<'_>, Trap) {
+pub(super) async fn amid_a_move(s: Scene<'_>, stage: Stage) -> (Scene<'_>, Trap) {
     let is_at = async |stage| s.w.known_record(s.near, &s.bucket).moving_to().is_some_and(|it| it.0 == stage);
     s.w.move_bucket(s.far, &s.bucket, 1).await.unwrap();
     s.w.until("it drains", async || is_at(Stage::Draining).await).await;
@@ -133,17 +133,52 @@ fn so_does_one_that_was_promoted() {
     });
 }
 
-/// Known issue 1250. The move takes the survivor's tombstone for its third copy, and gives up the old set.
+/// The survivor gets only the write that says where the version no longer is. The move must keep the old set meanwhile.
 #[test]
-fn a_version_that_was_promoted_amid_a_move_outlasts_a_loss_just_after_it() {
-    known_issue(Shows::Always, "the old version is gone", || {
+fn a_version_that_was_promoted_or_archived_amid_a_move_outlasts_a_loss_however_long_after() {
+    for is_promoted in [true, false] {
+        let scenario = || {
+            scene_in(calm(), async |s| {
+                let first = s.add().await;
+                let second = if is_promoted { Some(s.add().await) } else { None };
+                let (s, stalled) = amid_a_move(s, Stage::Copying).await;
+                let miss = |call| s.w.net().lose(Calls::named(call).to(s.survivor()));
+                let behind = (
+                    is_promoted.then(|| s.missing_heads()),
+                    (!is_promoted).then(|| (s.w.stop_repair(), ["Store", "AcceptAndStay", "PullSwap"].map(miss))),
+                );
+                match second {
+                    Some(second) => s.remove(second).await,
+                    None => _ = s.add().await,
+                }
+                drop(stalled);
+                s.w.wait(120).await;
+                s.lose_two(behind).await;
+                assert!(s.finds(first).await, "the old version is gone");
+                s.w.buckets_have_moved().await;
+                assert!(s.finds(first).await, "the old version is gone");
+            })
+        };
+        match is_promoted {
+            true => needs_rule_without("loss_forwards_left_sets", "third_copy_holds_the_version", scenario),
+            false => scenario(),
+        }
+    }
+}
+
+/// A move that is short of room erases the old entries that lie under tombstones.
+#[test]
+fn so_does_one_that_was_promoted_while_the_survivor_was_full() {
+    needs_rule("promoted_version_is_not_erased_early", || {
         scene_in(calm(), async |s| {
             let [first, second] = [s.add().await, s.add().await];
             let (s, stalled) = amid_a_move(s, Stage::Copying).await;
             let no_heads = s.missing_heads();
             s.remove(second).await;
+            s.w.wait(2).await;
+            s.w.disk(s.survivor()).leave_only(1 << 20, 2 << 20);
             drop(stalled);
-            s.w.buckets_have_moved().await;
+            s.w.wait(120).await;
             s.lose_two(no_heads).await;
             assert!(s.finds(first).await, "the old version is gone");
         })

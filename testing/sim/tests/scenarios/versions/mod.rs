@@ -8,6 +8,7 @@ mod fresh_start;
 mod full_disks;
 mod lacking_replicas;
 mod late_disks;
+mod left_sets;
 mod lifecycle;
 mod locks;
 mod losses_in_moves;

@@ -32,7 +32,7 @@ impl Scene<'_> {
         deleting.await.unwrap();
     }
 
-    async fn listed(&self) -> Vec<VersionId> {
+    pub(super) async fn listed(&self) -> Vec<VersionId> {
         let (bucket, request) = (self.bucket.clone(), ListRequest { limit: 100, ..Default::default() });
         let page = self.w.as_member(self.near, |it| async move { it.list_versions(&bucket, request, None).await });
         page.await.unwrap().page.items.into_iter().map(|(_, version)| version.summary.version).collect()
