@@ -1,0 +1,153 @@
+#!/usr/bin/env python3
+"""Prints the CPU that three nodes on the loopback spend on each kind of request, for each program in turn.
+
+The figures are the user and system time of all nodes until they are idle again, so they include the third copies.
+They are in microseconds for a request, or for a megabyte where a row says so. Every answer is checked.
+"""
+
+import argparse
+import json
+import os
+import re
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from types import SimpleNamespace
+
+from clients import MIB, Client, Endpoint, md5, tags
+
+NOISE = os.urandom(MIB)
+SMALL, PHOTO, LARGE = 5000, 450_000, 64 * MIB
+PAGE = 1000
+# Nodes that use less than this share of a core have finished their work.
+IDLE = 0.06
+
+
+@dataclass
+class Row:
+    name: str
+    requests: int
+    clients: int
+    request: Callable[[Client, int], None]
+    units: float = 1
+
+
+def body(number: int, size: int) -> bytes:
+    """Every block differs from all others, and none compresses."""
+    starts = range(0, size, MIB)
+    return b"".join(f"{number:08}{start:012}".encode() + NOISE[20 : min(MIB, size - start)] for start in starts)
+
+
+def put(size: int) -> Callable[[Client, int], None]:
+    def request(client: Client, number: int) -> None:
+        sent = body(number, size)
+        assert client.send("PUT", f"{size}/{number:08}", body=sent)[0] == md5(sent)
+
+    return request
+
+
+def get(size: int, stored: int) -> Callable[[Client, int], None]:
+    def request(client: Client, number: int) -> None:
+        assert client.send("GET", f"{size}/{number % stored:08}")[1] == body(number % stored, size)
+
+    return request
+
+
+def list_page(client: Client, number: int) -> None:
+    names = [f"{SMALL}/{it:08}" for it in range(number, number + PAGE + 1)]
+    page = client.send("GET", "", {"list-type": 2, "prefix": f"{SMALL}/", "start-after": names[0]})[1]
+    assert tags("Key", page.decode()) == names[1:]
+
+
+ROWS = [
+    Row("PUT 5 kB", 4000, 8, put(SMALL)),
+    Row("GET 5 kB", 8000, 8, get(SMALL, 4000)),
+    Row("list 1,000", 200, 2, list_page),
+    Row("PUT 450 kB", 400, 4, put(PHOTO)),
+    Row("GET 450 kB", 1600, 4, get(PHOTO, 400)),
+    Row("PUT 64 MiB, a MB", 4, 2, put(LARGE), LARGE / 1e6),
+    Row("GET 64 MiB, a MB", 16, 2, get(LARGE, 4), LARGE / 1e6),
+]
+
+
+@dataclass
+class Cluster:
+    addresses: list[str]
+    pids: list[int]
+    key: dict[str, str]
+
+    def client(self, number: int) -> Client:
+        endpoint = Endpoint("", "", self.addresses[number % len(self.addresses)])
+        return Client(SimpleNamespace(key=self.key, timeout=60), endpoint)
+
+    def cpu(self) -> float:
+        # Linux numbers the CPU clock of a process so.
+        return sum(time.clock_gettime(~pid << 3 | 2) for pid in self.pids)
+
+    def cpu_once_idle(self) -> float:
+        while True:
+            before = self.cpu()
+            time.sleep(1)
+            if self.cpu() - before < IDLE:
+                return before
+
+    def cost(self, row: Row) -> float:
+        def work(first: int) -> None:
+            client = self.client(first)
+            for number in range(first, row.requests, row.clients):
+                row.request(client, number)
+
+        before = self.cpu()
+        with ThreadPoolExecutor(row.clients) as pool:
+            list(pool.map(work, range(row.clients)))
+        return (self.cpu_once_idle() - before) * 1e6 / row.requests / row.units
+
+    def memory(self) -> int:
+        """The most that any node has held, in MiB."""
+        states = [Path(f"/proc/{pid}/status").read_text() for pid in self.pids]
+        return max(int(state.split("VmHWM:")[1].split()[0]) for state in states) >> 10
+
+
+@contextmanager
+def start(program: Path, scratch: Path, port: int) -> Iterator[Cluster]:
+    with tempfile.TemporaryDirectory(dir=scratch) as folder:
+        command = [str(program), "dev", "--dir", folder, "--port", str(port)]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
+            try:
+                nodes: list[tuple[str, str]] = []
+                for line in dev.stdout or []:
+                    nodes += re.findall(r"http://(\S+)  \(pid (\d+)\)", line)
+                    if "Ctrl-C" in line:
+                        break
+                key = json.loads(Path(folder, "key.json").read_text())
+                cluster = Cluster([address for address, _ in nodes], [int(pid) for _, pid in nodes], key)
+                cluster.client(0).send("PUT", "")
+                cluster.cpu_once_idle()
+                yield cluster
+            finally:
+                dev.terminate()
+                dev.communicate()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("programs", nargs="+", type=Path, help="builds of cobble")
+    parser.add_argument("--scratch", type=Path, default=Path("/dev/shm"), help="needs 1.6 GB for each program")
+    parser.add_argument("--port", type=int, default=19000, help="the first of 20 for each program")
+    parser.add_argument("--only", default="", help="a regular expression for rows. A read needs the row of its PUT")
+    options = parser.parse_args()
+    with ExitStack() as stack:
+        programs = enumerate(options.programs)
+        clusters = [stack.enter_context(start(it, options.scratch, options.port + 20 * n)) for n, it in programs]
+        for row in (row for row in ROWS if re.search(options.only, row.name)):
+            print(f"{row.name:20}", *(f"{cluster.cost(row):8.0f}" for cluster in clusters), flush=True)
+        print(f"{'most memory, MiB':20}", *(f"{cluster.memory():8}" for cluster in clusters))
+
+
+if __name__ == "__main__":
+    main()
