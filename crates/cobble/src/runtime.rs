@@ -8,7 +8,8 @@
 //! Where the thread has to queue for a core each time it wakes, the machine is short of CPU and members wait anyway.
 //! The naps then grow, which makes each request cheaper, until the queue is short again.
 //!
-//! While the node uses most of a core, that thread keeps the sockets and hands each new request to a few extra threads.
+//! Only while that thread needs most of a core does it keep the sockets and hand each new request to a few extra
+//! threads, since that makes a request a fifth dearer.
 
 use std::{
     convert::Infallible,
@@ -20,7 +21,7 @@ use std::{
 };
 
 use cobble_cluster::Cluster;
-use cobble_host::runtime::set_extra_threads;
+use cobble_host::{buffers, runtime::set_extra_threads};
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Runtime};
@@ -50,6 +51,7 @@ const STACK_SIZE: usize = 8 << 20;
 /// Threads that wait for disks take their jobs in turn, so with a longer life all that one burst has started would stay
 /// for ever. Each keeps megabytes that only it can allocate from.
 const IDLE_THREAD_LIFE: Duration = Duration::from_millis(50);
+const UNUSED_BUFFER_LIFE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default)]
 pub struct Nap(Arc<Mutex<Napping>>);
@@ -92,22 +94,29 @@ impl Nap {
     }
 }
 
-/// Runs the node to its end: on `threads` if that is given, and otherwise on as many as it needs at each moment.
+/// Runs the node to its end, on as many threads as it needs at each moment, and no more than `threads`.
 pub fn run<T>(threads: Option<NonZeroUsize>, nap: Nap, node: impl Future<Output = T>) -> io::Result<T> {
     let first = build(Builder::new_current_thread().on_thread_park(move || nap.take()))?;
     let cores = thread::available_parallelism().map_or(1, usize::from);
     let count = threads.map_or((cores - 1).min(MOST_EXTRA_THREADS), |threads| threads.get() - 1);
     let mut extra = ExtraThreads { count, runtime: None };
-    extra.switch(threads.is_some());
     let outcome = first.block_on(async {
         tokio::select! {
             outcome = node => outcome,
-            never = extra.follow_load(), if threads.is_none() => match never {},
+            never = extra.follow_load() => match never {},
+            never = release_buffers() => match never {},
         }
     });
     extra.switch(false);
     extra.runtime.into_iter().chain([first]).for_each(|runtime| runtime.shutdown_timeout(SHUTDOWN_TIME));
     Ok(outcome)
+}
+
+async fn release_buffers() -> Infallible {
+    loop {
+        tokio::time::sleep(UNUSED_BUFFER_LIFE).await;
+        buffers::release_unused();
+    }
 }
 
 fn build(builder: &mut Builder) -> io::Result<Runtime> {
@@ -130,22 +139,58 @@ impl ExtraThreads {
 
     /// It goes by time on a core. A node that only waits for one would gain nothing from more threads.
     async fn follow_load(&mut self) -> Infallible {
-        let used = || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        let used = |clock| Duration::try_from(clock_gettime(clock)).unwrap_or_default().as_secs_f64();
+        let clocks = || [ClockId::ThreadCPUTime, ClockId::ProcessCPUTime].map(used);
+        let mut load = Load::default();
         loop {
-            let (before, since) = (used(), Instant::now());
+            let (before, since) = (clocks(), Instant::now());
             tokio::time::sleep(BUSY_CHECKED_EVERY).await;
-            self.switch(used().saturating_sub(before) > since.elapsed().mul_f64(BUSY));
+            let (after, time) = (clocks(), since.elapsed().as_secs_f64());
+            load.note([0, 1].map(|clock| (after[clock] - before[clock]) / time));
+            self.switch(load.is_too_much);
         }
     }
 }
 
+/// Whether serving is too much for one thread. Disks, hashing and compaction have their own, and do not count.
+#[derive(Default)]
+struct Load {
+    is_too_much: bool,
+    /// The first thread's share of the process's time, when it last served alone.
+    serving: f64,
+}
+
+impl Load {
+    /// Takes the cores that the first thread and the whole process have used.
+    fn note(&mut self, [first, all]: [f64; 2]) {
+        if !self.is_too_much {
+            self.serving = first / all.max(f64::EPSILON);
+        }
+        self.is_too_much = first.max(all * self.serving) > BUSY;
+    }
+}
+
 #[test]
-fn a_node_takes_extra_threads_when_it_is_told_to() {
+fn a_node_takes_extra_threads_once_its_first_is_busy_unless_it_may_have_only_one() {
     use cobble_host::runtime::extra_threads;
 
-    let told = |threads| run(NonZeroUsize::new(threads), Nap::default(), async { extra_threads().is_some() }).unwrap();
-    assert_eq!([told(1), told(2)], [false, true]);
-    assert!(extra_threads().is_none());
+    for (threads, takes_extra) in [(1, false), (2, true)] {
+        let mut extra = ExtraThreads { count: threads - 1, runtime: None };
+        extra.switch(true);
+        assert_eq!(extra_threads().is_some(), takes_extra);
+        extra.switch(false);
+        assert!(!run(NonZeroUsize::new(threads), Nap::default(), async { extra_threads().is_some() }).unwrap());
+    }
+
+    let mut load = Load::default();
+    let mut after = |first, all| {
+        load.note([first, all]);
+        load.is_too_much
+    };
+    assert!(!after(0.0, 0.0) && !after(0.5, 2.0), "a compaction is no reason");
+    assert!(after(0.7, 0.9));
+    assert!(after(0.3, 1.1), "the first thread has less to do only because it has help");
+    assert!(!after(0.2, 0.7));
 }
 
 #[test]

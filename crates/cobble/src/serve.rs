@@ -58,7 +58,7 @@ impl Restart {
 
 #[derive(clap::Args)]
 pub struct Serve {
-    /// Threads that serve requests, instead of the number in cobble.toml
+    /// The most threads that serve requests, instead of the number in cobble.toml
     #[arg(long)]
     threads: Option<NonZeroUsize>,
     /// Also stop when standard input closes, so that the node cannot outlive the program that started it
