@@ -12,6 +12,8 @@ use cobble_table::replica::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::store::format::Carried;
+
 /// The most blocks or claims that one call names: 12 to 20 kB.
 pub(super) const MAX_BATCH: Limit = Limit::new(256, 6);
 
@@ -44,7 +46,7 @@ pub(super) struct HoldBlock {
     pub claim: Claim,
     /// The time of the reference's stamp.
     pub time: u64,
-    pub stored: Bytes,
+    pub stored: Carried,
     pub then: Option<Forward>,
 }
 
@@ -129,7 +131,7 @@ impl Call for ReadBlock {
     const ID: u8 = 84;
     const CLASS: Class = Class::Bulk;
     const ONLY_READS: bool = true;
-    type Reply = Option<Bytes>;
+    type Reply = Option<Carried>;
 }
 
 /// The same for a replica that lacks it.
@@ -143,7 +145,7 @@ pub(super) struct FetchBlock {
 impl Call for FetchBlock {
     const ID: u8 = 85;
     const CLASS: Class = Class::Repair;
-    type Reply = Option<Bytes>;
+    type Reply = Option<Carried>;
 }
 
 /// Reads a block from other sites, through the node that caches it for this one.
@@ -153,7 +155,7 @@ pub(super) struct RelayBlock(pub BlockRef);
 impl Call for RelayBlock {
     const ID: u8 = 86;
     const CLASS: Class = Class::Bulk;
-    type Reply = Option<Bytes>;
+    type Reply = Option<Carried>;
 }
 
 /// Reads a piece of a block, as its [proof](crate::store::proof).

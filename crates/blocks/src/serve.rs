@@ -5,7 +5,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
 use cobble_model::{
     Key, NodeId, Watermark, mutation,
@@ -27,7 +26,11 @@ use crate::{
         AdoptBlocks, CheckCondition, Condition, FetchBlock, Forward, Forwarded, HasBlocks, HintBlock, HoldBlock,
         Holding, InheritBlocks, MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
     },
-    store::{backlog::AuditState, format::Verified, references::record},
+    store::{
+        backlog::AuditState,
+        format::{Carried, Verified},
+        references::record,
+    },
     transfer::steering::SLOW_DISK,
 };
 
@@ -52,8 +55,8 @@ pub fn routes(router: &mut Router<Blocks>) {
     router.on(crate::claimed::answer);
 }
 
-fn stored(block: Option<Verified>) -> Option<Bytes> {
-    block.map(|block| block.stored)
+fn stored(block: Option<Verified>) -> Option<Carried> {
+    block.map(|block| Carried(block.stored))
 }
 
 fn require(well_formed: bool) -> Result<(), Refusal> {
@@ -97,7 +100,7 @@ async fn hold(
 }
 
 async fn store(blocks: &Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Result<Voted<Condition>, Refusal> {
-    let At(partition_epoch, HoldBlock { block, claim, time, stored, .. }) = at;
+    let At(partition_epoch, HoldBlock { block, claim, time, stored: Carried(stored), .. }) = at;
     require(block.partition == partition_epoch.partition)?;
     // Saving a newer layout waits for a disk too.
     let _turn = blocks.holdings.take_permit(stored.len())?;
@@ -112,7 +115,7 @@ async fn store(blocks: &Arc<Blocks>, gateway: NodeId, at: At<HoldBlock>) -> Resu
     blocks.vote_for_reference(gateway, (partition_epoch, SyncPriority::Now), reference, time).await
 }
 
-async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Option<Bytes>, Refusal> {
+async fn fetch(blocks: Arc<Blocks>, peer: NodeId, call: FetchBlock) -> Result<Option<Carried>, Refusal> {
     if !blocks.peers.lines.admits_repair_to(peer, call.block.len, call.has_choice) {
         return Err(Refusal::Busy);
     }

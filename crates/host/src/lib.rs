@@ -5,6 +5,7 @@
 //! clock, draws no other randomness, spawns only through [`Runtime::spawn`], and never lets the order of a `HashMap`
 //! decide anything.
 
+pub mod buffers;
 pub mod disk;
 pub mod net;
 pub mod priority;
@@ -16,6 +17,7 @@ pub mod waits;
 
 use std::sync::Arc;
 
+pub use buffers::Buffer;
 pub use disk::{Batch, BlockStore, DiskError, Row, Rows, Scan, Space, Store};
 pub use net::{Class, NetError, Service, Transport};
 pub use room::Room;

@@ -4,8 +4,9 @@
 //! The engine's lock is never held across a system call, or while the service runs.
 
 use std::{
+    cell::Cell,
     future::poll_fn,
-    io,
+    io, iter,
     net::{IpAddr, SocketAddr},
     pin::pin,
     sync::{Arc, OnceLock, Weak},
@@ -37,9 +38,10 @@ use crate::{
     Cap, NodeKey, Settings, Traffic,
     clients::Clients,
     engine::Engine,
-    outbox::{Outbox, Request, Route, Ticket},
+    outbox::{Arrival, Outbox, Request, Ticket},
     session::Order,
     socket::{Inbox, Socket},
+    wire::SessionId,
 };
 
 /// How often the node looks at its own addresses, which a router or a dynamic name may have changed.
@@ -51,6 +53,14 @@ const MAX_RECEIVES_PER_TURN: usize = 512;
 /// The most requests of strangers that the service works on at once. They outlast their sessions, so the bound on
 /// those is not enough.
 const MAX_STRANGER_REQUESTS: usize = 64;
+
+/// Room for a burst of fragments in each class.
+const LARGEST_SPARE_OUTBOX: usize = 256 << 10;
+
+thread_local! {
+    /// An empty one, which need not grow again for each burst.
+    static SPARE_OUTBOX: Cell<Outbox> = Cell::default();
+}
 
 /// The [`Transport`] of a real node. Dropping it frees its port.
 pub struct Network {
@@ -236,12 +246,11 @@ impl Transport for Network {
 impl Shared {
     /// Lets `action` change the engine, and then does what the engine asks for.
     fn act(self: &Arc<Self>, action: impl FnOnce(&mut Engine, Instant, &mut Outbox)) {
-        let mut out = Outbox::default();
         let mut state = self.state.lock();
         if state.closed {
             return;
         }
-        let now = Instant::now();
+        let (now, mut out) = (Instant::now(), SPARE_OUTBOX.take());
         action(&mut state.engine, now, &mut out);
         state.engine.finish(now, &mut out);
         let deadline = state.engine.deadline();
@@ -253,7 +262,12 @@ impl Shared {
         if let Some((waker, _)) = oversleeping {
             waker.wake();
         }
-        self.follow_up(out);
+        self.follow_up(&mut out);
+        if out.bytes.capacity() <= LARGEST_SPARE_OUTBOX {
+            out.bytes.clear();
+            out.packets.clear();
+            SPARE_OUTBOX.set(out);
+        }
     }
 
     fn grant(self: &Arc<Self>, lane: Lane, wanted: usize) -> Result<usize, Instant> {
@@ -262,14 +276,14 @@ impl Shared {
         granted
     }
 
-    fn follow_up(self: &Arc<Self>, out: Outbox) {
-        for request in out.requests {
+    fn follow_up(self: &Arc<Self>, out: &mut Outbox) {
+        for request in out.requests.drain(..) {
             self.answer(request);
         }
-        for (route, packet) in out.unwrapped {
-            self.receive(route, Duration::ZERO, &packet);
+        for (route, packet) in out.unwrapped.drain(..) {
+            self.receive(iter::once((route, Duration::ZERO, &packet[..])));
         }
-        for (peer, names) in out.lookups {
+        for (peer, names) in out.lookups.drain(..) {
             let shared = self.clone();
             tokio::spawn(async move {
                 let found = look_up(&names).await;
@@ -278,10 +292,16 @@ impl Shared {
         }
     }
 
-    fn receive(self: &Arc<Self>, route: Route, waited: Duration, packet: &[u8]) {
-        let sender = self.state.lock().engine.sender_of(packet);
-        let node = sender.zip(self.service.get()).is_some_and(|(sender, service)| service.knows(sender));
-        self.act(|engine, now, out| engine.receive(now, (route, waited), packet, node, out));
+    /// The fragments of a message come one after another, and share a pass through the engine.
+    fn receive<'a>(self: &Arc<Self>, packets: impl Iterator<Item = Arrival<'a>>) {
+        let mut packets = packets.peekable();
+        while let Some(first @ (.., packet)) = packets.next() {
+            let (session, sender) = (SessionId::at_start_of(packet), self.state.lock().engine.sender_of(packet));
+            let node = sender.zip(self.service.get()).is_some_and(|(sender, service)| service.knows(sender));
+            let follows = |(.., next): &Arrival| sender.is_some() && SessionId::at_start_of(next) == session;
+            let run = iter::once(first).chain(iter::from_fn(|| packets.next_if(follows)));
+            self.act(|engine, now, out| engine.receive(now, run, node, out));
+        }
     }
 
     fn answer(self: &Arc<Self>, Request { from, ticket, bytes, abandoned }: Request) {
@@ -312,7 +332,7 @@ impl Shared {
             // that only wait in the socket would count as lost, and soon be.
             let drained = (0..MAX_RECEIVES_PER_TURN).any(|_| {
                 let empty = self.socket.poll_receive(context, &mut inbox).is_pending();
-                inbox.packets().for_each(|(route, waited, packet)| self.receive(route, waited, packet));
+                self.receive(inbox.packets());
                 empty
             });
             if self.state.lock().engine.deadline().is_some_and(|at| at <= Instant::now()) {

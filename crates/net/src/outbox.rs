@@ -3,6 +3,7 @@
 use std::{
     net::{IpAddr, SocketAddr},
     ops::Range,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -32,6 +33,9 @@ impl Route {
         }
     }
 }
+
+/// A packet, after its route and the time for which it has lain in the socket.
+pub type Arrival<'a> = (Route, Duration, &'a [u8]);
 
 /// Says which request a reply answers.
 #[derive(Clone, Copy, Debug)]

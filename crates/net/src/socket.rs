@@ -4,7 +4,6 @@ use std::{
     io::{self, IoSliceMut},
     net::{IpAddr, SocketAddr},
     task::{Context, Poll, ready},
-    time::Duration,
 };
 
 use nix::sys::socket::{
@@ -16,7 +15,7 @@ use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use tokio::{io::Interest, net::UdpSocket};
 
 use crate::{
-    outbox::{Outbox, Route},
+    outbox::{Arrival, Outbox, Route},
     waits::Waits,
 };
 
@@ -57,8 +56,7 @@ impl Inbox {
         self.waits.note_read(newest, self.count < DATAGRAMS_PER_CALL);
     }
 
-    /// Each with the time for which it has lain in the socket.
-    pub fn packets(&self) -> impl Iterator<Item = (Route, Duration, &[u8])> {
+    pub fn packets(&self) -> impl Iterator<Item = Arrival<'_>> {
         let datagrams = self.datagrams[..self.count].iter().zip(self.bytes.chunks(DATAGRAM_BYTES));
         // Port 0 is forged. The kernel would refuse an answer, which the socket takes to mean that it can send no runs.
         datagrams.filter(|(datagram, _)| datagram.addr.port() != 0).flat_map(|(datagram, bytes)| {
@@ -161,6 +159,8 @@ fn a_packet_from_port_zero_is_dropped() {
 
 #[tokio::test]
 async fn a_packet_says_how_long_it_has_lain_in_the_socket() {
+    use std::time::Duration;
+
     let socket = Socket::bind(([127, 0, 0, 1], 0).into()).await.unwrap();
     let (sender, mut inbox) = (std::net::UdpSocket::bind("127.0.0.1:0").unwrap(), Inbox::new());
     // The kernel turns its stamps on in the background.

@@ -13,7 +13,7 @@ use std::{any::type_name, collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::{
-    Class, DiskError, NetError,
+    Buffer, Class, DiskError, NetError,
     priority::{Priority, Urgency},
 };
 #[cfg(feature = "fixtures")]
@@ -119,8 +119,30 @@ pub enum Failure {
     Refused(#[from] Refusal),
 }
 
-fn encode_after<T: Serialize>(start: Vec<u8>, value: &T) -> Vec<u8> {
-    postcard::to_extend(value, start).expect("our own types always encode")
+/// Room for most messages that carry no body.
+const SHORT_MESSAGE: usize = 128;
+
+struct Appending(Buffer);
+
+impl postcard::ser_flavors::Flavor for Appending {
+    type Output = Buffer;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        self.0.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Buffer> {
+        Ok(self.0)
+    }
+}
+
+fn encode_after<T: Serialize>(start: Buffer, value: &T) -> Buffer {
+    postcard::serialize_with_flavor(value, Appending(start)).expect("our own types always encode")
 }
 
 fn name_of<C>() -> &'static str {
@@ -139,10 +161,10 @@ fn time_limit(class: Class) -> Duration {
 const HAS_URGENCY: u8 = 0x80;
 
 /// All that comes before the call, but for the format state.
-fn header(id: u8, newest: Format, urgency: Option<Urgency>) -> Vec<u8> {
-    let mut request = Vec::with_capacity(128);
-    request.extend([id, 0, newest.0 | urgency.map_or(0, |_| HAS_URGENCY)]);
-    request.extend(urgency.into_iter().flat_map(Urgency::to_bytes));
+fn header(id: u8, newest: Format, urgency: Option<Urgency>) -> Buffer {
+    let mut request = Buffer::with_capacity(SHORT_MESSAGE);
+    request.extend_from_slice(&[id, 0, newest.0 | urgency.map_or(0, |_| HAS_URGENCY)]);
+    urgency.inspect(|urgency| request.extend_from_slice(&urgency.to_bytes()));
     request
 }
 
@@ -156,7 +178,7 @@ impl Peers {
         let request = header(C::ID, self.formats.newest, urgency);
         let mut request = encode_after(request, call);
         request[1] = self.formats.state().to_byte();
-        request.extend(self.generation.trailer());
+        request.extend_from_slice(&self.generation.trailer());
         request.into()
     }
 
@@ -230,8 +252,8 @@ impl Peers {
 }
 
 fn reply<T: Serialize>(formats: &Formats, outcome: &Result<T, Refusal>) -> Option<Bytes> {
-    let mut reply = encode_after(Vec::with_capacity(64), outcome);
-    reply.push(formats.state().to_byte());
+    let mut reply = encode_after(Buffer::with_capacity(SHORT_MESSAGE), outcome);
+    reply.extend_from_slice(&[formats.state().to_byte()]);
     Some(reply.into())
 }
 

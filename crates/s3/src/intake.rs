@@ -32,8 +32,9 @@ use crate::{
 /// The most that one request may store. S3 allows 5 GiB.
 pub(crate) const MAX_BODY: u64 = 64 << 30;
 
-/// MD5 takes about 50 µs for this much. A longer piece is hashed away from the threads that serve requests.
-pub(crate) const LONGEST_PIECE_IN_PLACE: usize = 32 << 10;
+/// A connection is mostly read 64 KiB at a time. MD5 takes about 100 µs for that, and the way to another thread and back
+/// costs half as much again. A longer piece is hashed away from the threads that serve requests.
+const LONGEST_PIECE_IN_PLACE: usize = 128 << 10;
 
 /// Whether an upload is charged for its body only once that has its turn. A client that asks before it sends can wait
 /// at no cost.

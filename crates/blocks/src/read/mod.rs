@@ -22,7 +22,7 @@ use tokio::time::sleep;
 use crate::{
     Blocks,
     calls::{ReadBlock, RelayBlock},
-    store::format::Verified,
+    store::format::{Carried, Verified},
     transfer::hedged::HedgedRequest,
 };
 
@@ -220,7 +220,7 @@ impl Blocks {
     }
 
     /// Makes a call that returns a block. Bytes that do not match the hash count as none.
-    pub(super) fn receive_block<C: Call<Reply = Option<Bytes>>>(
+    pub(super) fn receive_block<C: Call<Reply = Option<Carried>>>(
         self: &Arc<Self>,
         node: NodeId,
         hash: BlockHash,
@@ -229,7 +229,7 @@ impl Blocks {
         let blocks = self.clone();
         async move {
             match blocks.peers.call(node, &call).await? {
-                Some(stored) => Ok(blocks.verify_block(hash, stored).await),
+                Some(Carried(stored)) => Ok(blocks.verify_block(hash, stored).await),
                 None => Ok(None),
             }
         }

@@ -2,8 +2,12 @@
 //!
 //! The salt travels with the block, so that any node can check it against its hash.
 
+use std::fmt;
+
 use bytes::Bytes;
+use cobble_host::Buffer;
 use cobble_model::{BLOCK_SIZE, BlockHash, Salt, mutation};
+use serde::{Deserialize, Deserializer, Serialize, de::Visitor};
 
 use crate::Blocks;
 
@@ -38,14 +42,37 @@ impl Verified {
     }
 }
 
+/// A block in a call or a reply. It is encoded as [`Bytes`] is, and decoded into a [`Buffer`].
+#[derive(Serialize)]
+#[serde(transparent)]
+pub(crate) struct Carried(pub Bytes);
+
+impl<'de> Deserialize<'de> for Carried {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Copier;
+        impl Visitor<'_> for Copier {
+            type Value = Carried;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                formatter.write_str("a block")
+            }
+
+            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Carried, E> {
+                Ok(Carried(Buffer::concat(&[bytes]).into()))
+            }
+        }
+        deserializer.deserialize_byte_buf(Copier)
+    }
+}
+
 pub fn encode(salt: &Salt, plain: Bytes) -> Verified {
     let mut samples = plain.chunks(plain.len().div_ceil(SAMPLES).max(SAMPLE_SIZE));
     let promising = samples.any(|piece| compress(&piece[..piece.len().min(SAMPLE_SIZE)]).is_some());
     let hash = BlockHash::of(salt, &plain);
     if let Some(compressed) = promising.then(|| compress(&plain)).flatten() {
-        return Verified { hash, stored: [&[ZSTD], &salt[..], &compressed].concat().into(), plain };
+        return Verified { hash, stored: Buffer::concat(&[&[ZSTD], salt, &compressed]).into(), plain };
     }
-    let stored = Bytes::from([&[PLAIN], &salt[..], &plain].concat());
+    let stored = Bytes::from(Buffer::concat(&[&[PLAIN], salt, &plain]));
     Verified { hash, plain: stored.slice(stored.len() - plain.len()..), stored }
 }
 
@@ -63,7 +90,9 @@ pub fn decode(hash: BlockHash, stored: Bytes) -> Option<Verified> {
         PLAIN if payload.len() <= BLOCK_SIZE => stored.slice_ref(payload),
         ZSTD => {
             let size = zstd::zstd_safe::get_frame_content_size(payload).ok()??.min(BLOCK_SIZE as u64);
-            zstd::bulk::decompress(payload, size as usize).ok()?.into()
+            let mut plain = Buffer::zeroed(size as usize);
+            let len = zstd::bulk::decompress_to_buffer(payload, &mut plain).ok()?;
+            Bytes::from(plain).slice(..len)
         }
         _ => return None,
     };

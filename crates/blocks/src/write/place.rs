@@ -26,7 +26,7 @@ use super::one_trip::Piggyback;
 use crate::{
     Blocks,
     calls::{Forward, Forwarded, HintBlock, HoldBlock, Holding},
-    store::format::Verified,
+    store::format::{Carried, Verified},
     transfer::hedged::HedgedRequest,
 };
 
@@ -286,7 +286,7 @@ impl Attempt<'_, '_> {
             block: self.block,
             claim: self.claim.clone(),
             time: self.time,
-            stored: self.stored.clone(),
+            stored: Carried(self.stored.clone()),
             then,
         };
         let (blocks, hold) = (self.blocks.clone(), At(self.votes.partition_epoch(), hold));

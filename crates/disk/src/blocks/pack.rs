@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use cobble_host::Buffer;
 use cobble_model::{BlockHash, PartitionId};
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::{
@@ -108,7 +109,7 @@ pub fn end_extent(file: &File, place: Place) {
 }
 
 pub fn read(file: &File, place: Place) -> io::Result<Bytes> {
-    let mut bytes = vec![0; place.len as usize];
+    let mut bytes = Buffer::zeroed(place.len as usize);
     file.read_exact_at(&mut bytes, place.body())?;
     Ok(bytes.into())
 }

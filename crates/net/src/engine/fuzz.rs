@@ -200,7 +200,7 @@ pub fn session(bytes: &[u8]) {
                 let link = &mut session.link;
                 (0..lost % 2048).for_each(|_| link.cipher.seal(link.remote, &[], &mut Vec::new()));
                 let bytes = &bytes[..bytes.len().min(FRAGMENT)];
-                out.send(link.route, |buffer| link.cipher.seal(link.remote, bytes, buffer));
+                out.send(link.route, |buffer| link.cipher.seal(link.remote, &[bytes], buffer));
             }),
             Inside::Frame(frame, payload) => {
                 let mut payload = payload[..payload.len().min(FRAGMENT)].to_vec();

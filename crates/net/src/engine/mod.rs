@@ -36,7 +36,7 @@ use self::{
 use crate::{
     NodeKey, Traffic,
     chance::{self, HashMap},
-    outbox::{Outbox, Route, Ticket},
+    outbox::{Arrival, Outbox, Route, Ticket},
     session::{Health, Order, ServiceTime, Session},
     wire::{Frame, MAX_PACKET, Packet, SessionId},
 };
@@ -49,9 +49,9 @@ const QUIET_IN_THE_OPEN: Duration = Duration::from_secs(240);
 /// using what the other has dropped.
 const QUIET_MARGIN: Duration = Duration::from_secs(10);
 
-/// Keys are replaced by a new handshake after this long, or this many packets.
+/// Keys are replaced by a new handshake after this long, or this many packets, which is what QUIC allows AES-GCM.
 const MAX_SESSION_AGE: Duration = Duration::from_secs(6 * 3600);
-const MAX_SESSION_PACKETS: u32 = 1 << 30;
+const MAX_SESSION_PACKETS: u32 = 1 << 28;
 /// They are forgotten after this long even if no handshake has succeeded, or the peer still uses them.
 const KEY_LIFE: Duration = Duration::from_secs(7 * 3600);
 
@@ -174,25 +174,28 @@ impl Engine {
         self.sessions.get(&SessionId::at_start_of(packet)?).map(|slot| slot.session.peer)
     }
 
-    /// The packet came by a route, and then waited in the socket. `node` is what the service says of
-    /// [`Engine::sender_of`] it.
-    pub fn receive(&mut self, now: Instant, came: (Route, Duration), packet: &[u8], node: bool, out: &mut Outbox) {
-        let suspect = SessionId::at_start_of(packet);
-        self.contain(now, suspect, out, |engine, out| engine.on_packet(now, came, packet, node, out));
+    /// Takes one packet, or a **run** of those that are sealed for one session. Each came by a route, and then waited in
+    /// the socket. `node` is what the service says of [`Engine::sender_of`] them.
+    pub fn receive<'a>(&mut self, now: Instant, run: impl Iterator<Item = Arrival<'a>>, node: bool, out: &mut Outbox) {
+        let mut run = run.peekable();
+        let session = run.peek().and_then(|(.., packet)| SessionId::at_start_of(packet));
+        self.contain(now, session, out, |engine, out| {
+            let mut was_heard = false;
+            for arrival in run {
+                was_heard |= engine.on_packet(now, arrival, node, out);
+            }
+            if let Some(id) = session.filter(|_| was_heard) {
+                engine.settle(now, id, out);
+            }
+        });
     }
 
-    fn on_packet(
-        &mut self,
-        now: Instant,
-        (route, waited): (Route, Duration),
-        packet: &[u8],
-        node: bool,
-        out: &mut Outbox,
-    ) {
+    /// Returns whether it was sealed and genuine.
+    fn on_packet(&mut self, now: Instant, (route, waited, packet): Arrival, node: bool, out: &mut Outbox) -> bool {
         self.meter_received(now, route, packet);
         match Packet::parse(packet) {
             Some(Packet::Sealed { to, counter, sealed }) => {
-                self.on_sealed(now, (route, waited), (to, counter, sealed), node, out)
+                return self.on_sealed(now, (route, waited), (to, counter, sealed), node, out);
             }
             Some(Packet::Hello { formats, from, cookie, noise }) => {
                 self.on_hello(now, route, (formats, from, cookie, noise), out)
@@ -203,6 +206,7 @@ impl Engine {
             Some(Packet::Unknown(remote)) => self.on_unknown(now, route, remote, out),
             None => {}
         }
+        false
     }
 
     /// Makes the packets that have been collected ready for the socket.
@@ -252,20 +256,20 @@ impl Engine {
         (id, counter, sealed): (SessionId, u32, &[u8]),
         node: bool,
         out: &mut Outbox,
-    ) {
+    ) -> bool {
         let Some(slot) = self.sessions.get_mut(&id) else {
             if self.rate_limits.may_answer(now) {
                 out.send(route, |buffer| Packet::Unknown(id).write(buffer));
             }
-            return;
+            return false;
         };
         let (session, plain) = (&mut slot.session, &mut [0; MAX_PACKET]);
         let trusted = node || self.peers.get(&session.peer).is_some_and(|peer| peer.reach.is_introduced());
         if !trusted && !self.rate_limits.may_hear_a_stranger(now) {
-            return;
+            return false;
         }
         let newest = session.link.cipher.newest();
-        let Some((frame, payload)) = session.link.open(now, waited, counter, sealed, plain) else { return };
+        let Some((frame, payload)) = session.link.open(now, waited, counter, sealed, plain) else { return false };
         // The peer's address may have changed. A stranger stays where its handshake proved it to be, or it could have
         // answers sent to anybody.
         if counter == session.link.cipher.newest() && trusted {
@@ -276,7 +280,7 @@ impl Engine {
             if trusted {
                 session.ping(now, self.reach.sighting(route), out);
             }
-            return self.settle(now, id, out);
+            return true;
         }
         let missed = if counter < newest { -1.0 } else { (counter - newest).saturating_sub(1).min(MAX_MISSED).into() };
         let is_noise = session.link.note_loss(missed, now - session.heard);
@@ -305,14 +309,14 @@ impl Engine {
             None => {}
         }
         match frame {
-            Frame::Goodbye => return self.end_session(now, id, "it has stopped", out),
+            Frame::Goodbye => self.end_session(now, id, "it has stopped", out),
             Frame::Rates { .. } | Frame::Offer(_) | Frame::Moving { .. } if node => {
                 self.on_rates_frame(now, id, frame, out)
             }
             Frame::Used(traffic) => self.line.on_report(now, peer, traffic),
             frame => self.on_reach_frame(now, id, frame, payload, out),
         }
-        self.settle(now, id, out);
+        true
     }
 
     /// This is not authenticated. But only somebody on the path, who could as well drop its packets, knows a session's

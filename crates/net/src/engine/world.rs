@@ -200,7 +200,9 @@ impl World {
     pub fn receive(&mut self, node: usize, route: Route, packet: &[u8]) {
         let sender = self.nodes[node].engine.sender_of(packet);
         let record = self.nodes.iter().any(|other| other.node && Some(other.engine.id) == sender);
-        self.act(node, |engine, now, out| engine.receive(now, (route, Duration::ZERO), packet, record, out));
+        self.act(node, |engine, now, out| {
+            engine.receive(now, [(route, Duration::ZERO, packet)].into_iter(), record, out)
+        });
     }
 
     /// Handles the next packet or alarm, unless it comes after `until`.

@@ -79,7 +79,10 @@ impl Callee {
             while let Some((&id, _)) = self.served.range(done.clone()).next() {
                 self.forget(id, flow);
             }
-            self.seen.insert(done);
+            // It has seen them all, unless one was lost or given up.
+            if self.seen.get(&done.start).is_none_or(|seen| seen.end < done.end) {
+                self.seen.insert(done);
+            }
         }
         // One slow call holds the floor down. The oldest replies behind it have long arrived, and make way.
         while self.load[class as usize] > MAX_CALL_BYTES || self.served.len() > 3 * MAX_CALLS {

@@ -27,6 +27,9 @@ const OVERFLOWING: Duration = Duration::from_millis(40);
 /// Packets that went missing in a longer silence were probably lost in a cut, which says nothing about the line's load.
 const CUT: Duration = Duration::from_secs(2);
 
+/// More than all that comes before a payload.
+const LONGEST_HEAD: usize = 128;
+
 /// What a session needs to know about its own site's line.
 #[derive(Clone, Copy, Default)]
 pub struct LineState {
@@ -152,16 +155,11 @@ impl Sender<'_> {
 
     pub fn send_with(&mut self, frame: Frame, payload: &[u8]) {
         let link = &mut *self.link;
-        let (stamps, mut plain) = (link.delay.stamp(self.now), [0; MAX_PACKET]);
+        let (stamps, mut head) = (link.delay.stamp(self.now), [0; LONGEST_HEAD]);
         let lost = std::mem::take(&mut link.untold_losses);
         let notice = Notice { lossy: link.line.lossy, lost, congestion: link.line.congestion }.to_bytes();
-        let Ok(head) = postcard::to_slice(&(stamps, notice, frame), &mut plain).map(|head| head.len()) else {
-            return;
-        };
-        let Some(place) = plain.get_mut(head..head + payload.len()) else { return };
-        place.copy_from_slice(payload);
-        let plain = &plain[..head + payload.len()];
-        let len = self.out.send(link.route, |buffer| link.cipher.seal(link.remote, plain, buffer));
+        let Ok(head) = postcard::to_slice(&(stamps, notice, frame), &mut head) else { return };
+        let len = self.out.send(link.route, |buffer| link.cipher.seal(link.remote, &[head, payload], buffer));
         link.path.outward.packets = link.path.outward.packets.saturating_add(1);
         link.traffic.sent += HEADERS + len as u64;
         link.wan.iter().for_each(|wan| wan.count_sent(frame.class(), HEADERS + len as u64));

@@ -1,7 +1,8 @@
 //! A message cut into fragments, and put together again.
 
 use bytes::Bytes;
-use cobble_host::Class;
+use cobble_host::{Buffer, Class};
+use smallvec::{SmallVec, smallvec};
 
 use crate::wire::{CallId, FRAGMENT, Fragment, Frame};
 
@@ -72,15 +73,16 @@ impl Message {
 }
 
 pub struct Assembly {
-    bytes: Vec<u8>,
-    arrived: Vec<bool>,
+    bytes: Buffer,
+    arrived: SmallVec<[bool; MAX_SHORT_FRAGMENTS as usize]>,
     lacking: u32,
 }
 
 impl Assembly {
     /// The caller has checked that the sender may make it allocate `len` bytes.
     pub fn new(len: usize) -> Self {
-        Self { bytes: vec![0; len], arrived: vec![false; fragments(len) as usize], lacking: fragments(len) }
+        let lacking = fragments(len);
+        Self { bytes: Buffer::zeroed(len), arrived: smallvec![false; lacking as usize], lacking }
     }
 
     /// Returns the message when this fragment completes it. A fragment that does not fit is ignored.

@@ -5,6 +5,7 @@ use std::{mem, sync::Arc};
 
 use bytes::Bytes;
 use cobble_cluster::{Direction, Upload, outlasting_its_stamps, requester::note_progress};
+use cobble_host::Buffer;
 use cobble_model::{BLOCK_SIZE, BlockRef, Key, Kind, Site};
 use parking_lot::Mutex;
 
@@ -50,7 +51,9 @@ pub struct Draft {
     /// Those of an imported object that was uploaded in parts.
     pub(crate) parts: Vec<Segment>,
     /// The bytes since the last whole block.
-    buffer: Vec<u8>,
+    buffer: Buffer,
+    /// The most that room was [reserved](Self::reserve) for.
+    expected: u64,
     /// Begun as soon as the body fills a block.
     transfer: Option<Transfer>,
 }
@@ -65,7 +68,7 @@ struct Transfer {
 }
 
 impl Transfer {
-    async fn send(&mut self, block: Vec<u8>) -> Result<()> {
+    async fn send(&mut self, block: Buffer) -> Result<()> {
         if let Some(objects) = self.unadmitted.take() {
             objects.cluster.admit_transfer(Direction::Out, block.len()).await?;
         }
@@ -79,7 +82,7 @@ impl Transfer {
     }
 
     /// Sends the `rest` of the body, and waits until all of it is stored.
-    async fn drain(&mut self, rest: Vec<u8>) -> Result<()> {
+    async fn drain(&mut self, rest: Buffer) -> Result<()> {
         if !rest.is_empty() {
             self.send(rest).await?;
         }
@@ -103,13 +106,15 @@ impl Draft {
             room,
             condition: Condition::default(),
             parts: Vec::new(),
-            buffer: Vec::new(),
+            buffer: Buffer::default(),
+            expected: 0,
             transfer: None,
         }
     }
 
     /// Takes room under the quotas for a body of this size, so that one which will not fit is refused before it comes.
     pub async fn reserve(&mut self, size: u64) -> Result<()> {
+        self.expected = self.expected.max(size);
         self.room.cover(Usage::of_entry(&self.key, size, 0)).await
     }
 
@@ -134,18 +139,22 @@ impl Draft {
     /// Appends to the body. It waits while too many blocks are in flight.
     pub async fn write(&mut self, mut bytes: &[u8]) -> Result<()> {
         self.size += bytes.len() as u64;
+        let is_expected = self.size <= self.expected;
         self.reserve(self.size).await?;
+        if is_expected {
+            self.buffer.grow_to(self.expected.min(BLOCK_SIZE as u64) as usize);
+        }
         if self.transfer.is_none() && self.size >= BLOCK_SIZE as u64 {
             self.transfer = Some(self.begin_transfer());
         }
         while let Some(transfer) = &mut self.transfer
             && let Some((fits, rest)) = bytes.split_at_checked(BLOCK_SIZE - self.buffer.len())
         {
-            self.buffer.reserve_exact(fits.len());
+            self.buffer.grow_to(BLOCK_SIZE);
             self.buffer.extend_from_slice(fits);
             self.room.in_blocks += BLOCK_SIZE as u64;
             transfer.send(mem::take(&mut self.buffer)).await?;
-            self.buffer.reserve_exact(BLOCK_SIZE);
+            self.buffer.grow_to(BLOCK_SIZE);
             bytes = rest;
         }
         self.buffer.extend_from_slice(bytes);
@@ -206,7 +215,7 @@ impl Draft {
             let kept = self.keep(&bytes);
             let content = Data::Inline(bytes).content(&head, attributes);
             let write = self.objects.replace(&self.bucket, &self.key, Change::put(content), &self.condition);
-            self.objects.admit(self.room.spend(write)).await.inspect_err(|_| self.buffer = kept.into())?
+            self.objects.admit(self.room.spend(write)).await.inspect_err(|_| self.buffer = Buffer::concat(&[&kept]))?
         } else if self.transfer.is_none() && self.parts.is_empty() {
             Box::pin(self.commit_one_block(&head, attributes)).await?
         } else {
@@ -234,7 +243,7 @@ impl Draft {
         let kept = self.keep(&bytes);
         let commit = self.objects.replace_with_block(&self.bucket, upload.movable(), bytes, content, &self.condition);
         let committed = self.room.spend(outlasting_its_stamps(commit)).await;
-        committed.inspect(|_| unsent.note_stored()).inspect_err(|_| self.buffer = kept.into())
+        committed.inspect(|_| unsent.note_stored()).inspect_err(|_| self.buffer = Buffer::concat(&[&kept]))
     }
 
     async fn commit_blocks(&mut self, head: &Head, attributes: &Attributes) -> Result<Replaced> {

@@ -27,8 +27,11 @@ use crate::{
     call::Call,
     error::Result,
     headers::{CHUNKED_PAYLOAD, header_value, is_chunked},
-    intake::{Claims, LONGEST_PIECE_IN_PLACE},
+    intake::Claims,
 };
+
+/// A longer document is checked and parsed away from the threads that serve requests.
+const LONGEST_PARSED_IN_PLACE: usize = 32 << 10;
 
 /// Parsing this many bytes is charged as one byte sent to another site, so a member gets 2% of a core for it.
 const PARSED_PER_BYTE_CHARGED: u64 = 4;
@@ -59,7 +62,7 @@ pub(crate) async fn prepare(
     let claims = Claims::read(&head.headers)?;
     // The checksum of a request that completes an upload is that of the object.
     let claims = if operation.name == "CompleteMultipartUpload" { claims.without_checksum() } else { claims };
-    let is_short = sent.len() <= LONGEST_PIECE_IN_PLACE;
+    let is_short = sent.len() <= LONGEST_PARSED_IN_PLACE;
     let understand = move || {
         claims.check(sent.clone())?;
         match grammar.filter(|_| !sent.is_empty()) {
