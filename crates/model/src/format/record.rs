@@ -52,14 +52,18 @@ impl<T: Serialize> Record<T> {
 
     /// The tail follows the record as it is, so that a reader can slice it out without copying.
     pub fn encode_with_tail(self, value: &T, tail: &[u8]) -> Bytes {
-        let bytes = Vec::with_capacity(TYPICAL_SIZE + tail.len());
+        let mut bytes = self.encode_after(Vec::with_capacity(TYPICAL_SIZE + tail.len()), value);
+        bytes.extend_from_slice(tail);
+        bytes.into()
+    }
+
+    /// Appends the record to `bytes`.
+    pub fn encode_after(self, bytes: Vec<u8>, value: &T) -> Vec<u8> {
         let bytes = match self.is_enum {
             true => postcard::to_extend(value, bytes),
             false => postcard::to_extend(&Versions::V1(value), bytes),
         };
-        let mut bytes = bytes.expect("records hold only types that postcard can write");
-        bytes.extend_from_slice(tail);
-        bytes.into()
+        bytes.expect("records hold only types that postcard can write")
     }
 }
 

@@ -10,7 +10,11 @@
 
 mod shard;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use cobble_model::{
@@ -235,18 +239,19 @@ impl Table {
                 }
             };
             let mut steps: FuturesUnordered<_> = behind.into_iter().enumerate().map(step).collect();
-            let (asked, mut received, mut new, mut dead_bytes, mut all_skipped) = (steps.len(), 0, 0, 0, 0);
+            let (asked, mut received, mut new, mut dead_bytes, mut all_skipped) = (steps.len(), 0, 0_u32, 0, 0);
             while let Some((shard, Step { listing, skipped, cost_of_runs, has_met_a_difference })) =
                 steps.try_next().await?
             {
                 for item in listing.items.into_iter().filter(|it| shows_tombstones || !matches!(it, Listed::Deleted(_)))
                 {
-                    let held = items.get(item.name());
-                    (received, new) = (received + 1, new + u32::from(held.is_none()));
-                    if !held.is_some_and(|held| held.is_prefix(item.name()))
-                        || !rule("prefix_outlasts_the_tombstone_of_its_name")
-                    {
-                        items.insert(item.name().clone(), item);
+                    received += 1;
+                    match items.entry(item.name().clone()) {
+                        Entry::Vacant(place) => (_, new) = (place.insert(item), new + 1),
+                        Entry::Occupied(held)
+                            if held.get().is_prefix(item.name())
+                                && rule("prefix_outlasts_the_tombstone_of_its_name") => {}
+                        Entry::Occupied(mut held) => _ = held.insert(item),
                     }
                 }
                 (sum.seal, sum.resolved) = (sum.seal.max(listing.seal), sum.resolved.max(listing.resolved));

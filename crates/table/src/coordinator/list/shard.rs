@@ -1,6 +1,6 @@
 //! One trip's worth of one shard: what a quorum's pages say, name by name.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{ptr, sync::Arc};
 
 use bytes::Bytes;
 use cobble_model::{
@@ -10,6 +10,7 @@ use cobble_model::{
     versions::{is_delete_marker, is_removed_copy},
 };
 use cobble_peers::Result;
+use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{ListQuery, Listed, Listing};
@@ -20,7 +21,7 @@ use crate::{
         calls::{Page, PageRow, Range, ends_its_group},
         range::{
             folders::Folders,
-            sketch::{Item, Sketch, Sketched},
+            sketch::{Item, ItemHasher, Sent, Sketch, Sketched},
         },
         rows::successor,
     },
@@ -73,24 +74,24 @@ impl Table {
         };
         self.complete_quorum(&mut votes, Fanout::Nearest, &[], request).await?;
 
-        let sketches = Sketches::new(asked, &votes);
-        let pages = votes.carry(|sketch| Some(sketches.page(sketch, folders)));
+        let sketches = Sketches::take(asked, &mut votes);
+        let pages = votes.carry(|sketch| Some(sketches.page(place_of(&votes, sketch), sketch, folders)));
         let end = pages.answers().filter_map(|page| page.cut.as_ref()).min();
         if end.is_some_and(|end| *end <= asked.range.from) {
             reached("sketches_differ");
             return Box::pin(self.list_pages(shard, &asked.range, query)).await;
         }
         let (mut skipped, mut skipped_to, mut cost_of_runs) = (0, None, 0);
-        for item in votes.answers().take(1).flat_map(|sketch| sketches.usable(sketch)) {
-            if let Item::Run { count, last, .. } = item {
+        for item in sketches.usable(0) {
+            if let &Item::Run { count, ref last, .. } = item {
                 reached("listing_skipped_a_dead_run");
                 let reading =
                     u64::from(count) * (COST_OF_SKIPPING + last.len().saturating_sub(ORDINARY_NAME) / 2) as u64;
                 cost_of_runs += (PageRow::OVERHEAD + last.len()) as u64 + reading;
-                (skipped, skipped_to) = (skipped + count as usize, Some(sketches.name(&last)));
+                (skipped, skipped_to) = (skipped + count as usize, Some(sketches.name(last)));
             }
         }
-        let has_met_a_difference = votes.answers().any(|it| sketches.usable(it).count() < it.items.len());
+        let has_met_a_difference = sketches.usable.iter().any(|it| it.is_cut_short);
         Ok(Step {
             listing: self.settle_pages(&pages, &asked.range, skipped_to, query).await?,
             skipped,
@@ -112,27 +113,26 @@ impl Table {
         let mut next = if rule("list_stops_at_lowest_cut") { cuts.min() } else { cuts.max() };
         let rows = merge(votes, range, next.as_ref());
 
-        let settle = |row: MergedRow| async move {
-            let key = Key { partition: shard, name: row.name };
-            let found = match row.agreed {
-                Some(entry) => Found { entry, seal: Seal::NONE, resolved: Watermark::default() },
-                None if is_final => self.read_final(&key).await?,
-                None => self.read(&key).await?,
-            };
-            Result::<_>::Ok((key, row.ends_group, found))
-        };
-        let settled: Vec<_> = stream::iter(rows).map(settle).buffered(SETTLING_READS.get()).try_collect().await?;
+        let key = |name| Key { partition: shard, name };
+        let disputed: Vec<_> =
+            rows.iter().filter(|row| row.agreed.is_none()).map(|row| key(row.name.clone())).collect();
+        let settle =
+            |key: Key| async move { if is_final { self.read_final(&key).await } else { self.read(&key).await } };
+        let settled: Vec<Found> =
+            stream::iter(disputed).map(settle).buffered(SETTLING_READS.get()).try_collect().await?;
 
         let pages = votes.answers().map(|page| (page.seal, page.resolved));
         let (seal, resolved) = pages
-            .chain(settled.iter().map(|(.., found)| (found.seal, found.resolved)))
+            .chain(settled.iter().map(|found| (found.seal, found.resolved)))
             .fold((Seal::NONE, Watermark::default()), |(seal, resolved), next| {
                 (seal.max(next.0), resolved.max(next.1))
             });
 
-        let after_last = settled.last().map(|(key, ..)| &key.name).max(skipped_to.as_ref()).map(|last| successor(last));
-        let (mut items, mut passed_over) = (Vec::<Listed>::new(), 0);
-        for (key, ends_group, Found { mut entry, .. }) in settled {
+        let after_last = rows.last().map(|row| &row.name).max(skipped_to.as_ref()).map(|last| successor(last));
+        let (mut items, mut passed_over) = (Vec::<Listed>::with_capacity(rows.len()), 0);
+        let mut settled = settled.into_iter();
+        for MergedRow { name, agreed, ends_group } in rows {
+            let (key, mut entry) = (key(name), agreed.unwrap_or_else(|| settled.next()?.entry));
             if let Some(entry) = entry.as_mut().filter(|_| hides_markers) {
                 entry.content.take_if(|content| is_delete_marker(&key.name, &content.head));
             }
@@ -170,55 +170,85 @@ impl Table {
 /// What a quorum's sketches have in common.
 struct Sketches<'a> {
     asked: &'a Sketch,
-    /// Each item that some replica has sent whole, by its hash, and whether all have it.
-    known: BTreeMap<[u8; 8], (Item, bool)>,
+    /// Those that some replica has sent whole.
+    items: Vec<Item>,
+    /// In the order of the votes.
+    usable: Vec<Usable>,
+}
+
+/// A sketch's items, up to the first that is unknown or is a run which another replica lacks.
+struct Usable {
+    /// Places in [`Sketches::items`].
+    items: Vec<usize>,
+    is_cut_short: bool,
+}
+
+/// What is known of the item with some hash.
+#[derive(Default)]
+struct Known {
+    place: Option<usize>,
+    holders: usize,
 }
 
 impl<'a> Sketches<'a> {
-    fn new(asked: &'a Sketch, votes: &Votes<Sketched>) -> Self {
-        let (mut known, mut holders) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
-        for sent in votes.answers().flat_map(Sketched::unpacked) {
-            let hash = sent.as_ref().map_or_else(|hash| *hash, |item| item.hash(asked.salt));
-            *holders.entry(hash).or_default() += 1;
-            known.extend(sent.ok().map(|item| (hash, (item, false))));
-        }
-        known.iter_mut().for_each(|(hash, (_, is_shared))| *is_shared = holders[hash] == votes.votes.len());
-        Self { asked, known }
+    /// Takes the items out of the votes.
+    fn take(asked: &'a Sketch, votes: &mut Votes<Sketched>) -> Self {
+        let (longest, voters) = (votes.answers().map(|it| it.items.len()).max().unwrap_or(0), votes.votes.len());
+        let mut known = HashMap::<[u8; 8], Known>::with_capacity_and_hasher(longest, Default::default());
+        let (mut items, mut hasher) = (Vec::with_capacity(longest), ItemHasher::new(asked.salt));
+        let mut note = |sent: Result<Item, [u8; 8]>| {
+            let hash = sent.as_ref().map_or_else(|hash| *hash, |item| hasher.hash(item));
+            let own = sent.is_ok().then_some(items.len());
+            items.extend(sent);
+            let known = known.entry(hash).or_default();
+            (known.place, known.holders) = (own.or(known.place), known.holders + 1);
+            (hash, own)
+        };
+        let sent = votes.votes.iter_mut().map(|vote| Sent::unpack(std::mem::take(&mut vote.answer.items)));
+        let sent: Vec<Vec<_>> = sent.map(|sketch| sketch.map(&mut note).collect()).collect();
+
+        let usable = |sent: Vec<([u8; 8], Option<usize>)>| {
+            let is_usable = |hash, at: usize| {
+                !matches!(items[at], Item::Run { .. }) || known[hash].holders == voters || !rule("dead_run_is_agreed")
+            };
+            let places = sent.iter().map(|(hash, own)| (hash, own.or_else(|| known[hash].place)));
+            let places = places.filter(|(_, place)| place.is_some() || rule("sketch_ends_at_an_unknown_item"));
+            let items: Vec<_> = places.map_while(|(hash, place)| place.filter(|&at| is_usable(hash, at))).collect();
+            Usable { is_cut_short: items.len() < sent.len(), items }
+        };
+        let usable = sent.into_iter().map(usable).collect();
+        Self { asked, items, usable }
     }
 
     fn name(&self, suffix: &[u8]) -> Bytes {
         [&self.asked.range.prefix[..], suffix].concat().into()
     }
 
-    /// Its items, up to the first that is unknown or is a run which another replica lacks.
-    fn usable(&self, sketch: &Sketched) -> impl Iterator<Item = Item> {
-        let items =
-            sketch.unpacked().map(|sent| sent.or_else(|hash| self.known.get(&hash).map(|it| it.0.clone()).ok_or(())));
-        let is_shared = |run: &Item| self.known.get(&run.hash(self.asked.salt)).is_some_and(|it| it.1);
-        let is_usable =
-            move |item: &Item| !matches!(item, Item::Run { .. }) || is_shared(item) || !rule("dead_run_is_agreed");
-        items
-            .filter(|item| item.is_ok() || rule("sketch_ends_at_an_unknown_item"))
-            .map_while(move |item| item.ok().filter(is_usable))
+    fn usable(&self, vote: usize) -> impl DoubleEndedIterator<Item = &Item> {
+        self.usable[vote].items.iter().map(|&at| &self.items[at])
     }
 
-    fn page(&self, sketch: &Sketched, folders: &Folders) -> Page {
-        let mut page = Page { rows: Vec::new(), cut: None, resolved: sketch.resolved, seal: sketch.seal };
-        let mut items: Vec<Item> = self.usable(sketch).collect();
-        if items.len() < sketch.items.len() && rule("sketch_ends_at_an_unknown_item") {
-            let after_last = items.last_mut().map(|last| successor(&self.name(last.name_mut())));
+    fn page(&self, vote: usize, &Sketched { resolved, seal, .. }: &Sketched, folders: &Folders) -> Page {
+        let mut page = Page { rows: Vec::with_capacity(self.usable[vote].items.len()), cut: None, resolved, seal };
+        if self.usable[vote].is_cut_short && rule("sketch_ends_at_an_unknown_item") {
+            let after_last = self.usable(vote).next_back().map(|last| successor(&self.name(last.clone().name_mut())));
             page.cut = Some(after_last.unwrap_or(self.asked.range.from.clone()));
         }
-        for item in items {
+        for item in self.usable(vote) {
             match item {
-                Item::Row(row) => page.rows.push(row),
-                Item::Cut(name) => page.cut = Some(self.name(&name)),
+                Item::Row(row) => page.rows.push(row.clone()),
+                Item::Cut(name) => page.cut = Some(self.name(name)),
                 Item::Run { .. } => {}
             }
         }
         self.asked.range.drop_known(&mut page.rows, folders);
         page
     }
+}
+
+/// Which of the votes has this answer.
+fn place_of<A>(votes: &Votes<A>, answer: &A) -> usize {
+    votes.answers().take_while(|other| !ptr::eq(*other, answer)).count()
 }
 
 struct MergedRow {
@@ -231,12 +261,15 @@ struct MergedRow {
 
 /// The names below `cut` about which every reply says something.
 fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedRow> {
-    let mut suffixes: Vec<&Bytes> = votes.answers().flat_map(|page| &page.rows).map(|row| &row.suffix).collect();
-    suffixes.sort();
-    suffixes.dedup();
-
-    let mut rows: Vec<MergedRow> = Vec::with_capacity(suffixes.len());
-    for suffix in suffixes {
+    // What is left of each page, and its row for the present name.
+    let mut pages: Vec<(&[PageRow], Option<&PageRow>)> = votes.answers().map(|page| (&page.rows[..], None)).collect();
+    let mut rows: Vec<MergedRow> = Vec::with_capacity(pages.iter().map(|(rows, _)| rows.len()).max().unwrap_or(0));
+    while let Some(suffix) = pages.iter().filter_map(|&(left, _)| Some(&left.first()?.suffix)).min() {
+        for (left, row) in &mut pages {
+            *row = left.first().filter(|row| row.suffix == suffix);
+            *left = &left[usize::from(row.is_some())..];
+        }
+        let find = |page: &Page| pages[place_of(votes, page)].1;
         let name = Bytes::from([&range.prefix[..], suffix].concat());
         if cut.is_some_and(|cut| name >= cut) {
             break;
@@ -245,17 +278,17 @@ fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedR
         if rows.last().is_some_and(|last| last.ends_group && range.group(&last.name) == group) {
             continue;
         }
-        let holding = |page: &Page| match find(page, suffix) {
+        let holding = |page: &Page| match find(page) {
             Some(row) => Holding::Version(Version { stamp: row.stamp, live: row.head.is_some() }),
             None => Holding::Nothing { resolved: page.resolved },
         };
-        let heads = || votes.answers().filter_map(|page| find(page, suffix));
+        let heads = || pages.iter().filter_map(|(_, row)| *row);
         // When listing for a bucket's deletion, a write that one replica took counts: a read might miss it, and yet
         // it may be acknowledged.
         let is_settled = |winner: Version| {
             (winner.live && range.seal.is_some() && rule("sealed_list_counts_one_copy"))
                 || votes.is_quorum_of(|vote| {
-                    find(&vote.answer, suffix).is_some_and(|row| row.stamp == winner.stamp && row.reports_confirmed)
+                    find(&vote.answer).is_some_and(|row| row.stamp == winner.stamp && row.reports_confirmed)
                 })
         };
         let entry = |row: &PageRow| Entry {
@@ -274,8 +307,4 @@ fn merge(votes: &Votes<Page>, range: &Range, cut: Option<&Bytes>) -> Vec<MergedR
         rows.push(MergedRow { name, agreed, ends_group });
     }
     rows
-}
-
-fn find<'a>(page: &'a Page, suffix: &Bytes) -> Option<&'a PageRow> {
-    page.rows.binary_search_by(|row| row.suffix.cmp(suffix)).ok().map(|index| &page.rows[index])
 }

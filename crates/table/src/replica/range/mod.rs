@@ -121,6 +121,8 @@ async fn page(
         let _turn = if read >= longest_step { replica.long_leaps.acquire().await.ok() } else { None };
         let scanned = rows::leap_over_heads(store, prefix.partition, rest, step, leap.clone()).await?;
         let (exhausted, read_before) = (scanned.len() < step, read);
+        let last = scanned.last().map(|(name, _)| rows::successor(name));
+        page.rows.reserve(scanned.len());
         for (name, head) in scanned {
             if name < from {
                 continue;
@@ -133,16 +135,16 @@ async fn page(
                 page.cut = Some(name);
                 break 'scanning;
             }
-            from = match range.group(&name) {
-                Some(group) if ends_its_group(&name, head.head.as_deref()) => rows::prefix_end(group),
-                _ => rows::successor(&name),
-            };
+            if let Some(group) = range.group(&name).filter(|_| ends_its_group(&name, head.head.as_deref())) {
+                from = rows::prefix_end(group);
+            }
             let (suffix, Head { stamp, head, .. }) = (name.slice(range.prefix.len()..), head);
             page.rows.push(PageRow { suffix, stamp, head, reports_confirmed: reports_confirmed(stamp) });
         }
         if exhausted {
             break;
         }
+        from = from.max(last.unwrap_or_default());
         step = (2 * (read - read_before)).clamp(1, longest_step);
     }
     if rule("late_entry_is_not_listed") {

@@ -88,7 +88,7 @@ pub(crate) enum Sent {
 }
 
 record!(const ITEM: Item = "hashed item of a sketch");
-cobble_model::fixture!("hash of an item", bytes { Item::Cut("name".into()).hash([7; 8]).to_vec() });
+cobble_model::fixture!("hash of an item", bytes { ItemHasher::new([7; 8]).hash(&Item::Cut("name".into())).to_vec() });
 
 impl QuorumRequest for Sketch {
     const ID: u8 = 131;
@@ -100,38 +100,43 @@ impl QuorumRequest for Sketch {
     }
 }
 
-fn salted(salt: [u8; 8]) -> blake3::Hasher {
-    let mut hasher = blake3::Hasher::new();
-    hasher.update(&salt);
-    hasher
-}
-
-fn shortened(hasher: &blake3::Hasher) -> [u8; 8] {
-    let hash = hasher.finalize();
+fn shortened(hash: blake3::Hash) -> [u8; 8] {
     std::array::from_fn(|at| hash.as_bytes()[at])
 }
 
-impl Item {
-    pub(crate) fn hash(&self, salt: [u8; 8]) -> [u8; 8] {
-        shortened(salted(salt).update(&ITEM.encode(self)))
+/// Holds the salt, and after it the item that was hashed last.
+pub(crate) struct ItemHasher(Vec<u8>);
+
+impl ItemHasher {
+    pub(crate) fn new(salt: [u8; 8]) -> Self {
+        Self(salt.into())
     }
 
+    pub(crate) fn hash(&mut self, item: &Item) -> [u8; 8] {
+        self.0.truncate(8);
+        self.0 = ITEM.encode_after(std::mem::take(&mut self.0), item);
+        shortened(blake3::hash(&self.0))
+    }
+}
+
+impl Item {
     pub(crate) fn name_mut(&mut self) -> &mut Bytes {
         let (Self::Row(PageRow { suffix: name, .. }) | Self::Run { last: name, .. } | Self::Cut(name)) = self;
         name
     }
 }
 
-impl Sketched {
+impl Sent {
     /// Each item with its whole name, or else its hash.
-    pub(crate) fn unpacked(&self) -> impl Iterator<Item = Result<Item, [u8; 8]>> {
-        self.items.iter().scan(Bytes::new(), |last, sent| match sent {
-            Sent::Hash(hash) => Some(Err(*hash)),
-            Sent::Whole(shared, item) => {
-                let mut item = item.clone();
-                *last = [&last[..last.len().min((*shared).into())], item.name_mut()].concat().into();
-                *item.name_mut() = last.clone();
-                Some(Ok(item))
+    pub(crate) fn unpack(items: Vec<Self>) -> impl Iterator<Item = Result<Item, [u8; 8]>> {
+        let mut last = Vec::new();
+        items.into_iter().map(move |sent| match sent {
+            Sent::Hash(hash) => Err(hash),
+            Sent::Whole(shared, mut item) => {
+                last.truncate(shared.into());
+                last.extend_from_slice(item.name_mut());
+                *item.name_mut() = Bytes::copy_from_slice(&last);
+                Ok(item)
             }
         })
     }
@@ -140,12 +145,12 @@ impl Sketched {
 impl Sketch {
     fn pack(&self, items: Vec<Item>, now: u64) -> Vec<Sent> {
         let is_long = items.len() > FEW_ITEMS.get() || matches!(items.last(), Some(Item::Cut(_)));
-        let mut last = Bytes::new();
+        let (mut last, mut hasher) = (Bytes::new(), ItemHasher::new(self.salt));
         let pack = |mut item: Item| {
             let is_unsure =
                 matches!(&item, Item::Row(row) if !row.reports_confirmed || now.abs_diff(row.stamp.time) < YOUNG);
             if self.wants_hashes && is_long && !is_unsure {
-                return Sent::Hash(item.hash(self.salt));
+                return Sent::Hash(hasher.hash(&item));
             }
             let name = item.name_mut();
             let shared = last.iter().zip(name.iter()).take(u16::MAX.into()).take_while(|(a, b)| a == b).count();
@@ -187,7 +192,7 @@ async fn walk(
     folders: &Folders,
     resolved: Watermark,
 ) -> Result<(Vec<Item>, Seal), DiskError> {
-    let (mut range, mut items, mut hasher) = (asked.range.clone(), Vec::new(), Box::new(salted(asked.salt)));
+    let (mut range, mut items, mut hasher) = (asked.range.clone(), Vec::new(), Box::new(blake3::Hasher::new()));
     let (mut rows, mut skip) = (Budget::of(range.rows()), Budget::of(MOST_SKIPPED.get().min(asked.skip as usize)));
     let (mut skipped, mut longest_run) = (0, FIRST_RUN.get() as u32);
     let cut_at = |name: &[u8]| Item::Cut(Bytes::copy_from_slice(name.get(prefix.name.len()..).unwrap_or_default()));
@@ -195,6 +200,7 @@ async fn walk(
         range.limit = rows.count.max(DEAD_ROWS_PER_PAGE.get().min(4 * skipped).min(skip.count)) as u32;
         let _turn = if skipped > 0 { replica.long_walks.acquire().await.ok() } else { None };
         let page = page(replica, prefix, &range, folders, resolved).await?;
+        items.reserve(page.rows.len().min(rows.count) + 1);
         let skipped_before = skipped;
         for row in page.rows {
             let is_hidden = |head: &Bytes| asked.hides_markers && is_delete_marker(&range.prefix, head);
@@ -218,7 +224,7 @@ async fn walk(
                     .update(digest)
                     .update(&<[u8; 16]>::from(row.stamp))
                     .update(&row.suffix);
-                (*count, *last, *digest, skipped) = (*count + 1, row.suffix, shortened(&hasher), skipped + 1);
+                (*count, *last, *digest, skipped) = (*count + 1, row.suffix, shortened(hasher.finalize()), skipped + 1);
             }
         }
         let Some(cut) = page.cut else { return Ok((items, page.seal)) };
