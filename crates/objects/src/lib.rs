@@ -95,6 +95,8 @@ const CONTENTION_TIMEOUT: Duration = Duration::from_secs(20);
 /// One node's view of everything that members store.
 pub struct Objects {
     cluster: Arc<Cluster>,
+    decoded_buckets: record::Decoded<Bucket>,
+    decoded_accounts: record::Decoded<Account>,
     transfers: window::Transfers,
     outflow: Outflow,
     queues: entries::queues::Queues,
@@ -123,6 +125,8 @@ impl Objects {
         cluster.restamp_with(|head, stamp| schema::object::dated_head(head, stamp).ok());
         let objects = Arc::new_cyclic(|objects| Self {
             cluster,
+            decoded_buckets: Default::default(),
+            decoded_accounts: Default::default(),
             transfers: Default::default(),
             outflow: Default::default(),
             queues: Default::default(),

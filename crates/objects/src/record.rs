@@ -1,7 +1,11 @@
 //! The registers that hold the records which every node keeps.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use cobble_cluster::DELETED;
+use parking_lot::Mutex;
+use quick_cache::{Weighter, unsync::Cache};
 
 use crate::{Objects, Result};
 
@@ -31,7 +35,43 @@ pub(crate) trait Registered: Sized {
     }
 }
 
+/// Records that were lately in use, each with the bytes that it was decoded from. A request looks at its bucket's and its
+/// account's several times. One is used only while the gossip map holds those very bytes.
+pub(crate) struct Decoded<T>(Mutex<Cache<String, (Bytes, Arc<T>), Size>>);
+
+#[derive(Clone)]
+struct Size;
+
+impl Size {
+    const OF_ALL: u64 = 2 << 20;
+    /// What a record takes besides its bytes and their decoded form.
+    const OVERHEAD: u64 = 1 << 10;
+}
+
+impl<T> Weighter<String, (Bytes, T)> for Size {
+    fn weight(&self, _: &String, (bytes, _): &(Bytes, T)) -> u64 {
+        Self::OVERHEAD + 3 * bytes.len() as u64
+    }
+}
+
+impl<T> Default for Decoded<T> {
+    fn default() -> Self {
+        Self(Mutex::new(Cache::with_weighter((Size::OF_ALL / Size::OVERHEAD) as usize, Size::OF_ALL, Size)))
+    }
+}
+
 impl Objects {
+    /// As [`Self::cached`], for the records that every request needs.
+    pub(crate) fn shared<R: Registered, T: From<R>>(&self, decoded: &Decoded<T>, name: &str) -> Option<Arc<T>> {
+        let value = self.cluster.gossip().get(&R::register(name))?;
+        if let Some((_, record)) = decoded.0.lock().get(name).filter(|(bytes, _)| *bytes == value) {
+            return Some(record.clone());
+        }
+        let record = Arc::new(T::from(R::from_value(&value).ok()?));
+        decoded.0.lock().insert(name.into(), (value, record.clone()));
+        Some(record)
+    }
+
     /// This node's copy, which may be behind.
     pub(crate) fn cached<T: Registered>(&self, name: &str) -> Option<T> {
         T::from_value(&self.cluster.gossip().get(&T::register(name))?).ok()

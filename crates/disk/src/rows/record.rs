@@ -82,8 +82,9 @@ impl Record {
     }
 
     pub fn new(batch: Batch, at: Address, after: Checkpoint, repeated: &Bytes) -> io::Result<Self> {
+        let (mut bytes, mut values) = (Vec::with_capacity(longest_for(&batch, repeated.len())), Vec::new());
+        bytes.resize(HEADER, 0);
         let Batch { erase, mut rows } = batch;
-        let (mut bytes, mut values) = (vec![0; HEADER], Vec::new());
         for (key, value) in rows.iter_mut().filter(|(key, _)| is_large(key)) {
             let Some(value) = value else { continue };
             let place = Place::of(key, value, (at.0, at.1 + bytes.len() as u32));
@@ -91,11 +92,11 @@ impl Record {
             values.push((key.clone(), place, std::mem::replace(value, place.encode())));
         }
         let commit = Commit { at, previous: after.last, erase, rows };
-        let encoded = Bytes::from(postcard::to_stdvec(&commit).map_err(io::Error::other)?);
-        let changes = postcard::to_stdvec(&([&repeated[..], &encoded[..]], END_MARK)).map_err(io::Error::other)?;
-        let fields = [(bytes.len() - HEADER) as u32, changes.len() as u32, checksum(&[&changes])];
+        let encoded = postcard::to_extend(&commit, Vec::with_capacity(repeated.len().min(PAGE) * 2));
+        let (encoded, start) = (Bytes::from(encoded.map_err(io::Error::other)?), bytes.len());
+        let mut bytes = postcard::to_extend(&([repeated, &encoded], END_MARK), bytes).map_err(io::Error::other)?;
+        let fields = [(start - HEADER) as u32, (bytes.len() - start) as u32, checksum(&[&bytes[start..]])];
         bytes[..HEADER].copy_from_slice(&header(after.salt, at, fields));
-        bytes.extend(changes);
         bytes.resize(bytes.len().next_multiple_of(PAGE), 0);
         Ok(Self { bytes, commit, encoded, values, is_own_receipt: false })
     }

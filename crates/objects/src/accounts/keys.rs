@@ -153,19 +153,16 @@ impl Account {
         }
     }
 
-    fn into_signer(mut self, id: &str, objects: &Objects) -> Option<Signer> {
-        let key = match self.keys.iter().position(|key| key.id == id) {
-            Some(stored) => self.keys.swap_remove(stored),
-            None => self.any_key(id, objects.known_times().later())?,
-        };
-        Some(Signer { account: self.id, account_state: self.state, key })
+    fn signer(&self, id: &str, objects: &Objects) -> Option<Signer> {
+        let key = self.key(id).cloned().or_else(|| self.any_key(id, objects.known_times().later()))?;
+        Some(Signer { account: self.id.clone(), account_state: self.state, key })
     }
 }
 
 impl Objects {
     /// This node's copy. It never takes a trip.
     pub fn known_key(&self, id: &str) -> Option<Signer> {
-        self.known_account(Account::id_of(id)?)?.into_signer(id, self)
+        self.shared_account(Account::id_of(id)?)?.signer(id, self)
     }
 
     /// Takes a trip only if this node has not heard of the key, and the id could be one of ours.
@@ -176,7 +173,7 @@ impl Objects {
         let account = Account::id_of(id).ok_or(Error::NoSuchAccessKey)?;
         let _turn = self.account_lookups.acquire().await;
         let found = match self.known_key(id) {
-            None => Box::pin(self.current_account(account)).await.map_err(as_of_a_key)?.into_signer(id, self),
+            None => Box::pin(self.current_account(account)).await.map_err(as_of_a_key)?.signer(id, self),
             heard_meanwhile => heard_meanwhile,
         };
         found.ok_or(Error::NoSuchAccessKey)

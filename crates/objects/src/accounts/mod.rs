@@ -134,7 +134,11 @@ impl Account {
 impl Objects {
     /// This node's copy. It never takes a trip.
     pub fn known_account(&self, id: &str) -> Option<Account> {
-        self.cached::<StoredAccount>(id).map(Account::from).filter(Account::exists)
+        self.shared_account(id).map(Arc::unwrap_or_clone)
+    }
+
+    pub(crate) fn shared_account(&self, id: &str) -> Option<Arc<Account>> {
+        self.shared::<StoredAccount, _>(&self.decoded_accounts, id).filter(|account| account.exists())
     }
 
     /// Makes this node's copy fit to judge rights by. If that took a lookup, it returns the size of the record.

@@ -59,7 +59,7 @@ impl Objects {
 
     /// This node's copy. It never takes a trip.
     pub fn known_bucket(&self, name: &str) -> Option<Arc<Bucket>> {
-        self.cached(name).filter(Bucket::exists).map(Arc::new)
+        self.shared::<Bucket, _>(&self.decoded_buckets, name).filter(|bucket| bucket.exists())
     }
 
     /// Makes this node's copy fit to judge rights by. If that took a lookup, it returns the size of the record.

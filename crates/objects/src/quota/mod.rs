@@ -226,7 +226,7 @@ async fn count_while_due(objects: Arc<Objects>, limit: QuotaLimit) {
 impl Objects {
     /// It covers nothing yet.
     pub(crate) fn reservation(self: &Arc<Self>, bucket: &Bucket) -> Reservation {
-        let of_owner = self.known_account(&bucket.owner).map(|owner| owner.quota).unwrap_or_default();
+        let of_owner = self.shared_account(&bucket.owner).map(|owner| owner.quota).unwrap_or_default();
         let mut limits = Vec::new();
         if bucket.settings.quota != Quota::default() {
             limits.push(self.limit(QuotaHolder::Bucket(Arc::new(bucket.clone())), bucket.settings.quota));

@@ -74,8 +74,11 @@ pub(super) struct Guarded<R: ?Sized> {
 }
 
 impl<R: ?Sized> Guarded<R> {
-    fn hides(&self, row: &Bytes) -> bool {
-        rows::key_of_head(row).is_some_and(|key| self.state.borrow().hides(&key))
+    fn hides_any(&self, keys: &[Bytes]) -> bool {
+        let state = self.state.borrow();
+        let is_damaged =
+            |row: &&Bytes| rows::partition_of_head(row).is_some_and(|it| !state.partition(it).damage.is_empty());
+        keys.iter().filter(is_damaged).filter_map(rows::key_of_head).any(|key| state.hides(&key))
     }
 
     fn first_hidden(&self, scan: &Scan) -> Option<Bytes> {
@@ -88,7 +91,7 @@ impl<R: ?Sized> Guarded<R> {
 
 impl<R: Rows + ?Sized> Rows for Guarded<R> {
     fn get(&self, keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
-        if keys.iter().any(|key| self.hides(key)) {
+        if self.hides_any(&keys) {
             return ready(Err(DiskError::Unproven)).boxed();
         }
         self.rows.get(keys)
@@ -141,7 +144,7 @@ impl Store for Guarded<dyn Store> {
     }
 
     fn get_cached(&self, key: &[u8]) -> Option<Bytes> {
-        let is_hidden = key.first() == Some(&(Keyspace::Heads as u8)) && self.hides(&Bytes::copy_from_slice(key));
+        let is_hidden = key.first() == Some(&(Keyspace::Heads as u8)) && self.hides_any(&[Bytes::copy_from_slice(key)]);
         if is_hidden { None } else { self.rows.get_cached(key) }
     }
 

@@ -33,7 +33,7 @@ pub(super) struct PromiseFilter {
 
 /// The partition whose promise this row is, if it is one.
 fn promised_in(row: &Bytes) -> Option<PartitionId> {
-    rows::key_of_head(row).filter(|key| key.name.first() == Some(&Kind::SWAP_PROMISE.0)).map(|key| key.partition)
+    rows::partition_of_head(row).filter(|_| row.get(rows::PREFIX) == Some(&Kind::SWAP_PROMISE.0))
 }
 
 impl PromiseFilter {
@@ -49,9 +49,9 @@ impl PromiseFilter {
 impl Rows for PromiseFilter {
     fn get(&self, mut keys: Vec<Bytes>) -> DiskFuture<Vec<Option<Bytes>>> {
         let (mut skipped, mut unknown, mut position) = (Vec::new(), None, 0);
-        keys.retain(|key| {
+        keys.retain_mut(|key| {
             match self.state_of(key) {
-                Some((partition, HAS_NONE)) => skipped.push((position, partition, key.clone())),
+                Some((partition, HAS_NONE)) => skipped.push((position, partition, std::mem::take(key))),
                 Some((partition, UNKNOWN)) => unknown = Some(partition),
                 _ => {}
             }

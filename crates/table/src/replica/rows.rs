@@ -96,9 +96,13 @@ pub fn head_key(key: &Key) -> Bytes {
 
 /// The entry whose head this row is, if it is one.
 pub fn key_of_head(row: &Bytes) -> Option<Key> {
+    partition_of_head(row).map(|partition| Key { partition, name: row.slice(PREFIX..) })
+}
+
+/// The same, for those who need no name. The first slice of a row costs an allocation.
+pub(super) fn partition_of_head(row: &[u8]) -> Option<PartitionId> {
     let &[table, high, low] = row.first_chunk()?;
-    let partition = PartitionId(u16::from_be_bytes([high, low]));
-    (table == Keyspace::Heads as u8).then(|| Key { partition, name: row.slice(PREFIX..) })
+    (table == Keyspace::Heads as u8).then(|| PartitionId(u16::from_be_bytes([high, low])))
 }
 
 pub fn version_key(key: &Key, stamp: Stamp) -> Bytes {
