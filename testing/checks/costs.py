@@ -26,6 +26,8 @@ SMALL, PHOTO, LARGE = 5000, 450_000, 64 * MIB
 PAGE = 1000
 # Nodes that use less than this share of a core have finished their work.
 IDLE = 0.06
+# In seconds. On a crowded machine an idle node may use more.
+LONGEST_WAIT = 6
 
 
 @dataclass
@@ -90,11 +92,12 @@ class Cluster:
         return sum(time.clock_gettime(~pid << 3 | 2) for pid in self.pids)
 
     def cpu_once_idle(self) -> float:
-        while True:
+        for _ in range(LONGEST_WAIT):
             before = self.cpu()
             time.sleep(1)
             if self.cpu() - before < IDLE:
-                return before
+                break
+        return before
 
     def cost(self, row: Row) -> float:
         def work(first: int) -> None:

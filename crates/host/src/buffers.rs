@@ -3,12 +3,14 @@
 //! The allocator gives freed pages back to the kernel at once, which keeps a node small. A new megabyte then costs 256 page
 //! faults, which take longer than hashing, encrypting and sending it. So a few long buffers are kept while they are in demand.
 //!
-//! Invariant: a buffer shows only the bytes that its present owner has written.
+//! Invariant: a buffer shows nothing that an earlier owner has written.
 
 use std::{
     collections::VecDeque,
-    mem,
+    fs::File,
+    io, mem,
     ops::{Deref, DerefMut},
+    os::unix::fs::FileExt,
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
@@ -48,8 +50,7 @@ impl Pool {
     }
 
     /// Returns the buffers that have made way for it, which are slow to free.
-    fn keep(&mut self, mut buffer: Vec<u8>) -> Vec<Vec<u8>> {
-        buffer.clear();
+    fn keep(&mut self, buffer: Vec<u8>) -> Vec<Vec<u8>> {
         self.bytes += buffer.capacity();
         self.spare.push_back(buffer);
         std::iter::from_fn(|| (self.bytes > MOST_KEPT).then(|| self.remove(0))?).collect()
@@ -82,16 +83,34 @@ impl Buffer {
             return Self(Vec::with_capacity(len));
         }
         let spare = pool().take(len);
-        Self(spare.unwrap_or_else(|| Vec::with_capacity(len + SLACK)))
+        let mut bytes = spare.unwrap_or_else(|| Vec::with_capacity(len + SLACK));
+        bytes.clear();
+        Self(bytes)
     }
 
     pub fn zeroed(len: usize) -> Self {
-        let spare = (len >= SHORTEST).then(|| pool().take(len));
+        Self::of_length(len, Vec::clear)
+    }
+
+    /// Reads exactly `len` bytes.
+    pub fn read(file: &File, offset: u64, len: usize) -> io::Result<Self> {
+        let mut buffer = Self::of_length(len, |_| {});
+        file.read_exact_at(&mut buffer, offset).map(|()| buffer)
+    }
+
+    /// It has zeros after whatever `prepare` leaves of a used one.
+    fn of_length(len: usize, prepare: fn(&mut Vec<u8>)) -> Self {
+        if len < SHORTEST {
+            return Self(vec![0; len]);
+        }
+        let spare = pool().take(len);
         let mut bytes = match spare {
-            None => return Self(vec![0; len]),
+            Some(mut used) => {
+                prepare(&mut used);
+                used
+            }
             // The kernel's pages are zeroed already, and take no memory until they are written.
-            Some(None) => vec![0; len + SLACK],
-            Some(Some(spare)) => spare,
+            None => vec![0; len + SLACK],
         };
         bytes.resize(len, 0);
         Self(bytes)

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use cobble_host::Buffer;
 use cobble_model::{BLOCK_SIZE, BlockHash, Salt, mutation};
 use serde::{Deserialize, Deserializer, Serialize, de::Visitor};
+use zstd::bulk::Compressor;
 
 use crate::Blocks;
 
@@ -66,6 +67,9 @@ impl<'de> Deserialize<'de> for Carried {
 }
 
 pub fn encode(salt: &Salt, plain: Bytes) -> Verified {
+    // Making a compressor takes longer than a sample does.
+    let mut compressor = Compressor::new(ZSTD_LEVEL).ok();
+    let mut compress = |plain: &[u8]| compressor.as_mut()?.compress(plain).ok().filter(|it| is_worth_it(it, plain));
     let mut samples = plain.chunks(plain.len().div_ceil(SAMPLES).max(SAMPLE_SIZE));
     let promising = samples.any(|piece| compress(&piece[..piece.len().min(SAMPLE_SIZE)]).is_some());
     let hash = BlockHash::of(salt, &plain);
@@ -78,9 +82,8 @@ pub fn encode(salt: &Salt, plain: Bytes) -> Verified {
 
 cobble_model::fixture!("block", bytes encode(&[1; 32], "plain".into()).stored);
 
-/// `None` unless it saves a sixteenth.
-fn compress(plain: &[u8]) -> Option<Vec<u8>> {
-    zstd::bulk::compress(plain, ZSTD_LEVEL).ok().filter(|compressed| compressed.len() < plain.len() - plain.len() / 16)
+fn is_worth_it(compressed: &[u8], plain: &[u8]) -> bool {
+    compressed.len() < plain.len() - plain.len() / 16
 }
 
 pub fn decode(hash: BlockHash, stored: Bytes) -> Option<Verified> {

@@ -109,9 +109,7 @@ pub fn end_extent(file: &File, place: Place) {
 }
 
 pub fn read(file: &File, place: Place) -> io::Result<Bytes> {
-    let mut bytes = Buffer::zeroed(place.len as usize);
-    file.read_exact_at(&mut bytes, place.body())?;
-    Ok(bytes.into())
+    Buffer::read(file, place.body(), place.len as usize).map(Bytes::from)
 }
 
 /// Whether the record is there. In a backup of a running node, a pack may end before it or have a hole in its place.
