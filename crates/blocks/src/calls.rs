@@ -1,21 +1,42 @@
 //! What nodes ask each other about blocks.
 
-use std::{ops::Range, time::Duration};
+use std::{fmt, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::Class;
+use cobble_host::{Buffer, Class};
 use cobble_model::{BlockHash, BlockRef, NodeId, mutation::Limit, reference::Claim};
 use cobble_peers::rpc::Call;
 use cobble_table::replica::{
     Rank,
     calls::{At, FastWrite, FastWriteVote, PartitionEpoch, QuorumRequest, Voted},
 };
-use serde::{Deserialize, Serialize};
-
-use crate::store::format::Carried;
+use serde::{Deserialize, Deserializer, Serialize, de::Visitor};
 
 /// The most blocks or claims that one call names: 12 to 20 kB.
 pub(super) const MAX_BATCH: Limit = Limit::new(256, 6);
+
+/// A block in a call or a reply. It is encoded as [`Bytes`] is, and decoded into a [`Buffer`].
+#[derive(Serialize)]
+#[serde(transparent)]
+pub(crate) struct Carried(pub Bytes);
+
+impl<'de> Deserialize<'de> for Carried {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        struct Copier;
+        impl Visitor<'_> for Copier {
+            type Value = Carried;
+
+            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+                formatter.write_str("a block")
+            }
+
+            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Carried, E> {
+                Ok(Carried(Buffer::concat(&[bytes]).into()))
+            }
+        }
+        deserializer.deserialize_byte_buf(Copier)
+    }
+}
 
 /// How well a node could take a block now, by its own account.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

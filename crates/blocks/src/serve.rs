@@ -23,14 +23,10 @@ use futures::future::join_all;
 use crate::{
     Blocks,
     calls::{
-        AdoptBlocks, CheckCondition, Condition, FetchBlock, Forward, Forwarded, HasBlocks, HintBlock, HoldBlock,
-        Holding, InheritBlocks, MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
+        AdoptBlocks, Carried, CheckCondition, Condition, FetchBlock, Forward, Forwarded, HasBlocks, HintBlock,
+        HoldBlock, Holding, InheritBlocks, MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
     },
-    store::{
-        backlog::AuditState,
-        format::{Carried, Verified},
-        references::record,
-    },
+    store::{backlog::AuditState, format::Verified, references::record},
     transfer::steering::SLOW_DISK,
 };
 

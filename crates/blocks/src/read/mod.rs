@@ -21,8 +21,8 @@ use tokio::time::sleep;
 
 use crate::{
     Blocks,
-    calls::{ReadBlock, RelayBlock},
-    store::format::{Carried, Verified},
+    calls::{Carried, ReadBlock, RelayBlock},
+    store::format::Verified,
     transfer::hedged::HedgedRequest,
 };
 

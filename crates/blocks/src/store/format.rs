@@ -2,12 +2,9 @@
 //!
 //! The salt travels with the block, so that any node can check it against its hash.
 
-use std::fmt;
-
 use bytes::Bytes;
 use cobble_host::Buffer;
 use cobble_model::{BLOCK_SIZE, BlockHash, Salt, mutation};
-use serde::{Deserialize, Deserializer, Serialize, de::Visitor};
 use zstd::bulk::Compressor;
 
 use crate::Blocks;
@@ -40,29 +37,6 @@ impl Verified {
     /// Unless the block is compressed, its plain bytes lie within the stored ones.
     pub(crate) fn memory(&self) -> usize {
         self.stored.len() + if self.stored.first() == Some(&PLAIN) { 0 } else { self.plain.len() }
-    }
-}
-
-/// A block in a call or a reply. It is encoded as [`Bytes`] is, and decoded into a [`Buffer`].
-#[derive(Serialize)]
-#[serde(transparent)]
-pub(crate) struct Carried(pub Bytes);
-
-impl<'de> Deserialize<'de> for Carried {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct Copier;
-        impl Visitor<'_> for Copier {
-            type Value = Carried;
-
-            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-                formatter.write_str("a block")
-            }
-
-            fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Carried, E> {
-                Ok(Carried(Buffer::concat(&[bytes]).into()))
-            }
-        }
-        deserializer.deserialize_byte_buf(Copier)
     }
 }
 

@@ -25,8 +25,8 @@ use tokio::time::{Instant, sleep};
 use super::one_trip::Piggyback;
 use crate::{
     Blocks,
-    calls::{Forward, Forwarded, HintBlock, HoldBlock, Holding},
-    store::format::{Carried, Verified},
+    calls::{Carried, Forward, Forwarded, HintBlock, HoldBlock, Holding},
+    store::format::Verified,
     transfer::hedged::HedgedRequest,
 };
 

@@ -294,8 +294,9 @@ impl Objects {
 
     /// This node's copy of the record, if a step has been taken since `bucket`.
     pub(crate) fn known_later(&self, bucket: &Bucket) -> Option<Bucket> {
-        let known = self.known_bucket(&bucket.name)?;
-        (known.id == bucket.id && known.state.step() > bucket.state.step()).then(|| Bucket::clone(&known))
+        let known = self.shared::<Bucket, _>(&self.decoded_buckets, &bucket.name)?;
+        (known.id == bucket.id && known.exists() && known.state.step() > bucket.state.step())
+            .then(|| Bucket::clone(&known))
     }
 
     /// A record in which a new set lies over that of `key`, unless that move is over.
