@@ -1,0 +1,85 @@
+# One triple of sites for each bucket
+
+## The problems
+
+**Two sites away.** A listing needs a quorum of every shard. [Shards were chosen one by one](homes.md), so a bucket's 16 lay in about six triples of sites, and any of six pairs could stop it.
+With `homes` on 36 nodes, a lost pair stopped 10.5% of the other sites' buckets, and the worst of 16 pairs 34%.
+
+**Buckets made at once** (known issue 1260). A shard's price came from the shards of earlier buckets. Those of the same second saw none, and all went to the sites in the middle of the map.
+Porto got [three times its share](../runs/where-the-time-goes.md#making-many-buckets-at-once-spoils-their-placement), and failed requests at the peak.
+
+## The options
+
+| Option | Why not, or why |
+|---|---|
+| Draw a partition of the home at random | It is balanced and needs no knowledge, but gives up most of what near sites gain |
+| Cap each site's part of one home's shards | It needs only the home's own round trips. But a far site needs its one neighbour in nearly every bucket, and with such a cap the central sites get twice their share. Not built |
+| Weights for triples, from prices for sites | It balances sites and not nodes. A triple has about 20 partitions, so all buckets in it use the same few nodes. Not built |
+| **Play out the making of buckets beforehand** | Built. The old algorithm was right when buckets came in turn, so each node runs it on imagined buckets, 32 for each home, weighted by the homes' sizes. A real bucket takes the next of its home's **patterns** |
+| The same prices, but shard by shard | Built, as `Patterns::spread`. Wide buckets and those without a home use it. It is the row "spread" below |
+
+The play needs the round trips between all sites, so a node asks each site once a minute while it makes buckets. It takes about 10 ms. The old choice took a sample of 512 buckets for each new one, and that is now taken once a second.
+
+## By arithmetic
+
+The real planner and the real choice, on the lab's world map with the lines of `homes`, as means of 4 to 12 layouts. A site's buckets have traffic by Zipf's law, and 85% of it comes through their home.
+*Pairs* is the part of the other sites' buckets that a lost pair stops, over all 66 pairs. *Trip* is the mean round trip from the home to the second replica, and *p99* that of all requests, with Gdansk cut.
+*Line* is the greatest part that a site gets of other homes' writes, over its part of all lines. *Node* is the busiest node over its share, and *home* the same for the reads of a bucket's home alone.
+`testing/lab/tests/placement.rs` computes pairs and line for the product. The other columns and the old choice came from a larger copy of it.
+
+| | Pairs: mean | worst | Trip, ms | with a cut | p99, ms | Line | Node | Home |
+|---|---|---|---|---|---|---|---|---|
+| **`homes`:** 36 nodes, 4,096 partitions, 60 buckets | | | | | | | | |
+| Before, made at once | 14.1% | 62% | 81 | 91 | 256 | 2.06 | 1.54 | 1.07 |
+| Before, made in turn | 11.4% | 56% | 79 | 90 | 256 | 1.71 | 1.33 | 1.07 |
+| Spread | 18.9% | 85% | 87 | 108 | 270 | 1.51 | 1.43 | 1.09 |
+| **Patterns** | **2.0%** | **11%**, at most 14 | 79 | 87 | 253 | 1.67 | 1.37 | 1.10 |
+| **`cobblenet`:** 24 nodes, 1,024 partitions, 144 buckets | | | | | | | | |
+| Before, made at once | 17.6% | 73% | 83 | 97 | 300 | 1.90 | 1.52 | 1.08 |
+| Before, made in turn | 15.8% | 65% | 81 | 95 | 256 | 1.66 | 1.32 | 1.07 |
+| Spread | 19.9% | 90% | 89 | 110 | 271 | 1.54 | 1.71 | 1.12 |
+| **Patterns** | 3.1% | 15% | 80 | 93 | 246 | 1.59 | 1.29 | 1.15 |
+| **The target:** 120 nodes, 4,096 partitions, 720 buckets | | | | | | | | |
+| Before, made at once | 9.6% | 61% | 78 | 86 | 256 | 1.82 | 1.95 | 1.50 |
+| Before, made in turn | 5.8% | 30% | 78 | 85 | 243 | 1.69 | 1.34 | 1.53 |
+| Spread | 17.1% | 82% | 84 | 104 | 269 | 1.59 | 1.89 | 1.33 |
+| **Patterns** | 2.0% | 12% | 78 | 87 | 247 | 1.54 | 1.38 | 1.33 |
+
+One triple for every bucket would give 1/55, or 1.8%. With 1,024 partitions most triples have fewer than 16, so a bucket needs two. On the continent map `homes` gives 2.0% and 12%, where it gave 15.4% and 75%.
+There the p99 is 213 ms against 205, and the busiest node 1.47 against 1.37.
+
+## On real nodes
+
+Two runs of `cobblenet`, both on a machine that others crowded. The first collapsed, and the lab called it void, as it did a run of the old placement at that time.
+The second had time slowed by 2 and phases of 12 s. It failed no request while healthy, cut, healed or choked, and 686 just after the choke. Its waits say little, so **that the p99 is no longer rests on the arithmetic alone.**
+
+## What each price does
+
+Each row changes one weight of an earlier set, for `cobblenet` unless it says otherwise.
+
+| Change | Effect |
+|---|---|
+| A node's price from 0.1 to 0.3 | The busiest home node falls from 1.29 to 1.18 |
+| A site's price by its size to the power 2.6, and not 2 | On 120 nodes Porto's part of others' writes halves, to 0.3 of its line's part |
+| A pair's price from 0.1 to 0.04 | The worst pair rises from 15 to 19%, and nothing gains much |
+| A site's price from 0.2 to 0.08 | On 120 nodes the line rises from 1.44 to 1.70 |
+| A distance's square, and not itself | On the continent map and 120 nodes the p99 falls from 228 to 202 ms. On the world map it rises from 245 to 246. We took the power 1.6 |
+
+**A wrong guess:** we expected one triple to cost trips, since the best triple has too little room. It costs none. Choosing shard by shard had itself gone to far sites, to find unused nodes.
+
+## What it costs
+
+- **A busy bucket loads two other sites, and not five.** With few buckets the fullest line differs more from one cluster to the next: up to 1.87 in `homes`, where shards chosen in turn gave 1.71 every time.
+- **A bucket that loses its pair loses all its keys' quorums,** where it lost some. As many keys are out of reach as before, in a sixth as many buckets.
+- **The patterns assume that sites make buckets by their size.** Where they do not, a sample of existing buckets marks a site as **crowded** at 1.5 times its share, and new shards keep off it. That still lags by a second or two.
+  So a flood through one small site can give it up to a thousand buckets before it stops. We did not count buckets in progress, since a gateway cannot tell that flood from one through all sites.
+- Buckets made through a crowded site take the patterns of any other site, and are then far from their home.
+
+## Older buckets
+
+A bucket moves if three pairs more can stop it than could stop a fresh choice. A lower threshold would move patterns of two triples to patterns of one, day by day, and undo the balance.
+A move [doubles a bucket's reads](popular-buckets.md) while it lasts, so each bucket has one day in 64, and is passed over if it is busy then.
+
+## The audit log
+
+Its six logs lie in six partitions, and a read failed if any lacked a quorum. Now such a log is read from the replicas that answer, with a warning. Keeping all six in one triple would have needed a migration, and would still have failed for three pairs.
