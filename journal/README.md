@@ -30,6 +30,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [inline-size.md](decisions/inline-size.md): bodies of up to 16 KiB live in their entries, so that every small request takes one trip
 - [blocks.md](decisions/blocks.md): a block's hash names 16 partitions and the gateway picks one, so an upload crosses lines 2.1 times. It is freed only on proof
 - [homes.md](decisions/homes.md): a bucket's shards lie in and near the site through which it was made, which shortens its members' trips for about a fifth more CPU
+- [one-triple.md](decisions/one-triple.md): an ordinary bucket lies in one triple of sites, taken from patterns that each node works out beforehand, so buckets need not see each other
 - [popular-buckets.md](decisions/popular-buckets.md): a bucket that everybody uses does not leave its home by itself. A trial of that failed 1,539 requests
 - [moving-shards.md](decisions/moving-shards.md): new shards lie over the old ones until those are frozen, so a bucket moves and splits while in use
 - [dead-runs.md](decisions/dead-runs.md): a listing goes on until it has something to show, and replicas skip up to 131,072 deleted keys in a trip
@@ -76,6 +77,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [planner.md](decisions/planner.md): a layout that moves the least, planned for 120 nodes in 11 ms
 - [moves.md](decisions/moves.md): a majority of voters in a majority of sites agrees on each move, and requests reach both quorums meanwhile
 - [copy-first.md](decisions/copy-first.md): a newcomer copies a partition before it changes hands. Growing at the peak fails no request, where 18% failed
+- [floods.md](decisions/floods.md): new accounts and buckets spread in batches, and leases name them only to the nodes that they have missed
 - [leases.md](decisions/leases.md): rights are held on leases of 3.5 s, so that no cut or delay lets a node obey a revoked key
 - [stolen-node.md](decisions/stolen-node.md): a trust list, which only operators can give, takes the cluster back from a thief
 - [stand-ins.md](decisions/stand-ins.md): others vote for a dead node after 15 minutes, where it kept its partitions for three days

@@ -651,6 +651,9 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Another node's clock is no sleep | `another_nodes_clock_is_no_sleep` | `nodes_stay_caught_up_on_lossy_lines_although_the_clocks_of_each_site_disagree` |
 | Many changes at once do not multiply | `members_changes_spread_in_turn`, `grantor_asks_before_it_pushes` | the last two scenarios of `gossip.rs` |
 | New grantors have the old ones' changes | `new_grantors_take_over_all_records` | `new_grantors_do_not_take_over_without_the_changes_of_the_old_ones` |
+| A new record reaches every node that has leases | `lease_lists_what_missed_its_holder` | `a_node_that_a_new_record_has_missed_gets_no_lease_without_it`, and the model `missed_changes.rs` |
+| A flood of new members does not multiply | `new_records_spread_in_batches` | `new_members_share_their_calls` |
+| The same, for bytes alone | `lease_leaves_out_new_names`, `grantors_push_no_new_records`, `wide_pulls_are_spaced_out` | No safety rests on them. [floods.md](decisions/floods.md#measured) has the runs without each |
 | Many changes end no lease | `lease_lists_the_latest_changes` | `nodes_keep_their_leases_while_rights_keep_changing_and_a_site_goes_away` |
 | A node that may have missed an expulsion gives no right | `returning_node_gives_no_right_alone` | `a_thief_makes_no_key_with_a_node_that_missed_his_expulsion` |
 | Catching up finds deletions whose tombstones have gone | `catching_up_finds_what_was_deleted` | `a_node_that_returns_after_the_tombstone_has_gone_obeys_no_deleted_account` |

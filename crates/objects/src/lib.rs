@@ -153,6 +153,7 @@ impl Objects {
         objects.cluster.gossip().watch(|name, value| {
             upkeep::moving::is_moving(name, value) || upkeep::last_count::is_being_counted(name, value)
         });
+        objects.cluster.gossip().index_by(accounts::index_key);
         objects.cluster.spawn(upkeep::leftovers::run(objects.clone()));
         objects.cluster.spawn(uploads::unwritten_parts::run(objects.clone()));
         objects.cluster.spawn(upkeep::housekeeping::run(objects.clone()));

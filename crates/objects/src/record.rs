@@ -78,7 +78,7 @@ impl Objects {
     }
 
     pub(crate) fn all_cached<T: Registered>(&self) -> impl Iterator<Item = T> + use<T> {
-        let records = self.cluster.gossip().matching(T::PREFIX.as_bytes(), |_| true);
+        let records = self.cluster.gossip().values(T::PREFIX.as_bytes());
         records.into_iter().filter_map(|bytes| T::from_value(&bytes).ok())
     }
 

@@ -25,11 +25,38 @@ const LONGEST_WAIT: Duration = Duration::from_secs(55);
 /// One for each of a member's buckets.
 const MAX_WAITING: usize = 1024;
 
-/// New accounts have no spender, and share one queue.
-#[derive(Default)]
-pub(crate) struct Spreading(Mutex<BTreeMap<Option<Spender>, Arc<Semaphore>>>);
+/// New accounts spread in batches, which take care of the line. So this only bounds the memory and the calls for them: those
+/// of eight seconds at 500 a second, since each takes about so long while a site is choked.
+const NEW_BYTES_AT_ONCE: u64 = 4096 * LEAST_NEW_BYTES;
+const LEAST_NEW_BYTES: u64 = 256;
+const MAX_NEW_WAITING: usize = 8192;
+
+pub(crate) struct Spreading {
+    /// An import's changes of accounts have no spender, and share one queue.
+    queues: Mutex<BTreeMap<Option<Spender>, Arc<Semaphore>>>,
+    new_accounts: Arc<Semaphore>,
+}
+
+impl Default for Spreading {
+    fn default() -> Self {
+        Self { queues: Mutex::default(), new_accounts: Semaphore::new(NEW_BYTES_AT_ONCE as usize).into() }
+    }
+}
+
+async fn wait_in(queue: Arc<Semaphore>, most_waiting: usize, bytes: u64) -> Result<OwnedSemaphorePermit> {
+    if Arc::strong_count(&queue) > most_waiting {
+        return Err(Error::ChangedTooOften);
+    }
+    let turn = timeout(LONGEST_WAIT, queue.acquire_many_owned(bytes as u32)).await;
+    turn.ok().and_then(Result::ok).ok_or(Error::ChangedTooOften)
+}
 
 impl Spreading {
+    /// Like [`Self::turn`].
+    pub(crate) async fn turn_of_a_new_account(&self, bytes: u64) -> Result<OwnedSemaphorePermit> {
+        wait_in(self.new_accounts.clone(), MAX_NEW_WAITING, bytes.clamp(LEAST_NEW_BYTES, NEW_BYTES_AT_ONCE)).await
+    }
+
     /// Waits until a record of so many `bytes` may be changed. Hold the result until it has spread.
     pub(crate) async fn turn(
         &self,
@@ -38,17 +65,13 @@ impl Spreading {
         bytes: u64,
     ) -> Result<OwnedSemaphorePermit> {
         let queue = {
-            let mut queues = self.0.lock();
+            let mut queues = self.queues.lock();
             queues.retain(|_, queue| Arc::strong_count(queue) > 1);
             queues.entry(spender).or_insert_with(|| Semaphore::new(BYTES_AT_ONCE as usize).into()).clone()
         };
-        if Arc::strong_count(&queue) > MAX_WAITING {
-            return Err(Error::ChangedTooOften);
-        }
         let others = cluster.links().iter().filter(|link| link.site != *cluster.site()).count().max(1);
         let sent = bytes.max(LEAST_BYTES).saturating_mul(others as u64);
         let bytes = if rule("members_changes_spread_in_turn") { sent.min(BYTES_AT_ONCE) } else { 0 };
-        let turn = timeout(LONGEST_WAIT, queue.acquire_many_owned(bytes as u32)).await;
-        turn.ok().and_then(Result::ok).ok_or(Error::ChangedTooOften)
+        wait_in(queue, MAX_WAITING, bytes).await
     }
 }

@@ -26,6 +26,7 @@ mod intents;
 mod late_writes;
 mod leases;
 mod listings;
+mod missed_changes;
 mod moves;
 mod open_ballots;
 mod registers;

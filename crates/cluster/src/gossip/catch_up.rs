@@ -155,8 +155,13 @@ impl Cluster {
             presence.doubted = Some(Instant::now());
         }
         // It may have been resumed from an old snapshot.
-        presence.has_its_memory &= !presence.has_slept(now);
+        let has_slept = presence.has_slept(now);
+        presence.has_its_memory &= !has_slept;
         presence.ticked = Some(now);
+        drop(presence);
+        if has_slept {
+            self.void_cursors();
+        }
     }
 
     /// Once it has returned, this node's copy of a register, if it has one, may be used to judge rights. It takes no

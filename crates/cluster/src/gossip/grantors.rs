@@ -42,6 +42,8 @@ impl Call for TakeAllRecords {
 pub(super) fn routes(router: &mut Router<Cluster>) {
     router.on(|cluster, from, TakeAllRecords| async move {
         cluster.take_all_of(from).await.ok_or(Refusal::Busy)?;
+        // Only the old grantors know whom these have missed.
+        cluster.void_cursors();
         if rule("new_grantors_save_all_records") { cluster.save_all().await } else { Ok(()) }
     });
 }

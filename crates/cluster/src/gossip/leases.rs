@@ -1,7 +1,7 @@
 //! Leases, without which even a node that is [caught up](super::catch_up) judges no right by its gossip map.
 //!
-//! Invariant: a lease counts from when it was asked for, and only once its holder has every change of rights that its grantor
-//! had. A node needs leases from a quorum of [grantors](super::grantors). A change that has missed some node is acknowledged
+//! Invariant: a lease counts from when it was asked for, and only once its holder has the [changes](super::changes) that its grantor
+//! lists. A node needs leases from a quorum of [grantors](super::grantors). A change that has missed some node is acknowledged
 //! only once a quorum has it, and has [outlasted](Cluster::outlast_leases) the leases that it gave to that node before. So it
 //! does not matter who reaches whom, or how long a message takes. `cobble-proofs` checks these rules, and says what they assume.
 //!
@@ -31,9 +31,9 @@ use cobble_peers::{
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
-use super::{GLANCE, GossipRecords, SPREAD_WAIT, grantors::nodes_of, pull::pull_wholly};
+use super::{GLANCE, GossipRecords, SPREAD_WAIT, changes::Cursor, grantors::nodes_of, pull::pull_wholly};
 use crate::Cluster;
 
 /// How long a lease lasts for its holder.
@@ -48,14 +48,6 @@ const PUSH_WAIT: Duration = Duration::from_millis(500);
 
 // So the leases that a node gave before it fell silent have ended when a change stops waiting for it.
 const _: () = assert!(GRANTED_TERM.as_millis() < SPREAD_WAIT.as_millis());
-
-/// How far a grantor's changes of rights had come.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Cursor {
-    /// Random for each start of a node.
-    start: u64,
-    changes: u64,
-}
 
 /// With the cursor of the last lease from this grantor.
 #[derive(Serialize, Deserialize)]
@@ -99,7 +91,6 @@ struct Lease {
 
 pub(super) struct Leases {
     started: Instant,
-    start: u64,
     of_grantors: Mutex<BTreeMap<NodeId, Lease>>,
     /// When the oldest began of the leases that make up a quorum.
     of_quorum: Mutex<Option<Moment>>,
@@ -112,10 +103,10 @@ pub(super) struct Leases {
 }
 
 impl Leases {
-    pub(super) fn new(random: u64) -> Self {
+    pub(super) fn new() -> Self {
         let (of_grantors, of_quorum, needed, granted, has_recalled) = Default::default();
         let started = Instant::now();
-        Self { started, start: random, of_grantors, of_quorum, needed, granted, has_recalled }
+        Self { started, of_grantors, of_quorum, needed, granted, has_recalled }
     }
 }
 
@@ -157,22 +148,31 @@ impl Cluster {
         // First, so that a change which comes too late for the grant finds it noted.
         leases.granted.lock().insert(holder, Instant::now());
         let map = self.gossip.map.read();
-        let last = last.filter(|last| last.start == leases.start && rule("lease_lists_the_latest_changes"));
-        Some(Grant {
-            cursor: Cursor { start: leases.start, changes: map.changes_of_rights },
-            changes: last.and_then(|last| map.changes_of_rights_since(last.changes)),
-            digest: map.digest,
-        })
+        let last = last.filter(|_| rule("lease_lists_the_latest_changes"));
+        let changes = last.and_then(|last| map.changes.since(last, holder));
+        Some(Grant { cursor: map.changes.cursor(), changes, digest: map.digest })
+    }
+
+    /// Has each holder compare its whole map with this node's, for its next lease.
+    pub(super) fn void_cursors(&self) {
+        self.gossip.map.write().changes.forget(self.random());
     }
 
     /// Resolves once each of these nodes has the records, or holds no lease that this node gave before it had them itself.
     pub(super) async fn outlast_leases(self: &Arc<Self>, records: &GossipRecords, holders: &BTreeSet<NodeId>) {
         let leases = &self.gossip.leases;
+        // First, so that each grant lists them or is outlasted.
+        self.gossip.map.write().changes.note_missed(records, holders);
         // Before its start it may have given one to anybody.
         let end = |holder| *leases.granted.lock().get(holder).unwrap_or(&leases.started) + GRANTED_TERM;
         let running = holders.iter().map(|holder| (*holder, end(holder))).filter(|&(_, end)| end > Instant::now());
-        let running = running.filter(|_| rule("change_outlasts_leases"));
-        join_all(running.map(|(holder, end)| timeout_at(end, self.push_unless_held(holder, records)))).await;
+        let running = Vec::from_iter(running.filter(|_| rule("change_outlasts_leases")));
+        // A push only shortens the wait. That is not worth a copy from every grantor unless a right may be ending.
+        if self.gossip.map.read().changes.has_replaced(records) || !rule("grantors_push_no_new_records") {
+            join_all(running.into_iter().map(|(it, end)| timeout_at(end, self.push_unless_held(it, records)))).await;
+        } else if let Some(last) = running.into_iter().map(|(_, end)| end).max() {
+            sleep_until(last).await;
+        }
     }
 
     /// Former grantors are needed for one more term, since the new ones may have given leases before they took over.

@@ -4,7 +4,7 @@
 //! dropped a tombstone, it never again accepts an older value of that name from a peer.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::Bound,
 };
 
@@ -12,7 +12,10 @@ use bytes::Bytes;
 use cobble_model::{id::short_hash, mutation::rule};
 use serde::{Deserialize, Serialize};
 
-use super::names::{PROPOSED_SITES, PROPOSED_VOTERS};
+use super::{
+    changes::Changes,
+    names::{PROPOSED_SITES, PROPOSED_VOTERS},
+};
 
 /// Branches of the tree, and leaves of each branch. 40,000 members with 100,000 buckets put 35 records in each leaf.
 pub(super) const FANOUT: u16 = 64;
@@ -21,8 +24,6 @@ const LEAVES: u16 = FANOUT * FANOUT;
 pub(super) const PAGE_BYTES: usize = 256 << 10;
 /// A request for a page names at most this many records that its sender has, in 8 bytes each.
 const MAX_FINGERPRINTS: usize = 4096;
-/// The latest changes of rights that are remembered for [leases](super::leases): several hundred a second.
-const MAX_LATEST_CHANGES: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum RecordKind {
@@ -87,6 +88,9 @@ pub(super) enum Merged {
 /// A test of a record's name and value.
 pub(super) type Watch = fn(&[u8], &Bytes) -> bool;
 
+/// What a record with this name and value is to be found by, if anything.
+pub(super) type KeyOf = fn(&[u8], &Bytes) -> Option<u64>;
+
 pub(super) struct Map {
     records: BTreeMap<Bytes, GossipRecord>,
     fingerprints: BTreeMap<RecordPlace, u64>,
@@ -95,15 +99,16 @@ pub(super) struct Map {
     /// The names of the records that pass `is_watched`.
     watched: BTreeSet<Bytes>,
     is_watched: Watch,
+    /// The names of the records, ordered by `key_of`.
+    index: BTreeSet<(u64, Bytes)>,
+    key_of: KeyOf,
     leaf_sums: Vec<u64>,
     pub digest: u64,
     /// The size of all names and values.
     pub bytes: u64,
     /// No tombstone with a later version has been dropped.
     pub dropped_through: u64,
-    /// How many records have been taken since the start on which rights may depend, and the names and versions of the last.
-    pub changes_of_rights: u64,
-    latest_changes: VecDeque<(Bytes, u64)>,
+    pub changes: Changes,
 }
 
 impl Map {
@@ -115,12 +120,13 @@ impl Map {
             tombstones,
             watched,
             is_watched: |_, _| false,
+            index: BTreeSet::new(),
+            key_of: |_, _| None,
             leaf_sums: vec![0; LEAVES.into()],
             digest: 0,
             bytes: 0,
             dropped_through,
-            changes_of_rights: 0,
-            latest_changes: VecDeque::new(),
+            changes: Changes::default(),
         }
     }
 
@@ -150,6 +156,16 @@ impl Map {
         self.watched.iter().filter(move |name| name.starts_with(prefix)).map(|name| &self.records[name].value)
     }
 
+    pub(super) fn index_by(&mut self, key_of: KeyOf) {
+        let keyed = self.records.iter().filter_map(|(name, record)| Some((key_of(name, &record.value)?, name.clone())));
+        (self.index, self.key_of) = (keyed.collect(), key_of);
+    }
+
+    pub(super) fn indexed(&self, key: u64) -> impl Iterator<Item = &Bytes> {
+        let found = self.index.range((key, Bytes::new())..).take_while(move |(other, _)| *other == key);
+        found.map(|(_, name)| &self.records[name].value)
+    }
+
     /// Takes a record from a peer.
     pub(super) fn merge(&mut self, name: &Bytes, record: &GossipRecord) -> Merged {
         let is_old_news = record.version <= self.dropped_through && !self.records.contains_key(name);
@@ -173,6 +189,7 @@ impl Map {
     }
 
     pub(super) fn insert(&mut self, name: &[u8], record: &GossipRecord) {
+        let replaces = self.records.contains_key(name) || !rule("lease_leaves_out_new_names");
         self.remove(name);
         // Copies, so that a record does not keep the whole message or page of rows that it came in.
         let (name, value) = (Bytes::copy_from_slice(name), Bytes::copy_from_slice(&record.value));
@@ -186,20 +203,12 @@ impl Map {
         if (self.is_watched)(&name, &value) {
             self.watched.insert(name.clone());
         }
-        if record.kind != RecordKind::Plain || name.starts_with(PROPOSED_SITES) || name.starts_with(PROPOSED_VOTERS) {
-            if self.latest_changes.len() == MAX_LATEST_CHANGES {
-                self.latest_changes.pop_front();
-            }
-            self.latest_changes.push_back((name.clone(), record.version));
-            self.changes_of_rights += 1;
+        self.index.extend((self.key_of)(&name, &value).map(|key| (key, name.clone())));
+        let is_announcement = name.starts_with(PROPOSED_SITES) || name.starts_with(PROPOSED_VOTERS);
+        if is_announcement || (replaces && record.kind != RecordKind::Plain) {
+            self.changes.note_replaced(name.clone(), record.version);
         }
         self.records.insert(name, GossipRecord { value, ..*record });
-    }
-
-    /// Those after the first `count`, unless they are too many.
-    pub(super) fn changes_of_rights_since(&self, count: u64) -> Option<Vec<(Bytes, u64)>> {
-        let wanted = usize::try_from(self.changes_of_rights.checked_sub(count)?).ok()?;
-        Some(self.latest_changes.range(self.latest_changes.len().checked_sub(wanted)?..).cloned().collect())
     }
 
     pub(super) fn remove(&mut self, name: &[u8]) {
@@ -209,6 +218,7 @@ impl Map {
         self.add_to_sums(place.0, fingerprint.wrapping_neg());
         self.bytes -= (name.len() + record.value.len()) as u64;
         self.watched.remove(&name);
+        (self.key_of)(&name, &record.value).inspect(|&key| _ = self.index.remove(&(key, name.clone())));
         self.tombstones.remove(&(record.version, name));
     }
 
@@ -381,6 +391,18 @@ mod tests {
         }
         map.remove(&name);
         assert_eq!((map.watched(b"key/").count(), map.shuffled(b"bucket/").count()), (1, 999));
+    }
+
+    #[test]
+    fn the_index_follows_every_change() {
+        let (mut map, name) = (filled(names().take(3), 1), Bytes::from("bucket/1"));
+        let counts = |map: &Map| [1, 2].map(|size| map.indexed(size).count());
+        map.index_by(|_, value| Some(value.len() as u64));
+        assert_eq!(counts(&map), [3, 0]);
+        map.insert(&name, &record(2, RecordKind::Register, 2));
+        assert_eq!(counts(&map), [2, 1]);
+        map.remove(&name);
+        assert_eq!(counts(&map), [2, 0]);
     }
 
     #[test]

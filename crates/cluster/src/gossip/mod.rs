@@ -9,7 +9,9 @@
 //! So a tombstone can be dropped after a while, however long some node has been away. A record that is older than a
 //! dropped tombstone is not taken from a peer, but read from its register, which never forgets.
 
+mod batches;
 pub(crate) mod catch_up;
+mod changes;
 pub(crate) mod expulsions;
 mod from_registers;
 mod grantors;
@@ -61,6 +63,9 @@ cobble_model::record!(pub(crate) const GOSSIPED: GossipRecord = "gossip");
 pub struct Gossip {
     map: RwLock<Map>,
     pulling: tokio::sync::Mutex<()>,
+    /// When a pull last ended that found differences all over the map.
+    pulled_widely: Mutex<Option<Instant>>,
+    batches: batches::Batches,
     /// Locked after the map.
     unsaved: Mutex<saving::Unsaved>,
     /// The sites whose digest differs from this node's, each with the time since which no pull has made progress.
@@ -78,9 +83,10 @@ impl Gossip {
         for (key, value) in rows::whole_table(store, Keyspace::Gossip).await? {
             map.insert(&key[1..], &GOSSIPED.decode(&value)?);
         }
-        let (pulling, unsaved, behind, catch_up, noting_nodes) = Default::default();
-        let leases = leases::Leases::new(random);
-        Ok(Self { map: RwLock::new(map), pulling, unsaved, behind, catch_up, leases, noting_nodes })
+        map.changes.forget(random);
+        let (pulling, pulled_widely, batches, unsaved, behind, catch_up, noting_nodes) = Default::default();
+        let (map, leases) = (RwLock::new(map), leases::Leases::new());
+        Ok(Self { map, pulling, pulled_widely, batches, unsaved, behind, catch_up, leases, noting_nodes })
     }
 
     pub fn get(&self, name: &[u8]) -> Option<Bytes> {
@@ -100,9 +106,19 @@ impl Gossip {
         self.map.read().with_prefix(prefix).map(|(name, record)| (name.clone(), record.clone())).collect()
     }
 
-    /// The values under a prefix that pass a test, which must be quick.
-    pub fn matching(&self, prefix: &[u8], test: impl Fn(&[u8]) -> bool) -> Vec<Bytes> {
-        self.map.read().with_prefix(prefix).map(|(_, record)| &record.value).filter(|it| test(it)).cloned().collect()
+    /// The values under a prefix.
+    pub fn values(&self, prefix: &[u8]) -> Vec<Bytes> {
+        self.map.read().with_prefix(prefix).map(|(_, record)| record.value.clone()).collect()
+    }
+
+    /// From now on gives each record the key that `key_of` finds in its name and value. There is one index at a time.
+    pub fn index_by(&self, key_of: fn(&[u8], &Bytes) -> Option<u64>) {
+        self.map.write().index_by(key_of);
+    }
+
+    /// The values with this key of [`Self::index_by`].
+    pub fn indexed(&self, key: u64) -> Vec<Bytes> {
+        self.map.read().indexed(key).cloned().collect()
     }
 
     /// At most this many of the values under a prefix, picked at random.

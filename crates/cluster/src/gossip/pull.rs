@@ -23,6 +23,9 @@ use crate::Cluster;
 const CALL_LIMIT: Duration = Duration::from_secs(6);
 /// How many registers are read at once, to check records that may have been deleted.
 const CHECKS_AT_ONCE: usize = 16;
+/// In a flood of changes every digest differs, by records that are on their way. Comparing so many branches takes up to 70 kB
+/// at 40,000 members, so a heartbeat sets that off only once in this time.
+const WIDE_PULL: (usize, Duration) = (8, Duration::from_secs(10));
 
 #[derive(Serialize, Deserialize)]
 struct BranchSums;
@@ -93,7 +96,18 @@ async fn pull(cluster: &Arc<Cluster>, peer: NodeId) -> Result<(), Failure> {
     let sums = ask(cluster, peer, &BranchSums).await?;
     // Only a peer that has answered gets the lock, or a silent one would keep an empty disk from finding the others.
     let Ok(_alone) = cluster.gossip.pulling.try_lock() else { return Ok(()) };
-    take_newer(cluster, peer, sums).await
+    let (branches, pause) = WIDE_PULL;
+    let is_wide =
+        differing((0..FANOUT).zip(cluster.gossip.map.read().branch_sums()), sums.sums.clone()).len() > branches;
+    let pulled_widely = &cluster.gossip.pulled_widely;
+    if is_wide && pulled_widely.lock().is_some_and(|at| at.elapsed() < pause) && rule("wide_pulls_are_spaced_out") {
+        return Ok(());
+    }
+    take_newer(cluster, peer, sums).await?;
+    if is_wide {
+        *pulled_widely.lock() = Some(Instant::now());
+    }
+    Ok(())
 }
 
 /// Once it has succeeded, this node holds all that `peer` did when it began, and nothing that `peer` knew to be deleted.

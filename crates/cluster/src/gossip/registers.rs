@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cobble_model::{Ballot, mutation::rule};
+use cobble_peers::requester::is_urgent;
 use cobble_table::coordinator::{Agreed, Changed, Known};
 
 use super::{GossipRecord, RecordKind};
@@ -51,11 +52,21 @@ impl Cluster {
     pub async fn change_rights(
         self: &Arc<Self>,
         name: &[u8],
-        change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
+        mut change: impl FnMut(Option<&Bytes>) -> Option<Bytes> + Send,
     ) -> Result<(Option<Bytes>, Result<()>)> {
         Box::pin(self.hear_most_sites()).await?;
+        let mut is_first = true;
+        let change = |held: Option<&Bytes>| {
+            is_first &= held.is_none();
+            change(held)
+        };
         let Some(Changed { value, agreed }) = self.agree(name, change).await? else { return Ok((None, Ok(()))) };
-        let spread = self.spread_to_all(name, gossiped(name, &record(agreed))).await;
+        let record = gossiped(name, &record(agreed));
+        let spread = if is_first && !is_urgent() && rule("new_records_spread_in_batches") {
+            self.spread_in_a_batch(name, record).await
+        } else {
+            self.spread_to_all(name, record).await
+        };
         Ok((Some(value).filter(is_a_value), spread))
     }
 

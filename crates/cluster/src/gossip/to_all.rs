@@ -20,7 +20,7 @@ use cobble_peers::{
 };
 use futures::{
     FutureExt, StreamExt,
-    future::{join_all, maybe_done},
+    future::{join_all, maybe_done, try_join_all},
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
@@ -100,8 +100,8 @@ fn is_received(reply: &Result<(), Failure>) -> bool {
     !matches!(reply, Err(Failure::Unreachable | Failure::Refused(Refusal::Busy)))
 }
 
-/// One record on its way.
-struct Delivery {
+/// Some records on their way.
+pub(super) struct Delivery {
     cluster: Arc<Cluster>,
     records: GossipRecords,
     until: Instant,
@@ -112,7 +112,7 @@ struct Delivery {
 }
 
 impl Delivery {
-    fn new(cluster: &Arc<Cluster>, records: GossipRecords) -> Arc<Self> {
+    pub(super) fn new(cluster: &Arc<Cluster>, records: GossipRecords) -> Arc<Self> {
         Arc::new(Self {
             cluster: cluster.clone(),
             records,
@@ -144,15 +144,72 @@ impl Delivery {
         sites
     }
 
-    /// Fails unless enough grantors have outlasted the leases of the nodes that are not known to have it.
-    async fn outlast_leases(&self, audience: Audience<'_>) -> Result<()> {
-        let (cluster, sites) = (&self.cluster, self.cluster.peers.membership.sites());
-        let mut holders: BTreeSet<_> = sites.iter().flat_map(|site| cluster.peers.membership.in_site(site)).collect();
-        holders.retain(|node| !self.reached.lock().contains(node));
+    /// The nodes that are not known to have it.
+    fn missed(&self) -> BTreeSet<NodeId> {
+        let (membership, reached) = (&self.cluster.peers.membership, self.reached.lock().clone());
+        membership.sites().iter().flat_map(|site| membership.in_site(site)).filter(|it| !reached.contains(it)).collect()
+    }
+
+    /// Resolves once most of the other sites have saved it, or the time is up.
+    pub(super) async fn left_the_line(&self) {
+        let others = self.cluster.peers.membership.sites().len().saturating_sub(1);
+        let _ = timeout_at(self.until, until(|| 2 * self.lacking().len() <= others)).await;
+    }
+
+    /// Fails unless enough grantors have outlasted the leases of these nodes.
+    async fn outlast_leases(&self, audience: Audience<'_>, holders: BTreeSet<NodeId>) -> Result<()> {
         if holders.is_empty() || !rule("rights_need_a_lease") {
             return Ok(());
         }
-        cluster.have_leases_outlasted(audience, self.records.clone(), holders).await
+        self.cluster.have_leases_outlasted(audience, self.records.clone(), holders).await
+    }
+
+    pub(super) async fn spread_to_all(self: &Arc<Self>) -> Result<()> {
+        if !rule("change_of_rights_waits_for_every_node") {
+            let spread = |(name, record): (Bytes, _)| async move { self.cluster.spread(&name, record).await };
+            return try_join_all(self.records.clone().into_iter().map(spread)).await.map(drop);
+        }
+        let layout = &self.cluster.layout().unwrap_or_default();
+        self.spread_among(Audience { layout, with_proposals: true }).await
+    }
+
+    async fn spread_among(self: &Arc<Self>, audience: Audience<'_>) -> Result<()> {
+        let (start, cluster) = (Instant::now(), &self.cluster);
+        cluster.remember_certain(&self.records);
+        let counted = &audience.sites(cluster);
+        let has_answered = |site: &Site| {
+            site == cluster.site()
+                || self.saved.lock().contains(site)
+                || cluster.peers.health.has_answered_since(site, start)
+        };
+        let is_known_widely = || {
+            let is_elsewhere = self.saved.lock().iter().any(|site| site != cluster.site());
+            let are_enough = cluster.are_enough(counted, |site, nodes| cluster.as_named_now(site, nodes, has_answered));
+            is_elsewhere && (are_enough || !rule("change_of_rights_needs_most_sites"))
+        };
+        let slowest = cluster.links().into_iter().filter(|link| link.up).filter_map(|link| link.round_trip).max();
+        let mut direct = pin!(maybe_done(self.reach_sites(cluster.peers.membership.sites(), is_known_widely)));
+        let _ = timeout(slowest.unwrap_or_default() + 2 * LAN_WAIT, &mut direct).await;
+        let late = self.missed();
+        let mut outlasting = pin!(self.outlast_leases(audience, late.clone()).fuse());
+        let mut outlasted = None;
+        loop {
+            tokio::select! { biased; () = &mut direct => break, done = &mut outlasting => outlasted = Some(done) }
+        }
+        if !is_known_widely() {
+            return Err(Error::NoQuorum { unreachable: self.lacking() });
+        }
+        // Those that were only late have it by now, and their leases need not run out.
+        let missed = self.missed();
+        match outlasted {
+            Some(outlasted) => outlasted,
+            None if missed != late && Instant::now() < self.until => tokio::select! {
+                biased;
+                Ok(()) = self.outlast_leases(audience, missed) => Ok(()),
+                outlasted = outlasting => outlasted,
+            },
+            None => outlasting.await,
+        }
     }
 
     async fn push_through(&self, relay: NodeId) -> Result<Vec<NodeId>, Failure> {
@@ -207,11 +264,7 @@ impl Cluster {
 
     /// If it fails, the record still spreads when links return.
     pub(super) async fn spread_to_all(self: &Arc<Self>, name: &[u8], record: GossipRecord) -> Result<()> {
-        if !rule("change_of_rights_waits_for_every_node") {
-            return self.spread(name, record).await;
-        }
-        let layout = &self.layout().unwrap_or_default();
-        self.spread_among(Audience { layout, with_proposals: true }, name, record).await
+        Delivery::new(self, vec![(Bytes::copy_from_slice(name), record)]).spread_to_all().await
     }
 
     pub(super) async fn spread_among(
@@ -220,26 +273,6 @@ impl Cluster {
         name: &[u8],
         record: GossipRecord,
     ) -> Result<()> {
-        let (start, delivery) = (Instant::now(), Delivery::new(self, vec![(Bytes::copy_from_slice(name), record)]));
-        self.remember_certain(&delivery.records);
-        let counted = &audience.sites(self);
-        let has_answered = |site: &Site| {
-            site == self.site()
-                || delivery.saved.lock().contains(site)
-                || self.peers.health.has_answered_since(site, start)
-        };
-        let is_known_widely = || {
-            let is_elsewhere = delivery.saved.lock().iter().any(|site| site != self.site());
-            let are_enough = self.are_enough(counted, |site, nodes| self.as_named_now(site, nodes, has_answered));
-            is_elsewhere && (are_enough || !rule("change_of_rights_needs_most_sites"))
-        };
-        let slowest = self.links().into_iter().filter(|link| link.up).filter_map(|link| link.round_trip).max();
-        let mut direct = pin!(maybe_done(delivery.reach_sites(self.peers.membership.sites(), is_known_widely)));
-        let _ = timeout(slowest.unwrap_or_default() + 2 * LAN_WAIT, &mut direct).await;
-        let direct = async {
-            direct.await;
-            if is_known_widely() { Ok(()) } else { Err(Error::NoQuorum { unreachable: delivery.lacking() }) }
-        };
-        futures::try_join!(direct, delivery.outlast_leases(audience)).map(drop)
+        Delivery::new(self, vec![(Bytes::copy_from_slice(name), record)]).spread_among(audience).await
     }
 }

@@ -261,7 +261,10 @@ impl Objects {
             return Ok(intake);
         }
 
-        let _turn = self.spreading.turn(&self.cluster, None, tried.record_bytes()).await?;
+        let _turn = match is_new {
+            true => self.spreading.turn_of_a_new_account(tried.record_bytes()).await?,
+            false => self.spreading.turn(&self.cluster, None, tried.record_bytes()).await?,
+        };
         if is_new && self.claim(&old.name, &id).await? != id {
             return Err(Error::Contended);
         }

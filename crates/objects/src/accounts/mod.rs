@@ -27,6 +27,7 @@ use cobble_model::Date;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::last_use::Uses;
+pub(crate) use self::names::index_key;
 pub(crate) use self::stored::StoredAccount;
 pub use self::{
     intake::{Fate, Intake, IntakeTerms, OldAccount, OldKey},

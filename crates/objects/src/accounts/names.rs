@@ -10,7 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use cobble_cluster::requester::urgently;
-use cobble_model::mutation::rule;
+use cobble_model::{id::short_hash, mutation::rule};
 use data_encoding::BASE32_NOPAD;
 use icu_properties::{
     CodePointSetData,
@@ -27,6 +27,12 @@ cobble_model::record!(const CLAIM: String = "claim to an account's name");
 
 fn claim_of(name: &str) -> Vec<u8> {
     [b"account name/", name.as_bytes()].concat()
+}
+
+/// The key by which the gossip map finds an account: the hash of its name.
+pub(crate) fn index_key(register: &[u8], value: &Bytes) -> Option<u64> {
+    let stored = register.starts_with(StoredAccount::PREFIX.as_bytes()).then(|| StoredAccount::from_value(value))?;
+    Some(short_hash(&[Account::from(stored.ok()?).name.as_bytes()]))
 }
 
 /// A name without the characters that nothing shows, such as the marks of direction that come with a copied contact.
@@ -90,7 +96,7 @@ impl Objects {
     ) -> Result<Arc<Account>> {
         first.as_ref().map_or_else(|| check_name(name), NewKey::check)?;
         check_trimmed(name)?;
-        let _turn = self.spreading.turn(&self.cluster, None, 0).await?;
+        let _turn = self.spreading.turn_of_a_new_account(0).await?;
         let id = self.new_account_id();
         let (id, quota) = futures::try_join!(self.claim(name, &id), self.default_quota())?;
         let key = first.map(|first| self.make_key(id.clone(), first));
@@ -169,10 +175,8 @@ impl Objects {
         Ok(known.pop())
     }
 
-    /// Decodes only the records in which the name occurs.
     fn known_accounts_named(&self, name: &str) -> Vec<Account> {
-        let finder = memchr::memmem::Finder::new(name);
-        let records = self.cluster.gossip().matching(StoredAccount::PREFIX.as_bytes(), |it| finder.find(it).is_some());
+        let records = self.cluster.gossip().indexed(short_hash(&[name.as_bytes()]));
         let accounts = records.iter().filter_map(|record| StoredAccount::from_value(record).ok()).map(Account::from);
         accounts.filter(|account| account.exists() && account.name == name).collect()
     }

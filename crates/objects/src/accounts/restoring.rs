@@ -72,7 +72,7 @@ impl Objects {
         if let Some(held) = self.lookup::<StoredAccount>(id).await?.filter(|_| !replaces) {
             return Ok(Account::from(held).beside(&account));
         }
-        let _turn = self.spreading.turn(&self.cluster, None, if is_dry_run { 0 } else { saved.record_bytes() }).await?;
+        let _turn = self.spreading.turn_of_a_new_account(if is_dry_run { 0 } else { saved.record_bytes() }).await?;
         account.name = self.name_for(saved, is_dry_run).await?;
         let mut flaws = Vec::new();
         if account.name != saved.name {

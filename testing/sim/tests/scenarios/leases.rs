@@ -69,6 +69,29 @@ fn nor_does_a_node_that_only_some_nodes_of_other_sites_reach() {
     });
 }
 
+/// Such a node would refuse an imported key, since it takes its lack of an alias for proof.
+#[test]
+fn a_node_that_a_new_record_has_missed_gets_no_lease_without_it() {
+    needs_rule("lease_lists_what_missed_its_holder", || {
+        Setup::default().run(async |w| {
+            let (near, slow) = (w.site(0)[0], w.site(2)[0]);
+            all_hold_leases(w).await;
+            w.wait(5).await;
+            let held = hold_records_for(w, &[slow]);
+            w.on(near, |cluster| async move { cluster.change_rights(b"new", |_| Some("x".into())).await?.1 })
+                .await
+                .unwrap();
+            for _ in 0..50 {
+                assert!(!w.cluster(slow).judges_by_gossip() || w.cluster(slow).gossip().get(b"new").is_some());
+                sleep(Duration::from_millis(100)).await;
+            }
+            drop(held);
+            all_hold_leases(w).await;
+            assert!(w.cluster(slow).gossip().get(b"new").is_some());
+        })
+    });
+}
+
 #[test]
 fn a_node_that_has_long_been_dead_costs_a_change_of_rights_no_wait() {
     Setup { nodes_per_site: 2, ..Setup::default() }.run(async |w| {

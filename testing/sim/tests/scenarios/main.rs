@@ -28,6 +28,7 @@ mod failed_writes;
 mod fast_writes;
 mod fast_writes_in_moves;
 mod first_passes;
+mod floods;
 mod folders;
 mod forced_deletions;
 mod forgeries;

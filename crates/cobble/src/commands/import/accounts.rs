@@ -27,8 +27,8 @@ use encoding_rs::{Encoding, UTF_8};
 use super::{place::Passphrase, restore::Restore};
 use crate::commands::{Consent, keys::describe_permits, say, spinner};
 
-/// Each takes a dozen trips between sites. The node decides how many spread at a time.
-const AT_ONCE: usize = 64;
+/// Each takes a dozen trips between sites, and a connection. Shells commonly allow a command 1,024 files.
+const AT_ONCE: usize = 512;
 /// Before each further try for one member.
 const PAUSES: [Duration; 3] = [Duration::from_secs(1), Duration::from_secs(4), Duration::from_secs(16)];
 
