@@ -51,6 +51,26 @@ def test_status_and_doctor_follow_each_loss(new_cluster):
     assert lyon.health() == 503
 
 
+def test_with_two_sites_away_doctor_names_the_buckets_and_the_audit_log_stays_readable(new_cluster):
+    cluster = new_cluster(partitions=64).form(["lyon", "gent", "gent", "porto"])
+    lyon, gent, other_gent, porto = cluster.nodes
+    cluster.s3(key=cluster.new_key("ada")).create_bucket(Bucket="photos")
+    made = wait_for("the outcome", lambda: [it for it in lyon.json("audit")[:1] if it["outcome"] == "done"])[0]
+    assert lyon.json("bucket", "list", "--out-of-reach") == []
+
+    porto.kill()
+    gent.kill()
+    wait_for("half of gent to be missed", lambda: "32 of 64 partitions have no quorum" in first_line(lyon))
+    assert "1 bucket of 1 member cannot be listed: photos (ada)." in findings(lyon)["no_quorum"]["advice"]
+    listed = wait_for("the list", lambda: lyon.json("bucket", "list", "--out-of-reach"))
+    assert [(bucket["name"], bucket["account"]) for bucket in listed] == [("photos", "ada")]
+    # It has no copy of the logs that lack a quorum.
+    assert made["subject"].split()[0] in other_gent.cli("audit").stdout
+
+    other_gent.kill()
+    assert "Two copies of the entries on new accounts are out of reach" in lyon.cli("audit").stderr
+
+
 def test_doctor_finds_a_wrong_clock_and_a_lost_disk_on_other_nodes(new_cluster):
     cluster = new_cluster(partitions=64).form()
     lyon, gent, porto = cluster.nodes

@@ -4,6 +4,7 @@
 //! bodies. This crate adds what steers them: gossip, heartbeats, membership, the layout, and surveys for operators.
 //! The crates above see only [`Cluster`]. All of it reaches the world only through a [`Host`].
 
+mod copies_in_reach;
 pub mod delays;
 mod ends;
 mod facade;

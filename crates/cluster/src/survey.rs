@@ -168,6 +168,7 @@ impl Call for Echo {
 }
 
 pub(crate) fn routes(router: &mut Router<Cluster>) {
+    crate::copies_in_reach::routes(router);
     crate::paths::routes(router);
     router.on(|cluster, _, Echo(padding)| async move { Ok((cluster.ways(), padding)) });
     router.on(|cluster, _, SurveyNode(depth)| async move { cluster.own_report(depth).ok_or(Refusal::Busy) });

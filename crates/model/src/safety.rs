@@ -76,7 +76,7 @@ pub struct Assessment {
     /// Partitions that can do without any one site, that cannot, and that have no quorum as it is.
     pub whole: usize,
     pub exposed: usize,
-    pub unavailable: usize,
+    pub unavailable: BTreeSet<PartitionId>,
     pub blocks_endangered: u64,
     /// Partitions whose stand-in has left the old blocks to the other holders, of which at most one is up.
     pub with_one_holder: usize,
@@ -135,7 +135,7 @@ fn assess_one_view(
         let can_spare = |site| partition.has_quorum(Some(site), Seen::takes_claims) && partition.keeps_blocks(site);
         let needed: Vec<&Site> = sites.iter().copied().filter(|&site| !can_spare(site)).collect();
         match (partition.has_quorum(None, Seen::votes), needed.is_empty()) {
-            (false, _) => found.unavailable += 1,
+            (false, _) => _ = found.unavailable.insert(id),
             (true, false) => found.exposed += 1,
             (true, true) => found.whole += 1,
         }

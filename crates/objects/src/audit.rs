@@ -6,7 +6,9 @@
 
 use std::collections::VecDeque;
 
-use cobble_model::{Content, Date, Key, PartitionId};
+use bytes::Bytes;
+use cobble_cluster::Error::NoQuorum;
+use cobble_model::{Content, Date, Entry, Key, PartitionId};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
@@ -56,6 +58,8 @@ pub struct ActPage {
     pub next: Option<Bookmark>,
     /// On the first page: how many entries each log has dropped, at least.
     pub dropped: Vec<(Log, u64)>,
+    /// The logs that have no quorum, each with whether some replica could be read. That may lack the latest entries.
+    pub without_quorum: Vec<(Log, bool)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,13 +116,35 @@ impl Objects {
         rows.map(|row| Ok((*row.key.name.last_chunk().ok_or(Error::Unreadable)?, ACT.decode(&row.head)?))).collect()
     }
 
-    /// The latest first. Each log keeps its own order, and clocks decide only between logs.
+    /// What the replicas in reach hold. Tombstones lie behind all entries, so they shorten no page but the last.
+    async fn acts_in_reach(&self, log: Log, start: &[u8], limit: usize) -> Option<VecDeque<(ActId, Act)>> {
+        let found = self.cluster.copies_in_reach(self.act_key(log, &[]), self.act_key(log, start).name, limit).await?;
+        let decode =
+            |(name, entry): (Bytes, Entry)| Some((*name.last_chunk()?, ACT.decode(&entry.content?.head).ok()?));
+        Some(found.into_iter().filter_map(decode).collect())
+    }
+
+    /// The latest first. Each log keeps its own order, and clocks decide only between logs. It fails for want of quorums
+    /// only if nothing can be read.
     pub async fn acts(&self, after: Bookmark, limit: usize) -> Result<ActPage> {
         let read = |log: Log| async move {
-            let start = [&after.0[log as usize][..], &[0]].concat();
-            self.acts_from(log, &start, limit.saturating_add(1)).await.map(|acts| (log, acts))
+            let (start, limit) = ([&after.0[log as usize][..], &[0]].concat(), limit.saturating_add(1));
+            match self.acts_from(log, &start, limit).await {
+                Err(error @ Error::Cluster(NoQuorum { .. })) => {
+                    Ok((log, Box::pin(self.acts_in_reach(log, &start, limit)).await, Some(error)))
+                }
+                found => found.map(|acts| (log, Some(acts), None)),
+            }
         };
-        let mut logs = try_join_all(LOGS.into_iter().filter(|&log| self.own_log(log) == log).map(read)).await?;
+        let mut found = try_join_all(LOGS.into_iter().filter(|&log| self.own_log(log) == log).map(read)).await?;
+        if found.iter().all(|(_, acts, _)| acts.is_none())
+            && let Some((.., Some(error))) = found.pop()
+        {
+            return Err(error);
+        }
+        let failed = found.iter().filter(|(.., error)| error.is_some());
+        let without_quorum = failed.map(|(log, acts, _)| (*log, acts.is_some())).collect();
+        let mut logs = Vec::from_iter(found.into_iter().filter_map(|(log, acts, _)| Some((log, acts?))));
         let dropped = logs.iter().filter(|_| after == Bookmark::default()).filter_map(|(log, acts)| {
             Some((*log, number_of(&acts.front()?.0).checked_sub(log.kept())?.saturating_add(1)))
         });
@@ -130,7 +156,12 @@ impl Objects {
             next.0[*log as usize] = id;
             acts.push(act);
         }
-        Ok(ActPage { acts, next: logs.iter().any(|(_, rest)| !rest.is_empty()).then_some(next), dropped })
+        Ok(ActPage {
+            acts,
+            next: logs.iter().any(|(_, rest)| !rest.is_empty()).then_some(next),
+            dropped,
+            without_quorum,
+        })
     }
 
     /// Makes room for one more entry, and returns its place.

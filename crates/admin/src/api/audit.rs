@@ -59,7 +59,7 @@ pub struct Acts {
     pub items: Vec<Act>,
     /// The `after` of the next page, if there is one.
     pub next: Option<String>,
-    /// On the first page: a sentence for each kind of act of which the oldest have been dropped.
+    /// A sentence for each kind of act that has no quorum. On the first page also for each of which the oldest have been dropped.
     #[serde(default)]
     pub gaps: Vec<String>,
 }

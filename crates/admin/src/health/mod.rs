@@ -6,6 +6,7 @@ mod history;
 mod hosts;
 mod layout;
 mod moves;
+mod out_of_reach;
 mod progress;
 mod report;
 mod requests;
@@ -86,6 +87,7 @@ impl Admin {
         let refusing =
             reports.iter().filter(|(_, report)| report.as_ref().is_some_and(|it| it.problems.refuses_blocks));
         let refusing: Vec<String> = refusing.map(|(node, _)| node.to_string()).collect();
+        let affected = self.affected(&status, &reports);
         let vitals = reports
             .into_iter()
             .filter_map(|(node, report)| Some((node.to_string(), report?.details?.vitals)))
@@ -101,6 +103,7 @@ impl Admin {
         findings.extend(of_upgrade);
         let mut backlogs = backlogs(&layout, &status, &vitals);
         backlogs.push(restarts);
+        findings.iter_mut().filter(|finding| finding.name == "no_quorum").for_each(|it| it.advice += &affected);
         findings.sort_by_key(|finding| finding.severity);
         findings.iter_mut().for_each(|finding| self.name_contact(finding, &status));
         Overview {

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_model::{
-    Layout, NodeId, Site,
+    Layout, NodeId, PartitionId, Site,
     layout::{Grantors, Sites, site_pair},
     safety::{Problems, Seen, assess},
 };
@@ -22,6 +22,7 @@ pub struct Verdict {
     /// What is wrong with the replicas, unless all is well.
     pub cause: Option<String>,
     pub partitions: Partitions,
+    pub without_quorum: BTreeSet<PartitionId>,
     /// Every site, and whether it could be lost.
     pub sites: BTreeMap<Site, bool>,
     pub quorums_needing: BTreeMap<NodeId, usize>,
@@ -51,6 +52,7 @@ pub fn verdict(
             summary: summary.into(),
             cause: None,
             partitions: Partitions::default(),
+            without_quorum: BTreeSet::new(),
             sites,
             quorums_needing: BTreeMap::new(),
         };
@@ -65,8 +67,8 @@ pub fn verdict(
         let summary =
             format!("Cannot tell whether data is safe: {here} is cut off from every other site, and refuses requests.");
         (Safety::CutOff, summary)
-    } else if found.unavailable > 0 {
-        let (stopped, all) = (found.unavailable, layout.placements.len());
+    } else if !found.unavailable.is_empty() {
+        let (stopped, all) = (found.unavailable.len(), layout.placements.len());
         let risk = risk.map(|risk| format!(" Some data is at risk, too: {risk}.")).unwrap_or_default();
         (
             Safety::Unavailable,
@@ -99,10 +101,11 @@ pub fn verdict(
             counted(number, "partition")
         ),
     };
-    let partitions = Partitions { whole: found.whole, exposed: found.exposed, unavailable: found.unavailable };
+    let partitions = Partitions { whole: found.whole, exposed: found.exposed, unavailable: found.unavailable.len() };
     let sites = sites().map(|site| (site.clone(), !found.needed.contains(&site))).collect();
     let cause = (safety != Safety::Safe).then(why);
-    Verdict { safety, summary, cause, partitions, sites, quorums_needing: found.quorums_needing }
+    let (without_quorum, quorums_needing) = (found.unavailable, found.quorums_needing);
+    Verdict { safety, summary, cause, partitions, without_quorum, sites, quorums_needing }
 }
 
 fn agreeing<'a>(number: u64, one: &'a str, many: &'a str) -> &'a str {

@@ -44,20 +44,28 @@ async fn acts(State(admin): State<Arc<Admin>>, Query(Cursor { after, limit }): Q
         let outcome = format!("{outcome:?}").to_lowercase();
         api::Act { time: date(time), operator, node, action, subject, reason, outcome }
     };
-    let describe_gap = |(log, dropped)| {
-        let kind = match log {
-            Log::Main => "other acts",
-            Log::Accounts => "new accounts",
-            Log::Keys => "new keys",
-            Log::Rotations => "rotations",
-            Log::Quotas => "quotas",
-            Log::Members => "members' own acts",
-        };
-        format!("The log has dropped its oldest entries on {kind} to make room: {dropped} or more.")
+    let describe_dropped = |(log, dropped)| {
+        format!("The log has dropped its oldest entries on {} to make room: {dropped} or more.", kind_of(log))
     };
+    let describe_doubt = |(log, was_read)| match was_read {
+        true => format!("Two copies of the entries on {} are out of reach, so some may be missing.", kind_of(log)),
+        false => format!("The entries on {} are out of reach, and are left out.", kind_of(log)),
+    };
+    let doubts = page.without_quorum.into_iter().map(describe_doubt);
     Ok(Json(Acts {
         items: page.acts.into_iter().map(describe).collect(),
         next: page.next.map(|next| HEXLOWER.encode(next.as_bytes())),
-        gaps: page.dropped.into_iter().map(describe_gap).collect(),
+        gaps: page.dropped.into_iter().map(describe_dropped).chain(doubts).collect(),
     }))
+}
+
+fn kind_of(log: Log) -> &'static str {
+    match log {
+        Log::Main => "other acts",
+        Log::Accounts => "new accounts",
+        Log::Keys => "new keys",
+        Log::Rotations => "rotations",
+        Log::Quotas => "quotas",
+        Log::Members => "members' own acts",
+    }
 }

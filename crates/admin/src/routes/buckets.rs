@@ -36,16 +36,20 @@ struct Search {
     after: Option<String>,
     /// All of them, if absent.
     limit: Option<usize>,
+    /// Only those that cannot be listed now, since some of their shards have no quorum.
+    out_of_reach: Option<bool>,
 }
 
 /// The buckets that this node has heard of, by name
 #[utoipa::path(get, path = "/buckets", params(Search), responses((status = OK, body = Buckets)))]
 async fn buckets(
     State(admin): State<Arc<Admin>>,
-    Query(Search { search, after, limit }): Query<Search>,
+    Query(Search { search, after, limit, out_of_reach }): Query<Search>,
 ) -> Answer<Buckets> {
+    let stopped = if out_of_reach == Some(true) { Some(admin.recent_verdict().await.without_quorum) } else { None };
     let page = move || {
-        let (part, mut found) = (search.unwrap_or_default().to_lowercase(), admin.objects.buckets());
+        let part = search.unwrap_or_default().to_lowercase();
+        let mut found = stopped.map_or_else(|| admin.objects.buckets(), |stopped| admin.buckets_in(&stopped));
         found.retain(|bucket| bucket.name.contains(&part));
         let rest = &found[found.partition_point(|bucket| Some(&bucket.name) <= after.as_ref())..];
         let items: Vec<_> = rest.iter().take(limit.unwrap_or(usize::MAX)).map(|it| describe(&admin, it)).collect();

@@ -24,7 +24,13 @@ pub struct Bucket {
 #[derive(clap::Subcommand)]
 enum Action {
     /// List every bucket
-    List(Output),
+    List {
+        /// Only those that cannot be listed now, since too many nodes are away
+        #[arg(long)]
+        out_of_reach: bool,
+        #[command(flatten)]
+        output: Output,
+    },
     /// Show a bucket's home, shards, usage, quota, policy, ACL, grants and domains, and where its requests come from
     Show {
         bucket: String,
@@ -85,10 +91,13 @@ struct Rights {
 impl Bucket {
     pub fn run(self, client: &Client) -> Result<()> {
         match self.action {
-            Action::List(output) => output.print(&list::<Page<api::Bucket>>(client, "buckets")?.items, |buckets| {
-                let row = |bucket: &api::Bucket| [&bucket.name, &bucket.account, &bucket.created].map(String::clone);
-                table(["BUCKET", "OWNER", "MADE"], buckets.iter().map(row))
-            }),
+            Action::List { out_of_reach, output } => {
+                let path = if out_of_reach { "buckets?out_of_reach=true" } else { "buckets" };
+                output.print(&list::<Page<api::Bucket>>(client, path)?.items, |buckets| {
+                    let row = |it: &api::Bucket| [&it.name, &it.account, &it.created].map(String::clone);
+                    table(["BUCKET", "OWNER", "MADE"], buckets.iter().map(row))
+                })
+            }
             Action::Show { bucket, output } => {
                 let progress = spinner("Counting its objects");
                 let details = client.get(&format!("buckets/{bucket}"))?;

@@ -1,6 +1,6 @@
 //! Suspending, restoring and deleting an account or a bucket, and the audit log.
 
-use std::{thread, time::Duration};
+use std::{collections::BTreeSet, thread, time::Duration};
 
 use anyhow::{Context, Result};
 use cobble_admin::{
@@ -104,14 +104,14 @@ pub struct Audit {
 impl Audit {
     pub fn run(self, client: &Client) -> Result<()> {
         let Acts { mut items, mut next, gaps } = client.get("audit")?;
-        for gap in gaps {
-            eprintln!("{gap}");
-        }
+        let mut gaps = BTreeSet::from_iter(gaps);
         while let Some(after) = next {
             let page: Acts = client.get(&format!("audit?after={after}"))?;
             items.extend(page.items);
+            gaps.extend(page.gaps);
             next = page.next;
         }
+        gaps.iter().for_each(|gap| eprintln!("{gap}"));
         self.output.print(&items, |acts| {
             let row = |Act { time, operator, node, action, subject, reason, outcome }: &Act| {
                 [time, operator, node, &format!("{action} {subject}"), outcome, reason].map(String::clone)
