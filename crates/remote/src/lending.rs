@@ -1,7 +1,7 @@
 //! Lends a folder to a node, as an S3 bucket on the loopback, for as long as a command runs.
 //!
 //! A node runs as a user of its own, and may be shut out of every other folder. The command has the operator's rights. So the
-//! command touches the files, and the node needs only its client of S3. It answers just what [`crate::shelf`] asks.
+//! command touches the files, and the node needs only its client of S3. It answers just what [`mod@crate::shelf`] asks.
 
 use std::{collections::BTreeMap, io, net::Ipv4Addr, sync::Arc};
 
