@@ -29,7 +29,7 @@ def test_small_caches_miss_what_they_cannot_hold_and_a_small_store_has_large_log
     wait_for("a log of the least size", lambda: any(log.stat().st_size >= 16 * MIB for log in values.glob("*.log")))
 
 
-def test_a_node_that_is_killed_reads_its_saved_cache_and_does_without_a_damaged_one(new_cluster):
+def test_a_node_that_is_killed_comes_back_with_its_cache_and_does_without_a_damaged_one(new_cluster):
     cluster = new_cluster(settings='[tuning]\ngateway_cache = "64KiB"', partitions=16).form()
     bucket, bodies = cluster.new_bucket(), {f"k{number}": os.urandom(300) for number in range(1000)}
     s3 = cluster.s3()
@@ -49,27 +49,26 @@ def test_a_node_that_is_killed_reads_its_saved_cache_and_does_without_a_damaged_
         for key, body in bodies.items():
             assert s3.get_object(Bucket=bucket, Key=key)["Body"].read() == body
 
-    def saved():
-        return [file for node in cluster.nodes for file in node.dir.glob("meta/rows/saved-cache")]
+    def files(pattern):
+        return [file for node in cluster.nodes for file in node.dir.glob(f"meta/rows/{pattern}")]
 
     def values_read_back():
-        logs = "".join(node.log.read_text() for node in cluster.nodes)
-        return [int(count) for count in re.findall(r"read the saved cache\D*values\D*(\d+)", logs)]
+        lines = [re.findall(r"read the saved cache\D*values\D*(\d+)", node.log.read_text()) for node in cluster.nodes]
+        return [int(found[-1]) for found in lines if found]
 
     def damage():
-        for node in cluster.nodes:
-            node.log.write_text("")
-        for file in saved():
+        for file in files("saved-cache"):
             file.write_bytes(file.read_bytes()[:100] + os.urandom(1 << 20))
 
-    # A start empties the cache of what was just written.
+    # A start empties the cache of what was just written. Once its logs are sorted, the values stay where they are.
+    logs = files("values/*.log")
     restart()
+    wait_for("the logs to be sorted", lambda: not any(log.exists() for log in logs))
     read_all()
-    wait_for("a cache to be saved", lambda: any(file.stat().st_size > 50_000 for file in saved()))
-    # How many values are still of use is left to the store's own tests. A start may merge files as small as these.
+    wait_for("a cache to be saved", lambda: any(file.stat().st_size > 50_000 for file in files("saved-cache")))
     restart()
-    wait_for("the cache to be read", values_read_back)
+    wait_for("the cache to be read", lambda: sum(values_read_back()) >= 100)
     read_all()
     restart(damage)
-    assert set(wait_for("the damaged cache to be read", values_read_back)) == {0}
+    wait_for("the damaged cache to be read", lambda: set(values_read_back()) == {0})
     read_all()

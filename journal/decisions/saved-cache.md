@@ -61,3 +61,12 @@ had missed was a loss (25.8), and so was freeing a thirty-second of a segment in
 Sorting a log has every value in memory. On a slow disk it now offers those of up to 4 kB to the cache, which takes them only into free room, and evicts them first. That costs no operation.
 Simulated, a newcomer's first minute then has 52 misses a second in place of 109 (61 with a bound of 2 kB, and 81 with 1 kB). Knowing which third of its keys it will be asked for would give 34, but the store does not know.
 This was not measured on the rig. A node that has lost only the file, or comes from 0.5, starts cold once: finding its small values would mean reading the whole store.
+
+## Restarts that restored nothing
+
+Three of nine restarts of a small store read back no value. The saved cache names values by their places, and compaction changes those.
+
+- **A start's compaction raced the reading.** It merges small files with the last log, and the saved values of a file that had gone were dropped. The first survey now waits until the saved cache has been read.
+- **Moves were never saved** unless misses followed. A value that moves now counts toward the next save, as a miss does.
+
+Keys made of checksum and length would need no renaming at all. But an older value of the same key and length would then have to match only one CRC, which a member can arrange.

@@ -8,7 +8,7 @@
 
 use std::{
     collections::VecDeque,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -31,12 +31,16 @@ pub struct ValueCache {
     /// The most that `popular` takes, however much memory there is.
     limit: AtomicU64,
     misses: AtomicU64,
+    moves: AtomicU64,
+    /// There is a saved cache that has yet to be read. It names values by their places, so those should not change.
+    pub awaits_saved: AtomicBool,
 }
 
 impl ValueCache {
     pub fn new(bytes: u64) -> Self {
         let popular = Mutex::new(Clock::new(bytes as usize));
-        Self { popular, recent: <_>::default(), limit: u64::MAX.into(), misses: 0.into() }
+        let (recent, misses, moves, awaits_saved) = Default::default();
+        Self { popular, recent, limit: u64::MAX.into(), misses, moves, awaits_saved }
     }
 
     /// It takes effect with the next [`resize`](Self::resize).
@@ -47,6 +51,11 @@ impl ValueCache {
     /// How many values members' reads have had to take from the disk.
     pub fn misses(&self) -> u64 {
         self.misses.load(Relaxed)
+    }
+
+    /// How many values have come, or have got other places than a saved cache knows them by.
+    pub fn changes(&self) -> u64 {
+        self.misses() + self.moves.load(Relaxed)
     }
 
     pub fn resize(&self, bytes: u64) {
@@ -89,7 +98,8 @@ impl ValueCache {
     }
 
     pub fn was_moved(&self, from: Place, to: Place) {
-        self.popular.lock().rename(from, to);
+        let was_held = self.popular.lock().rename(from, to);
+        self.moves.fetch_add(was_held.into(), Relaxed);
     }
 }
 

@@ -142,7 +142,8 @@ impl Clock {
         pieces.iter().for_each(|piece| records.extend_from_slice(piece));
     }
 
-    pub fn rename(&mut self, from: Place, to: Place) {
+    /// Returns whether it held the value.
+    pub fn rename(&mut self, from: Place, to: Place) -> bool {
         if from.len == to.len
             && !self.slots.contains_key(&to.address())
             && let Some((slot, record)) = self.find(from)
@@ -152,7 +153,9 @@ impl Clock {
             self.slots.insert(to.address(), slot);
             let segment = &mut self.segments[slot.segment as usize];
             segment.unsaved = segment.unsaved.saturating_add(1);
+            return true;
         }
+        false
     }
 
     /// Returns the new segment's index.

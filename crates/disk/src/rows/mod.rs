@@ -115,6 +115,7 @@ impl RocksStore {
         engine.values.limit_to(sizes.value_cache.unwrap_or(u64::MAX));
         engine.set_cache_size(sizes.caches);
         engine.files.least_target.store(sizes.least_file, Relaxed);
+        engine.values.awaits_saved.store(saved_cache::path_in(dir).exists(), Relaxed);
         let upkeep = Upkeep::start(engine.clone(), ask, tasks).map_err(file_error)?;
         Ok(Self { warmer: OnceLock::new(), upkeep, view: View::live(engine.clone()), engine })
     }
@@ -123,6 +124,11 @@ impl RocksStore {
     /// spinning disk for some seconds, so call it once the node has started.
     pub fn keep_warm(&self) {
         self.warmer.get_or_init(|| Warmer::start(self.engine.clone()));
+    }
+
+    /// Whether the index and the saved cache are back in memory, if there was a saved cache.
+    pub fn is_warm(&self) -> bool {
+        !self.engine.values.awaits_saved.load(Relaxed)
     }
 
     /// Whether the rows may be in an earlier state than they have had, or were found in other files. The first commit

@@ -35,7 +35,7 @@ const MOST_SEGMENTS: usize = 2048;
 /// A spinning disk then gives the reading three quarters of its time, and a commit's every step waits for 70 ms.
 const CHUNKS_AT_ONCE: usize = 8;
 /// So many values fill a segment. Saving then costs one operation for as many seeks, and an idle node none.
-pub const MISSES_PER_SAVE: u64 = 256;
+pub const CHANGES_PER_SAVE: u64 = 256;
 /// The file is deleted once the disk has less than this left for members' data.
 const LEAST_ROOM: u64 = 256 << 20;
 

@@ -201,7 +201,8 @@ impl Worker {
     fn survey_if_due(&mut self) -> Result<(), DiskError> {
         let has_changed = |rows: u64| self.engine.removed.load(Relaxed) > rows / SURVEY_SHARE;
         let is_wanted = || self.large_rows.is_none_or(has_changed) || self.engine.files.need_survey();
-        if Instant::now() >= self.next_survey && is_wanted() { self.survey(TOLERANCE) } else { Ok(()) }
+        let is_due = Instant::now() >= self.next_survey && !self.engine.values.awaits_saved.load(Relaxed);
+        if is_due && is_wanted() { self.survey(TOLERANCE) } else { Ok(()) }
     }
 
     fn survey(&mut self, tolerance: u64) -> Result<(), DiskError> {

@@ -5,6 +5,7 @@ use std::{
     io,
     sync::{
         Arc,
+        atomic::Ordering::Relaxed,
         mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError},
     },
     thread::{self, JoinHandle},
@@ -22,7 +23,7 @@ use super::{
     page_cache::read_in_haste,
     places::END,
     residency::{Table, drop_tables_before, make_room, tables},
-    saved_cache::{self, MISSES_PER_SAVE},
+    saved_cache::{self, CHANGES_PER_SAVE},
 };
 use crate::{
     scheduler::CHUNK,
@@ -47,11 +48,16 @@ pub struct Warmer(Option<(Sender<()>, JoinHandle<()>)>);
 impl Warmer {
     pub fn start(engine: Arc<Engine>) -> Self {
         let (stop, stopped) = mpsc::channel();
+        let unwarmed = engine.clone();
         let thread = thread::Builder::new().name("rows-warmer".into()).spawn(move || {
             warm(&engine, || stopped.try_recv() == Err(TryRecvError::Empty));
+            engine.values.awaits_saved.store(false, Relaxed);
             keep_warm(&engine, &stopped);
         });
-        let thread = thread.inspect_err(|error| tracing::warn!("the caches start empty: {error}"));
+        let thread = thread.inspect_err(|error| {
+            tracing::warn!("the caches start empty: {error}");
+            unwarmed.values.awaits_saved.store(false, Relaxed);
+        });
         Self(thread.ok().map(|thread| (stop, thread)))
     }
 }
@@ -146,7 +152,7 @@ fn load_places(engine: &Engine) -> Option<Bytes> {
 
 fn keep_warm(engine: &Engine, stopped: &Receiver<()>) {
     let (home, room) = (&engine.files.home, &engine.index.room);
-    // The misses that have had their save.
+    // The changes that have had their save.
     let (mut paid, mut room_was_made) = (0, Instant::now());
     // Caches that have shrunk for a moment are no reason to take more memory.
     let mut largest_caches = engine.cache_size();
@@ -163,9 +169,9 @@ fn keep_warm(engine: &Engine, stopped: &Receiver<()>) {
         if engine.places.wants_more() {
             engine.disk.in_background(|| load_places(engine));
         }
-        if engine.values.misses() >= paid + MISSES_PER_SAVE {
+        if engine.values.changes() >= paid + CHANGES_PER_SAVE {
             let segments = engine.values.popular.lock().segment_count() as u64;
-            paid = (paid + MISSES_PER_SAVE).max(engine.values.misses().saturating_sub(segments * MISSES_PER_SAVE));
+            paid = (paid + CHANGES_PER_SAVE).max(engine.values.changes().saturating_sub(segments * CHANGES_PER_SAVE));
             if let Err(error) = saved_cache::save(engine, room.free_for_blocks()) {
                 tracing::debug!("cannot save the cache in {}: {error}", home.path.display());
             }
