@@ -138,7 +138,8 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [judge.md](decisions/judge.md): a checker of linearizability that the simulator and the lab share
 - [lab.md](decisions/lab.md): an emulated WAN on one machine, so that a benchmark needs no cluster
 - [senders.md](decisions/senders.md): the replica in a bucket's home sends the body. That ended `cobblenet`'s failures while healthy, cut or choked
-- [after-a-choke.md](decisions/after-a-choke.md): why a site went on refusing its members for four seconds after its line had come back
+- [after-a-choke.md](decisions/after-a-choke.md): why a site went on refusing its members for four seconds after its line had come back, and how no pile forms any more
+- [resting-nodes.md](decisions/resting-nodes.md): why restarts at the peak failed requests. A node now tells its peers to spare it while it stops and starts
 - [cobblenet.md](decisions/cobblenet.md): the target at a fifth on one machine, which fails as 120 machines did, in five minutes
 - [rules.md](rules.md): every rule, and the story that fails without it
 - [wire-review.md](decisions/wire-review.md): a specification, fuzzing, contained panics and checked dependencies, as the price of our own transport

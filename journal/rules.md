@@ -209,7 +209,9 @@ None of these guards an answer, only a wait or a line's bytes.
 |---|---|---|
 | An overflowing line refuses the excess | `full_line_refuses` | `a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers` |
 | Also what it has let in already | `excess_requests_are_given_up` | `requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_clients` |
-| But not once a choke has ended | `widened_line_starts_afresh` | `refusals_end_within_a_second_of_a_choke` |
+| It refuses no backlog that it works off in seconds | `backlog_that_fits_is_served` | `a_backlog_that_the_line_works_off_in_seconds_is_only_delayed` |
+| Requests do not pile up for their rights | `lookups_of_rights_are_admitted` | `requests_do_not_pile_up_for_their_rights_in_a_choke_and_none_fails_soon_after_it` |
+| Refusals end with a choke | `widened_line_starts_afresh` | `refusals_end_within_a_second_of_a_choke` |
 | And transfers, behind a backlog | `backlog_refuses_transfers` | `a_line_that_is_far_behind_with_its_blocks_refuses_new_transfers_at_once` |
 | A thin uplink is spared reads | `body_comes_from_the_freer_line` | `a_thin_site_is_not_asked_for_a_body_that_another_has` |
 | And the third copy | `freer_line_passes_on` | `a_body_leaves_a_thin_site_once_and_a_holder_passes_it_on` |
@@ -606,6 +608,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | And only if they can be spared | `indispensable_node_does_not_restart` | `nodes_that_an_absent_site_makes_indispensable_wait_for_it` |
 | A broken release takes one node | `node_that_went_back_keeps_its_turn` | `a_node_that_is_put_back_to_the_old_release_stops_the_others` |
 | No release is skipped | `upgrade_skips_no_release` | `no_node_restarts_into_a_release_that_cannot_read_the_format` |
+| A node that stops or starts gets only the calls that need it | `resting_node_is_spared` | `a_node_gets_no_calls_that_others_can_take_from_its_stop_until_it_is_ready_again` |
 | A planned restart fails no request | `requests_wait_for_a_planned_restart` | `with_a_site_away_requests_wait_for_a_planned_restart` |
 
 ## Accounts

@@ -49,69 +49,40 @@ While the uplink's level is above that at which fast writes give up their third 
 
 The last change was not measured without the first two. The uplink still overflows for two seconds, when the blocks that have waited leave together.
 
-## It is not mended
+## It was not mended
 
 After 20 s, about 2,400 requests have piled up at the site, which is three seconds of its load. Most are served in the first four seconds, and many reach admission too late to be told from new ones.
 They overflow the uplink, the limit is cut, and new requests wait their whole 1.75 s and are refused. When the five seconds end, the wait of 200 ms refuses about 360 more, although the line has room by then.
 Another 60 are refused at the door, where the pile holds the node's permits.
 
-## A cure that has not been tried
+## Letting no pile form
 
-It refuses the pile early, and lets new requests wait out the rest. It was never compiled. Judge it with `run.phases=healthy:2,choked:20`.
+A fourth timer was drafted, which refused the pile early and gave new requests 5 s. It was never built. A trace of `916cc127`, with 1,196 failures, showed why timers could not do it.
 
-```diff
-@@ -6,8 +6,8 @@
- //! queue has gone.
- //!
- //! A line that was choked may [widen](super::capacity) all at once. The requests that have piled up are then no sign of an
--//! overload: the limit jumps, and nobody is refused early because of them. They can be more than the line works off in
--//! seconds, so new requests pass them.
-+//! overload: the limit jumps, and no new request is refused early because of them. They can be more than the line works off
-+//! in seconds, so they wait only briefly, and new requests pass them.
- 
- use std::time::Duration;
- 
-@@ -40,9 +40,11 @@ const SHORT_TIMEOUT: Duration = Duration::from_millis(200);
- const LONGEST_IN_EXCESS: Duration = Duration::from_millis(1500);
- /// Those are given up before any request that waits is refused, since they are older still.
- const LONG_WAIT: Duration = Duration::from_millis(1000);
--/// When the line widens the limit rises by this factor, and for this long every request may wait its full time.
-+/// When the line widens the limit rises by this factor, and the site catches up for this long.
- const JUMP: f64 = 3.0;
--const CATCHING_UP: Duration = Duration::from_secs(5);
-+const CATCHING_UP: Duration = Duration::from_secs(10);
-+/// Meanwhile a new request may wait this long, since the line has room for it soon.
-+const LONG_TIMEOUT: Duration = Duration::from_secs(5);
- /// Requests that were waiting for other sites, such as for their rights, all get here within this of the widening.
- const PILE_ARRIVES: Duration = Duration::from_secs(1);
- const LOOK_EVERY: Duration = Duration::from_millis(50);
-@@ -211,7 +213,15 @@ impl Admission {
-     }
- 
-     async fn within_timeout<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
--        let max_wait = if self.state.lock().is_refusing() { SHORT_TIMEOUT } else { TIMEOUT };
-+        let max_wait = {
-+            let state = self.state.lock();
-+            match state.widened.map(|at| at.elapsed()) {
-+                Some(since) if since < PILE_ARRIVES => SHORT_TIMEOUT,
-+                Some(since) if since < CATCHING_UP => LONG_TIMEOUT,
-+                _ if state.is_refusing() => SHORT_TIMEOUT,
-+                _ => TIMEOUT,
-+            }
-+        };
-         timeout(max_wait, wait).await.map_err(|_| {
-             reached("refused_for_a_full_line");
-             Error::Overloaded
-@@ -246,9 +256,9 @@ async fn a_new_request_passes_those_that_piled_up_in_a_choke() {
-         admission.permit().await.ok()
-     };
-     let free_one = async {
--        sleep(Duration::from_millis(1500)).await;
-+        sleep(Duration::from_millis(1050)).await;
-         permits.pop();
-     };
--    let (piled_up, new, ()) = tokio::join!(request(500), request(1200), free_one);
-+    let (piled_up, new, ()) = tokio::join!(request(950), request(1020), free_one);
-     assert!(piled_up.is_none() && new.is_some());
- }
-```
+| Seconds after the choke | Served, of 830 | Offered to the uplink of 20 Mbit/s | |
+|---|---|---|---|
+| 2 | 1,996 | 21 | the pile arrives, and the limit has grown away |
+| 3, 4 | 2,067, 892 | **41, 38** | the limit is halved again and again |
+| 5, 6, 7 | 422, 322, 674 | 17, **13, 9** | 1,100 are refused beside an idle line |
+
+**The pile was not in admission.** A choked node loses its leases, so each request first looks up its key and its bucket by quorum. Those lookups passed no admission.
+They filled the choked line, and held their clients for up to 24 s, where the manual promises a refusal within about 2.
+
+| Change | Why |
+|---|---|
+| A lookup of rights needs a permit, unless its request has one | So a choked site refuses within 2 s, and only a fifth of a second's requests wait when the choke ends |
+| A request is refused only if the line is full, and the queue is more than it works off in 4 s | The fixed 1.75 s refused any backlog of that length, even a shrinking one. The rate is the count of permits given during the request's own wait, so it needs no estimator |
+| A cut is a part of the requests in progress, and no longer of the limit. Losses that the gauge only remembers do not count | One overflow was answered with three or four halvings |
+| While requests wait, the limit grows by at most 8% a tick | It had reached 20%, which more than doubles it before an overflow shows |
+| All permits that are free are given at once | Each waiter had woken the next, which is one for each pass of a busy runtime. On a starved machine a node had 200 free permits, a queue of 100, and let nobody in for 4 s |
+
+A widening now only forgets that the line was full, and raises the limit to three times its lowest. The five seconds of catching up, the second in which the pile arrives and the queue's two ranks are gone.
+
+| Other ways, only reasoned | Verdict |
+|---|---|
+| Wait up to 10 s, since clients do | A node of 1.5 GB has room for 1,500 requests, which is 2.6 s of a site whose other node restarts. And every lasting overload would keep that queue |
+| The newest first, while refusing | A request that is buried in a short dip is refused, although the line then has room for it |
+| The disks' and the processor's [queue](one-queue.md) | It refuses within 200 ms or never, so a choke would keep its waiters for good |
+| No special case for a widening | One long queue in the next two seconds starts the refusals again, and short waits keep them going. The unit test shows that |
+
+In a first run nothing failed from a second after the choke, and the uplink was offered 16 Mbit/s at most. The choked site refused within 2.2 s at the p99, where it had taken 16.

@@ -88,7 +88,7 @@ No request failed in these phases. **All four runs with a choke failed 779 to 1,
 - **The home as the sender ends the failures, and the commits end the long waits.** With the first alone the disks are still full, and GETs take up to a second.
 - **With a site cut or choked, GETs wait at most 22 ms longer than on fast disks, and PUTs 49 to 97 ms.** The reference is one run of 0.5.0: 361 / 390 cut, and 354 / 401 choked.
   The single cold run of Commits was worse, with PUTs 143 and 159 ms longer.
-- **The refusals after a choke are fewer, and [not mended](../decisions/after-a-choke.md#it-is-not-mended).** `4084c86a` was meant to end them. It failed 53, 647 and up to 73 here, and 810 and 745 on a crowded machine.
+- **The refusals after a choke are fewer, and [not mended](../decisions/after-a-choke.md#it-was-not-mended).** `4084c86a` was meant to end them. It failed 53, 647 and up to 73 here, and 810 and 745 on a crowded machine.
 - **Restarts still fail requests:** 0.05%, where 0.5.0 failed 5.9%. Their cause was not traced in this run. [An earlier one](../decisions/senders.md#photos-and-restarts) failed them while one of a site's two nodes was away.
 - **A move no longer fails requests, but is slow at the peak:** about one partition a second. None was run to its end under load.
 - **The busiest cold disk is still 91 to 97% busy,** so it has little room for more.

@@ -46,6 +46,11 @@ impl Cluster {
         self.peers.announce_stop().await
     }
 
+    /// Has peers spare this node until it counts in quorums and its store `is_warm`.
+    pub async fn rest_after_start(&self, is_warm: impl Fn() -> bool) {
+        self.peers.rest_until(|| self.layout().is_none() || (self.is_ready() && is_warm())).await
+    }
+
     pub fn now(&self) -> Date {
         self.peers.date()
     }

@@ -174,6 +174,8 @@ impl Serve {
         let (release, site) = (env!("CARGO_PKG_VERSION"), settings.site);
         tracing::info!(release, node = ?key.id(), site, s3 = %settings.s3_listen, "serving");
         machine.rows().keep_warm();
+        let (starting, warming) = (cluster.clone(), machine.clone());
+        tokio::spawn(async move { starting.rest_after_start(|| warming.rows().is_warm()).await });
         let (turns, judge) = (cluster.clone(), admin.clone());
         let turn = async move { turns.until_turn_to_restart(&*judge).await }.boxed().shared();
         let (told_to_stop, stop) = (stop.clone(), select(stop, turn.clone()).map(drop).shared());

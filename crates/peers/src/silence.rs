@@ -1,10 +1,11 @@
-//! What a node does when a peer falls silent, and when it is heard again.
+//! What a node does when a peer falls silent and when it is heard again, and what it says of its own stop and start.
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_model::{NodeId, mutation::rule};
+use cobble_model::{Format, NodeId, mutation::rule};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Peers,
@@ -36,10 +37,46 @@ impl Call for Stopping {
     type Reply = ();
 }
 
+/// Whether the sender **rests**: it is stopping, or has started and cannot do its share yet. Calls that waited for it
+/// would all cross its line at once when it is back, only to be refused.
+#[derive(Serialize, Deserialize)]
+struct Resting(bool);
+
+impl Call for Resting {
+    const ID: u8 = 64;
+    type Reply = ();
+}
+
+/// Well within the time for which a rest is believed.
+const REST_REPEATS_AFTER: Duration = Duration::from_secs(1);
+const READY_CHECK_EVERY: Duration = Duration::from_millis(50);
+/// A node that is not ready by then is waiting for others, or for an operator.
+const LONGEST_REST: Duration = Duration::from_secs(60);
+
 impl Peers {
-    /// While another node is away, some quorums need this one. Its peers are then told to let requests wait for its
+    fn announce_rest(self: &Arc<Self>, rests: bool) {
+        if self.formats.state().format >= Format::RELEASE_0_6 {
+            self.nodes().into_iter().for_each(|node| self.tell(node.id, &Resting(rests)));
+        }
+    }
+
+    /// Has the other replicas do this node's share after its start, until it `is_ready`.
+    pub async fn rest_until(self: &Arc<Self>, is_ready: impl Fn() -> bool) {
+        let (began, mut next_word) = (Instant::now(), Instant::now());
+        while !is_ready() && began.elapsed() < LONGEST_REST {
+            if next_word <= Instant::now() {
+                self.announce_rest(true);
+                next_word = Instant::now() + REST_REPEATS_AFTER;
+            }
+            sleep(READY_CHECK_EVERY).await;
+        }
+        self.announce_rest(false);
+    }
+
+    /// While another node is away, some quorums need this one. Its peers are then also told to let requests wait for its
     /// restart, where they would take its silence for a cut line and refuse them.
     pub async fn announce_stop(self: &Arc<Self>) {
+        self.announce_rest(true);
         let others = self.nodes().into_iter().map(|node| node.id).filter(|&node| node != self.id());
         let (up, away): (Vec<_>, Vec<_>) = others.partition(|&node| self.is_up(node));
         if !away.is_empty() && rule("requests_wait_for_a_planned_restart") {
@@ -74,6 +111,10 @@ impl Peers {
 pub(crate) fn routes(router: &mut Router<Peers>) {
     router.on(|peers, from, Stopping| async move {
         peers.health.excuse(from);
+        Ok(())
+    });
+    router.on(|peers, from, Resting(rests)| async move {
+        peers.health.note_rest(from, rests);
         Ok(())
     });
     router.on(|peers, _, Warn(node)| async move {

@@ -171,9 +171,18 @@ impl Cluster {
         if self.judges_by_gossip() || self.gossip.version(name) == 0 || !rule("returning_node_asks_a_quorum") {
             return Ok(None);
         }
+        // A choked line ends the leases. All requests would then pile up here, and come all at once when it is free.
+        let lookup = Box::pin(self.share_lookup(name));
+        if is_urgent() || !rule("lookups_of_rights_are_admitted") { lookup.await } else { self.admit(lookup).await }
+    }
+
+    async fn share_lookup(self: &Arc<Self>, name: &[u8]) -> Result<Option<usize>> {
         let arrived = Instant::now();
         let last = self.gossip.catch_up.lookups.lock().entry(Bytes::copy_from_slice(name)).or_default().clone();
         let mut last = last.lock().await;
+        if self.judges_by_gossip() {
+            return Ok(None);
+        }
         if let Some((_, outcome)) = last.as_ref().filter(|(began, _)| *began >= arrived) {
             return outcome.clone().map(|()| None);
         }

@@ -72,6 +72,7 @@ impl Health {
             Status::Degraded => is_nearer,
             // Its queue is why it was late, and heartbeats show when that has gone.
             Status::Suspect if peer.is_saturated() => false,
+            Status::Suspect if peer.is_resting() => false,
             Status::Suspect | Status::Unheard | Status::Away => return peer.take_second_chance(),
         };
         may_help && !tracks.is_slow_everywhere() && tracks.budget.spend_in_advance()

@@ -11,6 +11,7 @@ mod disks;
 mod hedge;
 mod load;
 mod pause;
+mod restarts;
 mod touch;
 
 use std::{collections::BTreeSet, time::Duration};
@@ -102,6 +103,8 @@ struct Track {
     suspect: bool,
     /// Until then it is a suspect whatever it answers, since small calls show nothing of its disk.
     slow_disk_until: Option<Instant>,
+    /// Until then it is a suspect too, and gets no call that can be spared, since it has said that it stops or starts.
+    resting_until: Option<Instant>,
     second_chance: Option<Instant>,
     refusals: Refusals,
 }
@@ -196,7 +199,7 @@ impl PeerTrack<'_> {
             Status::Away
         } else if self.is_remote && site.track.heard.is_none() {
             Status::Unheard
-        } else if self.node.suspect || site.track.suspect || self.has_a_slow_disk() {
+        } else if self.node.suspect || site.track.suspect || self.has_a_slow_disk() || self.is_resting() {
             Status::Suspect
         } else if self.is_saturated() {
             Status::Saturated
@@ -392,19 +395,6 @@ impl Health {
                 track.unanswered_since = None;
             }
         });
-    }
-
-    /// Notes that a node is stopping. Its silence, and its site's, count for nothing until it has had time to restart.
-    pub(super) fn excuse(&self, node: NodeId) {
-        self.with(node, |peer| {
-            let until = Some(peer.now + NODE_TIMEOUT);
-            (peer.node.excused_until, peer.site.track.excused_until) = (until, until);
-        });
-    }
-
-    /// Whether the node has said that it stops, and is still being waited for.
-    pub fn is_restarting(&self, node: NodeId) -> bool {
-        self.with(node, |peer| peer.node.is_excused(peer.now)).unwrap_or(false)
     }
 
     /// Until when an answer to a call made at `asked` is worth waiting for. A site that is already away gets only two

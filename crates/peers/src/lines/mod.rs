@@ -193,9 +193,9 @@ impl Lines {
         }
         if state.widened.is_some_and(|at| now - at < LOSSES_TRAIL) {
             state.gauges.iter_mut().for_each(Gauge::forget_losses);
+            self.admission.note_widening(nodes_in_site);
         }
         state.readings = state.gauges.each_mut().map(|gauge| gauge.read(elapsed, now));
-        state.widened.inspect(|&at| self.admission.note_widening(at));
         self.admission.follow(state.readings, nodes_in_site);
         state.is_saturated = self.admission.is_saturated();
         let members_wait = self.admission.has_waiters();

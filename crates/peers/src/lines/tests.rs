@@ -131,9 +131,7 @@ async fn share_lines(rates_and_members_shares: &[(f64, f64)]) {
     }
 }
 
-/// Known issue 130: the queue is long for 1.2% of the time.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Seen { long_queue: 0.011")]
 async fn the_budget_follows_a_line_that_is_shared_for_a_while() {
     let mut home = Home::new(10e6, 3e6);
     home.run(20).await;
@@ -178,8 +176,9 @@ async fn a_busy_line_returns_from_a_cut_as_it_was() {
     assert!(home.nodes[0].0.is_rationed() && small + repair < home.rate * 1.05, "{small} and {repair}");
 }
 
-/// A node's 280 requests a second, which take 130 ms each, on a line that is choked for 8 s. Returns how long after the
-/// choke the last one came that was refused.
+/// A node's 280 requests a second, which take 130 ms each, on a line that is choked for 8 s. After that they take a second
+/// while sessions recover, and the site's catching up makes a queue now and then. Returns how long after the choke the last
+/// one came that was refused.
 async fn last_refusal_after_a_choke() -> Duration {
     let (home, choke_ends) = (Home::new(0.0, 0.0), Instant::now() + Duration::from_secs(8));
     let (lines, mut carried) = (&home.nodes[0].0, Carried::default());
@@ -187,6 +186,7 @@ async fn last_refusal_after_a_choke() -> Duration {
         loop {
             sleep(TICK).await;
             let (queue, lost, bytes) = if Instant::now() < choke_ends { (700, 60, 12_500) } else { (0, 0, 100_000) };
+            let queue = if choke_ends.elapsed().as_millis() / 100 % 6 == 5 { 40 } else { queue };
             let leg = Leg { queue: Some(Duration::from_millis(queue)), packets: 100, lost };
             let path = Path { inward: leg, outward: leg, ..Path::default() };
             (carried.received[0], carried.sent[0]) = (carried.received[0] + bytes, carried.sent[0] + bytes * 5 / 2);
@@ -195,8 +195,13 @@ async fn last_refusal_after_a_choke() -> Duration {
     };
     let request = async |number: u32| {
         sleep(Duration::from_secs(1) * number / 280).await;
-        let (came, trip) = (Instant::now(), Duration::from_millis(if Instant::now() < choke_ends { 500 } else { 130 }));
-        let outcome = lines.admit(async { sleep(trip).map(Ok).await }).await;
+        let trip = || match choke_ends.elapsed().as_millis() {
+            0 => 500,
+            1..1500 => 1000,
+            _ => 130,
+        };
+        let came = Instant::now();
+        let outcome = lines.admit(async { sleep(Duration::from_millis(trip())).map(Ok).await }).await;
         outcome.is_err().then_some(came)
     };
     tokio::select! {

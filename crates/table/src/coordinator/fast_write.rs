@@ -195,7 +195,8 @@ impl Table {
         let store = At(partition_epoch, Store { name: key.name.clone(), entry, source: Source::Spare });
         let (calls, mut left_out) = (FuturesUnordered::new(), None);
         let lacks = |node: &NodeId| !tentative.asked.contains(node) && !holders.asked.contains(node);
-        for to in holders.placement().voters().filter(|node| lacks(node) && !self.peers.is_away(*node)) {
+        let is_there = |node: NodeId| !self.peers.is_away(node) && !self.peers.health.is_resting(node);
+        for to in holders.placement().voters().filter(|node| lacks(node) && is_there(*node)) {
             let status = self.peers.health.status(to);
             // Asking a holder to pass a short entry on saves no bytes, but it can still avoid a bad link.
             let from = if is_short && status != Status::Degraded {

@@ -136,6 +136,39 @@ fn requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_cli
 }
 
 #[test]
+fn requests_do_not_pile_up_for_their_rights_in_a_choke_and_none_fails_soon_after_it() {
+    const PER_SECOND: usize = 200;
+    needs_rule("lookups_of_rights_are_admitted", || {
+        sites(4).run(async |w| {
+            let node = w.site(0)[0];
+            let names = (0..40).map(|number| w.create_bucket(node, &format!("photos{number}")));
+            let buckets = try_join_all(names).await.unwrap();
+            let _no_leases = w.net().lose(Calls::named("AskLease"));
+            w.wait(10).await;
+            let choke = async {
+                w.net().choke(&w.site_name(0), Some(BODY as u64));
+                w.wait(20).await;
+                w.net().choke(&w.site_name(0), None);
+            };
+            let request = async |number: usize| {
+                sleep(Duration::from_secs(1) * number as u32 / PER_SECOND as u32).await;
+                let (bucket, began) = (buckets[number % buckets.len()].clone(), Instant::now());
+                let read = w.as_member(node, move |objects| async move {
+                    objects.refresh_bucket(&bucket.name).await?;
+                    objects.get(&bucket, "absent").await.map(drop)
+                });
+                let has_failed = matches!(read.await, Err(Failure::Objects(cobble_objects::Error::Cluster(_))));
+                (began.elapsed(), has_failed)
+            };
+            let ((), outcomes) = tokio::join!(choke, join_all((0..30 * PER_SECOND).map(request)));
+            let held = outcomes.iter().filter(|(wait, _)| *wait > Duration::from_secs(3)).count();
+            assert!(held < 2 * PER_SECOND, "{held} clients were held");
+            assert_eq!(refusals(&outcomes[22 * PER_SECOND..]).count(), 0);
+        })
+    });
+}
+
+#[test]
 fn a_line_that_is_far_behind_with_its_blocks_refuses_new_transfers_at_once() {
     needs_rule("backlog_refuses_transfers", || {
         sites(4).run(async |w| {

@@ -69,6 +69,7 @@ mod registers;
 mod removed_rules;
 mod replacement;
 mod restarts_in_turn;
+mod resting;
 mod returning;
 mod rivals;
 mod room;

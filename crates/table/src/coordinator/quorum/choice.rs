@@ -80,7 +80,8 @@ impl<Q: QuorumRequest> QuorumRound<'_, Q> {
         let has_room = |node| !Q::CARRIES_CONTENT || self.table.peers.lines.room(self.table.peers.id(), node) == 1.0;
         let lines = &self.table.peers.lines;
         let is_left_to_repair = |node| {
-            Q::ID == Store::ID && lines.has_no_room_upwards() && !lines.is_in_site(node) && rule("stored_copy_yields")
+            let yields = || lines.has_no_room_upwards() && !lines.is_in_site(node) && rule("stored_copy_yields");
+            Q::ID == Store::ID && (yields() || health.is_resting(node))
         };
         let wanted = |voter: &RoundVoter| match (self.calls.state(voter.node), &chosen) {
             (CallState::Unasked, None) => true,
