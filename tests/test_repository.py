@@ -45,7 +45,7 @@ def test_apt_takes_the_package_whose_manuals_have_every_page_that_they_link_to(r
     run("dpkg-deb", "--extract", package, tmp_path / "root")
     docs = tmp_path / "root/usr/share/doc/cobble"
     pages = [*docs.glob("*.md"), *docs.glob("docs/**/*.md")]
-    assert {"guide.md", "s3.md", "metrics.md"} <= {page.name for page in pages}
+    assert {docs / f"docs/{page}.md" for page in ("members/guide", "members/s3", "operators/metrics")} <= set(pages)
     assert not [link for link in broken_links(pages) if ".md" in link.split(": ")[1]]
     unit = (tmp_path / "root/usr/lib/systemd/system/cobble.service").read_text()
     assert (tmp_path / "root" / re.search("Documentation=file:/(.*)", unit)[1]).exists()

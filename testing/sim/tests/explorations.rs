@@ -63,7 +63,7 @@ fn the_first_seeds_with_versions_keep_every_promise() {
 #[test]
 fn the_first_seeds_that_end_in_a_loss_keep_every_version_that_the_survivor_held() {
     let mix = explore::Mix::VERSIONS.with_a_loss().with_small_limits();
-    let report = sum_of((0..16).into_par_iter().map(|seed| explore::run_in(&mix, seed)));
+    let report = sum_of((0..22).into_par_iter().map(|seed| explore::run_in(&mix, seed)));
     assert!(report.branches.contains_key("version_displaced"), "{report}");
 }
 
