@@ -52,6 +52,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [object-lock.md](decisions/object-lock.md): object lock with a rolling default, since S3's own default does not protect a backup's old files
 - [imports.md](decisions/imports.md): an origin in each imported version and a trace for each deletion, so a second run undoes nothing that a member did
 - [exports.md](decisions/exports.md): an export is runs that share pages and packs, so a second one writes only what has changed and a restore is an import
+- [rewinding.md](decisions/rewinding.md): going back to a date copies old versions on top, so it loses nothing and can be undone
 - [imported-accounts.md](decisions/imported-accounts.md): foreign keys' ids are aliases and MinIO's policies become scopes, so members keep their keys
 - [accounts.md](decisions/accounts.md): an account is one register with all its keys, so keys rotate with nothing to migrate
 - [quotas.md](decisions/quotas.md): tallies at the gateways and sums in gossip, so that quotas hold and cost a PUT no trip

@@ -6,6 +6,7 @@ import re
 import shutil
 import subprocess
 import threading
+import unicodedata
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -56,7 +57,7 @@ def take_back(cluster, place, bucket, *flags, **options):
 
 def test_a_cluster_is_destroyed_and_restored_from_a_folder_and_then_from_another_store(new_cluster, minio, tmp_path):
     first, folder, url = new_cluster().form(), tmp_path / "export", f"{minio.url}/backups/of cobble"
-    (tmp_path / "passphrase").write_bytes(f"\ufeff{PASSPHRASE}\r\n".encode())
+    (tmp_path / "passphrase").write_bytes(f"\ufeff{unicodedata.normalize('NFD', PASSPHRASE)}\r\n".encode())
 
     def as_in_the_guide(cluster, command, *more):
         command = command.replace("/mnt/backup/cobble", str(folder)).replace(

@@ -11,6 +11,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from botocore.exceptions import ClientError
+from exported import put_in_parts
 from harness import http, private_address, run, wait_for
 from other_store import ROOT_KEY, Minio, contents, environment_for, import_buckets, import_command, proxy, versions
 from wire import MIB, keys
@@ -253,6 +254,40 @@ def test_cors_and_a_website_arrive_from_another_cobble_whose_ids_look_like_ours(
     assert new.get_bucket_website(**it)["IndexDocument"] == {"Suffix": "index.html"}
 
 
+def test_checksums_arrive(move):
+    move.make()
+    for key, size, algorithm in ("small", 30, "SHA256"), ("large", 5 * MIB, "CRC32"):
+        move.put(key, size, ChecksumAlgorithm=algorithm)
+    put_in_parts(move.old, move.it | {"Key": "parts"}, {1: bytes(5 * MIB), 2: b"end"}, ChecksumAlgorithm="CRC32")
+    move.run()
+    for key, name in ("small", "ChecksumSHA256"), ("large", "ChecksumCRC32"), ("parts", "ChecksumCRC32"):
+        old, new = (s3.head_object(**move.it, Key=key, ChecksumMode="ENABLED")[name] for s3 in (move.old, move.new))
+        assert old == new
+
+
+def test_only_an_acl_that_lets_everybody_read_arrives_and_any_other_is_listed(new_cluster, cluster):
+    other = new_cluster().form()
+    old, it, node = other.s3(), {"Bucket": other.new_bucket()}, cluster.nodes[0]
+    acls = ["public-read", "authenticated-read", "private"]
+    for acl in acls:
+        old.put_object(**it, Key=acl, Body=b"", ACL=acl)
+    old.put_bucket_acl(**it, ACL="authenticated-read")
+    bring = lambda: import_buckets(
+        node, other.endpoint(), "--owner", "tests", env=environment_for(other.key), check=False
+    )
+    statuses = lambda: [http(f"{node.s3_url}/{it['Bucket']}/{key}")[0] for key in acls]
+    done = bring()
+    skipped = [line for line in done.stdout.splitlines() if line.startswith("skipped")]
+    assert (
+        done.returncode == 1 and len(skipped) == 2 and "its ACL" in skipped[0] and '"authenticated-read"' in skipped[1]
+    )
+    assert statuses() == [200, 403, 403]
+    for key, acl in zip(acls, reversed(acls), strict=True):
+        old.put_object_acl(**it, Key=key, ACL=acl)
+    cluster.s3().put_bucket_acl(**it, ACL="authenticated-read")
+    assert bring().returncode == 0 and statuses() == [403, 403, 200]
+
+
 def test_sites_each_take_a_part_and_lifecycle_rules_come_last(move, cluster):
     move.make(*(f"key-{number}" for number in range(60)), versioning="Enabled")
     move.old.put_bucket_lifecycle_configuration(**move.it, LifecycleConfiguration=EXPIRY)
@@ -356,7 +391,7 @@ def test_bad_input_gets_one_line_and_no_secret_is_shown_or_kept(move, cluster):
         ([f"http://operator:{secret}@{move.minio.address}"], ROOT_KEY, "takes no user or password"),
         ([f"{url}/{move.name}"], ROOT_KEY, "with no bucket"),
         ([f"http://{cluster.host}:9"], ROOT_KEY, "cannot reach"),
-        ([url], {}, "there is no key for the other store"),
+        ([url], {}, "there is no key for the store"),
         ([url], ROOT_KEY | {"secret_access_key": "wrong"}, "SignatureDoesNotMatch"),
         ([url, "--part", "0/2"], ROOT_KEY, "as in 2/5"),
         ([url, "--owner", "nobody"], ROOT_KEY, "no such account"),

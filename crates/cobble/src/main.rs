@@ -1,4 +1,5 @@
-//! The one binary. `init` and `serve` make and run a node; every other command is a client of a node's admin API.
+//! The one binary. `init` and `serve` make and run a node, and `rewind` is a member's client of S3. Every other command is a
+//! client of a node's admin API.
 
 mod cap;
 mod commands;
@@ -102,6 +103,8 @@ enum Command {
     Import(On<commands::import::Import>),
     /// Back up accounts, settings and buckets to a folder or another S3 store
     Export(On<Box<commands::export::Export>>),
+    /// For members: put a bucket or a folder that keeps versions back to a date
+    Rewind(commands::rewind::Rewind),
     /// Show what operators have done, with who and when
     Audit(On<suspensions::Audit>),
     /// Show or change what is set for the whole cluster, such as its domain
@@ -144,6 +147,7 @@ impl Command {
             Self::Bucket(On { command, folder }) => command.run(&folder.client()?),
             Self::Import(On { command, folder }) => command.run(&folder.client()?),
             Self::Export(On { command, folder }) => command.run(&folder),
+            Self::Rewind(rewind) => rewind.run(),
             Self::Audit(On { command, folder }) => command.run(&folder.client()?),
             Self::Settings(On { command, folder }) => command.run(&folder.client()?),
             Self::Contact(On { command, folder }) => command.run(&folder.client()?),

@@ -70,6 +70,8 @@ pub struct Restoration {
 fn key_of(passphrase: &str, salt: &[u8]) -> LessSafeKey {
     let (params, mut key) = (Params::new(COST.0, COST.1, COST.2, None).expect("they are in range"), [0; 32]);
     let argon2 = Argon2::new(Algorithm::Argon2id, Version::V0x13, params);
+    // Keyboards differ in how they write an accent.
+    let passphrase = icu_normalizer::ComposingNormalizerBorrowed::new_nfc().normalize(passphrase);
     argon2.hash_password_into(passphrase.as_bytes(), salt, &mut key).expect("the lengths are in range");
     LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key).expect("it has 32 bytes"))
 }

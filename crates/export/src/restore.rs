@@ -107,7 +107,7 @@ impl Source for Snapshot {
         let lasting = [wanted.versioning.map(|_| Setting::Versioning), wanted.lock.map(|_| Setting::Lock)];
         let known = lasting.into_iter().flatten().chain([Setting::Quota]).chain(DOCUMENTS.map(Setting::Document));
         let former = Some(Former { record, domains: domains.clone(), run: *run });
-        Ok(Settings { wanted, known: known.collect(), skipped: Vec::new(), former })
+        Ok(Settings { wanted, known: known.collect(), skipped: Vec::new(), has_grants: false, former })
     }
 
     async fn list(&self, bucket: &str, has_versions: bool, cursor: Cursor) -> Result<Page> {
@@ -154,6 +154,7 @@ impl Source for Snapshot {
         Ok(Body {
             attributes: row.attributes(),
             etag: etag.ok_or_else(unreadable)?,
+            loss: None,
             began: row.began,
             parts: row.parts,
             pieces,

@@ -11,7 +11,7 @@ use std::{
 };
 
 use cobble_cluster::bulk::in_bulk;
-use cobble_objects::{Bucket, BucketSettings, Document, Former, Import, ImportStage, Setting, VersionId};
+use cobble_objects::{Acl, Bucket, BucketSettings, Document, Former, Import, ImportStage, Setting, VersionId};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -27,8 +27,9 @@ use crate::{
 };
 
 /// Each review is a trip or two, which bulk work bundles.
-const REVIEWS_AT_ONCE: usize = 256;
+const REVIEWS_AT_ONCE: usize = 1024;
 const TASKS_AT_ONCE: usize = 256;
+const NO_ACL: &str = "its ACL: it opens the bucket to others; give it that ACL here, or use `cobble bucket grant`";
 const LIFECYCLE: Setting = Setting::Document(Document::Lifecycle);
 
 /// The work on one bucket.
@@ -40,6 +41,8 @@ pub(crate) struct Job {
     pub summary: Mutex<Summary>,
     /// Whether a later run, or another part, has more to bring.
     pub is_incomplete: AtomicBool,
+    /// Until it has, the copying does not read traces before each step too. That takes two trips, and half of all calls.
+    pub has_met_traces: AtomicBool,
     deletions_left: AtomicU64,
 }
 
@@ -126,7 +129,7 @@ impl Job {
     /// A task for each key of this part that differs. `note` is shown every key.
     fn tasks<'a>(
         &'a self,
-        bucket: Option<&'a Arc<Bucket>>,
+        (bucket, is_survey): (Option<&'a Arc<Bucket>>, bool),
         note: impl FnMut(&Pair) + Send + 'a,
     ) -> BoxStream<'a, Result<Task>> {
         let differs = move |Pair { key, offered, held }: &Pair| {
@@ -140,7 +143,7 @@ impl Job {
             let bucket = bucket.map(|it| &**it);
             let review = || async {
                 let held = if let Some(held) = &held { held } else { &self.held(bucket, &key).await? };
-                self.review(bucket, &key, (&offered, held)).await
+                self.review(bucket, &key, (&offered, held), is_survey || self.has_met_traces.load(Relaxed)).await
             };
             in_bulk(Box::pin(self.run.reporter.patiently(review))).await
         };
@@ -200,12 +203,27 @@ impl Survey {
         let summary =
             Summary { bucket: name.clone(), is_new: bucket.is_none(), has_other_source, rights, ..Summary::default() };
         let terms = Terms { has_locks: settings.wanted.lock.is_some(), has_other_source };
-        let (is_incomplete, deletions_left) = Default::default();
-        let job = Arc::new(Job { run, name, terms, settings, summary: summary.into(), is_incomplete, deletions_left });
+        let (is_incomplete, has_met_traces, deletions_left) = Default::default();
+        let job = Arc::new(Job {
+            run,
+            name,
+            terms,
+            settings,
+            summary: summary.into(),
+            is_incomplete,
+            has_met_traces,
+            deletions_left,
+        });
         let (job, run) = (&job, &job.run);
 
         for (setting, cause) in &job.settings.skipped {
             run.reporter.tell(Event::Skipped(job.about_setting(*setting, cause))).await;
+        }
+        let here = bucket.as_ref().map(|it| &it.settings);
+        let lacks_acl = job.settings.wanted.acl > here.map_or(Acl::Private, |it| it.acl)
+            || (job.settings.has_grants && here.is_none_or(|it| it.grants.is_empty()));
+        if lacks_acl && job.former().is_none() {
+            run.give_up(job.name.clone(), Error::Refused(NO_ACL.into())).await;
         }
         for &setting in &job.settings.known {
             if bucket
@@ -225,7 +243,7 @@ impl Survey {
             job.summary.lock().held += imported.count() as u64;
         };
         let (mut due, mut remembered) = (Counts::default(), Some(Vec::new()));
-        let mut tasks = job.tasks(bucket.as_ref(), note);
+        let mut tasks = job.tasks((bucket.as_ref(), true), note);
         while let Some(task) = tasks.try_next().await? {
             job.tell_all(task.events.clone()).await;
             for step in task.steps.iter().filter(|step| run.request.is_dry_run && step.counts().deleted > 0) {
@@ -336,7 +354,7 @@ impl Survey {
         };
         let tasks = match &self.tasks {
             Some(tasks) => stream::iter(tasks).map(|task| Ok(task.clone())).boxed(),
-            None => job.tasks(Some(bucket), |_| {}).try_filter(|task| ready(!task.steps.is_empty())).boxed(),
+            None => job.tasks((Some(bucket), false), |_| {}).try_filter(|task| ready(!task.steps.is_empty())).boxed(),
         };
         let give_all = async |feed: cobble_objects::Feed<Task>| {
             let mut chunks = tasks.try_ready_chunks(TASKS_AT_ONCE);

@@ -4,6 +4,8 @@
 //! Invariant: the source is asked after the key was read here, and a step then replaces only what was read. So a stale
 //! listing, or a stalled importer, never undoes what another run has brought.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use cobble_model::mutation::rule;
 use cobble_objects::{Bucket, Origin, SourceId, Summary, is_fit_key};
 
@@ -55,17 +57,22 @@ impl Job {
         Ok(self.run.objects.versions_of(bucket, key, MAX_VERSIONS + 1, |_| true).await?)
     }
 
+    /// Unless it `reads_traces`, it leaves them to each step's last look, which refuses the step.
     pub(crate) async fn review(
         &self,
         bucket: Option<&Bucket>,
         key: &str,
         (offered, held): (&[Version], &[Summary]),
+        reads_traces: bool,
     ) -> Result<Task> {
         let mut task = Task { key: key.into(), top: held.first().and_then(|it| it.origin), ..Task::default() };
         let about =
             |version: Option<&Version>, cause: &str| self.subject(key, version.and_then(|it| it.id.clone()), cause);
-        let is_traced = async |version| match bucket {
-            Some(bucket) => self.run.objects.is_traced(bucket, key, version).await,
+        let is_traced = async |version| match bucket.filter(|_| reads_traces) {
+            Some(bucket) => {
+                let found = self.run.objects.is_traced(bucket, key, version).await;
+                found.inspect(|&it| _ = self.has_met_traces.fetch_or(it, Relaxed))
+            }
             None => Ok(false),
         };
         let plan = plan(offered, held, self.terms);

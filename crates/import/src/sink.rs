@@ -44,7 +44,7 @@ impl Job {
             }
             reached("import_planned_again");
             let held = self.held(Some(bucket), key).await?;
-            let again = self.review(Some(bucket), key, (&task.offered, &held)).await?;
+            let again = self.review(Some(bucket), key, (&task.offered, &held), true).await?;
             work.take_steps(&again).await?;
             self.tell_all(
                 again.events.into_iter().filter(|it| !task.events.contains(it) && matches!(it, Event::Kept(_))),
@@ -73,11 +73,12 @@ impl Work<'_> {
             let skip =
                 |error: Error| job.tell_all([Event::Skipped(job.subject_of(self.key, step, &error.to_string()))]);
             match self.take(step, top).await.inspect_err(|_| job.take_back(step)) {
-                Ok(()) => {
+                Ok(loss) => {
                     top = origin.or(top);
                     job.summary.lock().counts += step.counts();
-                    if origin.is_some_and(|it| it.id == SourceId::Dropped) {
-                        skip(Error::Refused(DROPPED_ID.into())).await;
+                    let is_dropped = origin.is_some_and(|it| it.id == SourceId::Dropped);
+                    for loss in [loss, is_dropped.then_some(DROPPED_ID)].into_iter().flatten() {
+                        skip(Error::Refused(loss.into())).await;
                     }
                 }
                 Err(Error::Source(Fault::Gone)) => {}
@@ -101,7 +102,8 @@ impl Work<'_> {
         Ok(())
     }
 
-    async fn take(&self, step: &Step, follows: Option<Origin>) -> Result<()> {
+    /// Gives what the version has lost on its way, if anything.
+    async fn take(&self, step: &Step, follows: Option<Origin>) -> Result<Option<&'static str>> {
         let (Self { job, bucket, key, .. }, run) = (self, &self.job.run);
         match step {
             Step::Add { version, .. } => {
@@ -121,10 +123,10 @@ impl Work<'_> {
             }
             Step::Remove(copy) => run.objects.remove_imported(bucket, key, **copy).await?,
         }
-        Ok(())
+        Ok(None)
     }
 
-    async fn copy(&self, version: &Version, arrival: Arrival) -> Result<()> {
+    async fn copy(&self, version: &Version, arrival: Arrival) -> Result<Option<&'static str>> {
         let run = &self.job.run;
         let _memory = run.body_memory.acquire_many(version.size.div_ceil(1024).min(LARGEST_SHARE) as u32).await;
         let mut draft = run.objects.draft(self.bucket, self.key);
@@ -141,6 +143,7 @@ impl Work<'_> {
             run.reporter.progress.lock().done.bytes += bytes;
         }
         let arrival = Arrival { etag: body.etag, began: body.began, ..arrival };
-        Ok(draft.commit_import(self.key, arrival, &body.attributes, body.parts).await?)
+        draft.commit_import(self.key, arrival, &body.attributes, body.parts).await?;
+        Ok(body.loss)
     }
 }

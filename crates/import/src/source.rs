@@ -66,6 +66,8 @@ pub struct Settings {
     pub known: Vec<Setting>,
     /// Each that could not be read or is refused, with the cause.
     pub skipped: Vec<(Setting, String)>,
+    /// Whether its ACL names other accounts. No import gives a bucket its ACL, since no later run could tell whose that is.
+    pub has_grants: bool,
     /// If the source is an export.
     pub former: Option<Former>,
 }
@@ -100,6 +102,8 @@ pub struct Version {
 pub struct Body {
     pub attributes: Attributes,
     pub etag: Etag,
+    /// What it had in the source and will not have here, in words.
+    pub loss: Option<&'static str>,
     pub began: Option<Began>,
     /// Those that it was uploaded in, if they are known.
     pub parts: Vec<Segment>,
@@ -116,7 +120,14 @@ impl Body {
         pieces: BoxStream<'static, Result<Bytes, Fault>>,
     ) -> Self {
         let segment = |(number, &size)| Segment { size, number, checksum: None, nonce: None };
-        Self { attributes, etag, began: None, parts: (1..=u16::MAX).zip(parts).map(segment).collect(), pieces }
+        Self {
+            attributes,
+            etag,
+            loss: None,
+            began: None,
+            parts: (1..=u16::MAX).zip(parts).map(segment).collect(),
+            pieces,
+        }
     }
 }
 

@@ -45,6 +45,8 @@ const EMPTY_SHA256: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495
 
 pub(crate) struct Client {
     agent: Agent,
+    /// What messages call the store.
+    name: &'static str,
     /// The scheme and the host, with a port unless it is the default.
     origin: String,
     address: Address,
@@ -61,10 +63,13 @@ pub(crate) struct Request {
     pub query: Vec<(&'static str, String)>,
     pub range: Option<Range<u64>>,
     pub body: Bytes,
-    pub must_be_new: bool,
+    /// They are signed.
+    pub headers: Vec<(&'static str, String)>,
+    pub is_anonymous: bool,
 }
 
 pub(crate) struct Answer {
+    pub by: &'static str,
     pub status: StatusCode,
     pub headers: HeaderMap,
     pub body: Bytes,
@@ -87,7 +92,7 @@ impl Answer {
     }
 
     pub(crate) fn xml(&self) -> Result<roxmltree::Document<'_>> {
-        let unreadable = |error: String| Fault::Refused(format!("the source's answer is not S3's XML ({error})"));
+        let unreadable = |error: String| Fault::Refused(format!("{}'s answer is not S3's XML ({error})", self.by));
         let text = str::from_utf8(&self.body).map_err(|error| unreadable(error.to_string()))?;
         roxmltree::Document::parse(text).map_err(|error| unreadable(error.to_string()))
     }
@@ -98,16 +103,12 @@ impl Answer {
     }
 
     pub(crate) fn refusal(&self) -> String {
-        format!("the source {}", self.said())
-    }
-
-    pub(crate) fn said(&self) -> String {
         let words = ["Code", "Message"].map(|name| self.of_error(name)).into_iter().flatten();
         let words: String = words.map(|it| format!(": {it}")).collect();
         let region = self.of_error("Region").or(self.header("x-amz-bucket-region").map(Into::into));
         let region = region.filter(|_| ![StatusCode::FORBIDDEN, StatusCode::NOT_FOUND].contains(&self.status));
         let hint = region.map(|it| format!(" (its region is {it}: check AWS_REGION and the address)"));
-        format!("answered {}{words:.300}{}", self.status.as_u16(), hint.unwrap_or_default())
+        format!("{} answered {}{words:.300}{}", self.by, self.status.as_u16(), hint.unwrap_or_default())
     }
 
     pub(crate) fn success(self) -> Result<Self> {
@@ -134,12 +135,12 @@ fn origin_of(url: &str) -> Option<String> {
 }
 
 impl Client {
-    pub(crate) fn new(address: Address) -> Result<Self, String> {
-        let advice = "give the source as http://HOST:PORT or https://HOST, with no bucket, user or password in it";
+    pub(crate) fn new(address: Address, name: &'static str) -> Result<Self, String> {
+        let advice = "give the address as http://HOST:PORT or https://HOST, with no bucket, user or password in it";
         let origin = origin_of(&address.url).ok_or(advice)?;
         let words = [&address.access_key_id, &address.region].into_iter().chain(&address.session_token);
         if !words.flat_map(|it| it.bytes()).all(|byte| byte.is_ascii_graphic()) {
-            return Err("the source's key id, token or region has a space or another odd character".into());
+            return Err("the key's id, token or region has a space or another odd character".into());
         }
         let tls = cobble_certificates::tls_trusting(address.ca_bundle.as_deref());
         let config = Agent::config_builder()
@@ -154,7 +155,7 @@ impl Client {
             .timeout_recv_response(Some(ANSWER_TIME))
             .timeout_recv_body(Some(BODY_TIME));
         let turns = Semaphore::new(REQUESTS_AT_ONCE);
-        Ok(Self { agent: config.build().new_agent(), origin, address, turns, has_answered: false.into() })
+        Ok(Self { agent: config.build().new_agent(), name, origin, address, turns, has_answered: false.into() })
     }
 
     pub(crate) fn identity(&self) -> u64 {
@@ -184,7 +185,7 @@ impl Client {
                 }
                 // The store answers, and breaks off this body. It may be damaged there.
                 Err((error, true)) if attempts == ATTEMPTS => {
-                    return Err(Fault::Refused(format!("the source broke off its answer ({error})")));
+                    return Err(Fault::Refused(format!("{} broke off its answer ({error})", self.name)));
                 }
                 Err((error, false)) if attempts == ATTEMPTS || !self.has_answered.load(Relaxed) => {
                     self.has_answered.store(false, Relaxed);
@@ -205,11 +206,11 @@ impl Client {
         };
         let (head, mut body) = sent.map_err(|error| (error, false))?.into_parts();
         let body = body.with_config().limit(MAX_ANSWER).read_to_vec().map_err(|error| (error, true))?;
-        Ok(Answer { status: head.status, headers: head.headers, body: body.into() })
+        Ok(Answer { by: self.name, status: head.status, headers: head.headers, body: body.into() })
     }
 
     fn sign(&self, request: &Request) -> http::Result<http::Request<()>> {
-        let Request { method, path, query, range, body, must_be_new } = request;
+        let Request { method, path, query, range, body, headers: more, is_anonymous } = request;
         let Address { access_key_id, secret_access_key, session_token, region, .. } = &self.address;
         let now =
             amz_date(Date::UNIX_EPOCH + UNIX_EPOCH.elapsed().unwrap_or_default()).expect("every date can be written");
@@ -224,6 +225,8 @@ impl Client {
         let mut headers = Vec::from_iter(md5.as_deref().map(|md5| ("content-md5", md5)));
         headers.extend([("host", host), ("x-amz-content-sha256", hash), ("x-amz-date", &date)]);
         headers.extend(session_token.as_deref().map(|token| ("x-amz-security-token", token)));
+        headers.extend(more.iter().map(|(name, value)| (*name, &**value)));
+        headers.sort();
         let canonical = create_canonical_request(method.as_str(), &path, query, &headers, payload);
         let signature = calculate_signature(
             &create_string_to_sign(&canonical, &now, region, "s3"),
@@ -243,7 +246,7 @@ impl Client {
         let range = range.as_ref().map(|range| format!("bytes={}-{}", range.start, range.end - 1));
         headers.extend([("authorization", &*authorization), ("accept-encoding", "identity")]);
         headers.extend(range.as_deref().map(|range| ("range", range)));
-        headers.extend(must_be_new.then_some(("if-none-match", "*")));
+        headers.retain(|(name, _)| !(*is_anonymous && (name.starts_with("x-amz-") || *name == "authorization")));
         let request = http::Request::builder().method(method).uri(uri);
         headers.into_iter().fold(request, |request, (name, value)| request.header(name, value)).body(())
     }

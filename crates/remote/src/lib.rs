@@ -3,12 +3,15 @@
 //!
 //! `client` signs and repeats requests. `listing`, `settings` and `objects` read the answers, and `verify` checks bodies.
 //! `shelf` keeps an export in a bucket. `folder` keeps one on a disk, and `lending` makes that a bucket for a node.
+//! `rewind` is a member's use of the same client.
 
+mod acl;
 mod client;
 mod folder;
 mod lending;
 mod listing;
 mod objects;
+mod rewind;
 mod settings;
 mod shelf;
 mod verify;
@@ -20,7 +23,12 @@ use cobble_import::{Address, Body, Cursor, Fault, Page, Settings, Source, Versio
 use cobble_objects::Attributes;
 
 use crate::{client::Client, objects::Object};
-pub use crate::{folder::Folder, lending::lend, shelf::split_url};
+pub use crate::{
+    folder::Folder,
+    lending::lend,
+    rewind::{Change, Plan, Rewind},
+    shelf::split_url,
+};
 
 type Result<T, E = Fault> = std::result::Result<T, E>;
 
@@ -28,7 +36,7 @@ struct Remote(Arc<Client>);
 
 /// It sends nothing yet. The error says what is wrong with the address.
 pub fn connect(address: Address) -> Result<Arc<dyn Source>, String> {
-    Ok(Arc::new(Remote(Arc::new(Client::new(address)?))))
+    Ok(Arc::new(Remote(Arc::new(Client::new(address, "the source")?))))
 }
 
 /// The same for an address that names a bucket.

@@ -105,7 +105,7 @@ mod tests {
 
     fn read(rest: &str) -> Result<Page> {
         let body = format!("<ListVersionsResult>{rest}</ListVersionsResult>").into();
-        read_page(&Answer { status: Default::default(), headers: Default::default(), body }, true)
+        read_page(&Answer { by: "", status: Default::default(), headers: Default::default(), body }, true)
     }
 
     #[test]

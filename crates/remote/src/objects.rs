@@ -7,16 +7,17 @@ use std::{ops::Range, sync::Arc, time::UNIX_EPOCH};
 
 use bytes::Bytes;
 use cobble_import::{Body, Fault, Version};
-use cobble_objects::{Attributes, MAX_OBJECT_SIZE};
+use cobble_objects::{Acl, Attributes, Checksum, Etag, MAX_OBJECT_SIZE};
 use cobble_s3::foreign;
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
+    try_join,
 };
 use ureq::http::{HeaderMap, Method, StatusCode};
 
 use crate::{
-    Result,
+    Result, acl,
     client::{Answer, Client, Request},
     verify::{Digests, parse_etag},
 };
@@ -26,6 +27,8 @@ const PIECE: u64 = 4 << 20;
 const PARTS_AT_ONCE: usize = 16;
 const DAMAGED: &str = "its bytes in the source do not match its ETag, so it may be damaged there";
 const UNSTEADY: &str = "two reads of it from the source gave different bytes";
+const UNREAD_ACL: &str = "it was copied, but as a private object, since the source's key may not read its ACL";
+const NARROWER_ACL: &str = "it was copied, but of its ACL Cobble keeps only whether everybody can read it";
 
 #[derive(Clone)]
 pub(crate) struct Object {
@@ -34,9 +37,13 @@ pub(crate) struct Object {
     version: Version,
 }
 
-fn request_for(bucket: &str, key: &str, id: Option<&str>) -> Request {
+pub(crate) fn request_for(bucket: &str, key: &str, id: Option<&str>) -> Request {
     let request = Request::get(&format!("{bucket}/{key}"));
     if let Some(id) = id { request.with("versionId", id) } else { request }
+}
+
+fn with_checksum(request: Request) -> Request {
+    Request { headers: vec![("x-amz-checksum-mode", "ENABLED".into())], ..request }
 }
 
 pub(crate) async fn exists(client: &Arc<Client>, bucket: &str, key: &str, id: Option<&str>) -> Result<bool> {
@@ -82,7 +89,36 @@ impl Object {
 
     pub(crate) async fn attributes(&self) -> Result<Attributes> {
         // Some stores count the tags only in the answer to a GET.
-        self.attributes_in(self.check(self.client.send(self.head()).await?)?.headers, self.version.tags.is_none()).await
+        let headers = self.check(self.client.send(self.head()).await?)?.headers;
+        let (attributes, (acl, _)) = try_join!(self.attributes_in(headers, self.version.tags.is_none()), self.acl())?;
+        Ok(Attributes { acl, ..attributes })
+    }
+
+    /// With what is lost of it. Only MinIO lists tags, and it has no ACLs.
+    async fn acl(&self) -> Result<(Acl, Option<&'static str>)> {
+        if self.version.tags.is_some() {
+            return Ok((Acl::Private, None));
+        }
+        let answer = self.client.send(self.request.clone().with("acl", "")).await?;
+        let (acl, names_others) = match answer.status.as_u16() {
+            403 => return Ok((Acl::Private, Some(UNREAD_ACL))),
+            400 | 404 | 405 | 501 => return Ok((Acl::Private, None)),
+            _ => acl::read(&answer.success()?)?,
+        };
+        // Amazon can void every ACL by a setting of the account, which no import sees.
+        let as_a_stranger = Request { is_anonymous: true, ..self.head() };
+        let is_public = acl == Acl::PublicRead && self.client.send(as_a_stranger).await?.status.is_success();
+        let kept = if is_public { acl } else { Acl::Private };
+        Ok((kept, (names_others || kept != acl).then_some(NARROWER_ACL)))
+    }
+
+    /// Only the answer about a whole object has one.
+    async fn checksum(&self, first: &HeaderMap, etag: Etag) -> Result<Option<Checksum>> {
+        if self.version.size <= PIECE {
+            return Ok(foreign::checksum(first, etag.parts));
+        }
+        let answer = self.client.send(with_checksum(self.head())).await?;
+        Ok(foreign::checksum(&self.check(answer)?.headers, etag.parts))
     }
 
     async fn attributes_in(&self, headers: HeaderMap, may_hide_tags: bool) -> Result<Attributes> {
@@ -102,7 +138,12 @@ impl Object {
     fn piece(&self, range: Range<u64>) -> impl Future<Output = Result<Answer>> + use<> {
         let (object, size) = (self.clone(), self.version.size);
         let is_whole = range == (0..size);
-        let answer = self.client.send(Request { range: (!is_whole).then(|| range.clone()), ..self.request.clone() });
+        let request = self.request.clone();
+        let answer = self.client.send(if is_whole {
+            with_checksum(request)
+        } else {
+            Request { range: Some(range.clone()), ..request }
+        });
         async move {
             let answer = object.check(answer.await?)?;
             let is_there = is_whole
@@ -140,10 +181,11 @@ impl Object {
         }
         let (etag, is_kept) = parse_etag(&self.version.etag);
         let parts = self.sizes_of_parts(etag.parts).await?;
-        let first = self.piece(0..size.min(PIECE)).await?;
+        let (first, (acl, loss)) = try_join!(self.piece(0..size.min(PIECE)), self.acl())?;
+        let checksum = self.checksum(&first.headers, etag).await?;
         let is_encrypted = first.headers.contains_key("x-amz-server-side-encryption");
         let is_md5 = is_kept && !is_encrypted && parts.len() == usize::from(etag.parts);
-        let attributes = self.attributes_in(first.headers, false).await?;
+        let attributes = Attributes { acl, checksum, ..self.attributes_in(first.headers, false).await? };
 
         let pieces = stream::iter([Ok(first.body)]).chain(self.pieces_from(PIECE));
         let check = move |(object, mut pieces, digests): (Self, BoxStream<'static, Result<Bytes>>, Digests)| async move {
@@ -161,6 +203,6 @@ impl Object {
             }
         };
         let pieces = stream::try_unfold((self, pieces.boxed(), Digests::new(&parts)), check).boxed();
-        Ok(Body::new(attributes, etag, &parts, pieces))
+        Ok(Body { loss, ..Body::new(attributes, etag, &parts, pieces) })
     }
 }

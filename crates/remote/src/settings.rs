@@ -60,6 +60,7 @@ pub(crate) async fn read(client: &Arc<Client>, bucket: &str) -> Result<Settings>
         }
     }
 
+    let acl = ask("acl");
     let quota = client.send(Request::get(QUOTA_PATH).with("bucket", bucket));
     let answers = try_join_all(DOCUMENTS.map(|(_, name)| ask(name))).await?;
     for ((document, _), answer) in DOCUMENTS.into_iter().zip(answers) {
@@ -68,6 +69,10 @@ pub(crate) async fn read(client: &Arc<Client>, bucket: &str) -> Result<Settings>
         let set = |answer: Answer| foreign::set_document(&mut settings.wanted, bucket, document, &answer.body);
         let outcome = answer.map_err(|fault| fault.to_string()).and_then(|answer| answer.map_or(Ok(()), set));
         settings.skipped.extend(outcome.err().map(|cause| (setting, cause)));
+    }
+
+    if let Ok(answer) = acl.await?.success() {
+        (settings.wanted.acl, settings.has_grants) = crate::acl::read(&answer)?;
     }
 
     // Any other store answers in XML that it has no such object.

@@ -10,7 +10,7 @@ use ureq::http::{Method, StatusCode};
 
 use crate::{
     Result,
-    client::{Answer, Client, Request, child},
+    client::{Client, Request, child},
 };
 
 /// No folder of an export has so many, so a place that has is something else.
@@ -31,10 +31,6 @@ pub fn split_url(url: &str) -> (&str, &str) {
     (store, path.trim_matches('/'))
 }
 
-fn refused(answer: &Answer) -> Fault {
-    Fault::Refused(format!("the export's store {}", answer.said()))
-}
-
 impl InBucket {
     pub(crate) fn new(address: Address) -> Result<Self, String> {
         let (store, path) = split_url(&address.url);
@@ -46,7 +42,7 @@ impl InBucket {
         }
         let (bucket, prefix) =
             path.split_once('/').map_or((path, String::new()), |(it, rest)| (it, format!("{rest}/")));
-        let client = Client::new(Address { url: store.into(), ..address.clone() })?.into();
+        let client = Client::new(Address { url: store.into(), ..address.clone() }, "the export's store")?.into();
         Ok(Self { client, bucket: bucket.into(), prefix, region: address.region.clone() })
     }
 
@@ -67,19 +63,20 @@ impl Shelf for InBucket {
             404 => Ok(None),
             416 => Ok(Some(Bytes::new())),
             // As a lent folder answers for a file that its disk cannot read.
-            422 => Err(Fault::Unfit(answer.of_error("Message").unwrap_or_else(|| answer.said()))),
-            _ => Err(refused(&answer)),
+            422 => Err(Fault::Unfit(answer.of_error("Message").unwrap_or_else(|| answer.refusal()))),
+            _ => Err(Fault::Refused(answer.refusal())),
         }
     }
 
     async fn put(&self, name: &str, body: Bytes, must_be_new: bool) -> Result<()> {
-        let request = Request { body, must_be_new, ..self.request(Method::PUT, name) };
+        let headers = Vec::from_iter(must_be_new.then(|| ("if-none-match", "*".into())));
+        let request = Request { body, headers, ..self.request(Method::PUT, name) };
         let mut answer = self.client.send(request.clone()).await?;
         if must_be_new && answer.status == StatusCode::NOT_IMPLEMENTED {
-            answer = self.client.send(Request { must_be_new: false, ..request }).await?;
+            answer = self.client.send(Request { headers: Vec::new(), ..request }).await?;
         }
         let is_there = must_be_new && answer.status == StatusCode::PRECONDITION_FAILED;
-        if answer.status.is_success() || is_there { Ok(()) } else { Err(refused(&answer)) }
+        if is_there { Ok(()) } else { answer.success().map(drop) }
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>> {
@@ -87,10 +84,7 @@ impl Shelf for InBucket {
         let first = Request::get(&self.bucket).with("list-type", "2").with("prefix", &prefix).with("delimiter", "/");
         let (mut names, mut request) = (Vec::new(), first.clone());
         loop {
-            let answer = self.client.send(request).await?;
-            if !answer.status.is_success() {
-                return Err(refused(&answer));
-            }
+            let answer = self.client.send(request).await?.success()?;
             let document = answer.xml()?;
             let root = document.root_element();
             let paths =
@@ -108,11 +102,7 @@ impl Shelf for InBucket {
 
     async fn delete(&self, name: &str) -> Result<()> {
         let answer = self.client.send(self.request(Method::DELETE, name)).await?;
-        if answer.status.is_success() || answer.status == StatusCode::NOT_FOUND {
-            Ok(())
-        } else {
-            Err(refused(&answer))
-        }
+        if answer.status == StatusCode::NOT_FOUND { Ok(()) } else { answer.success().map(drop) }
     }
 
     async fn make(&self) -> Result<()> {
@@ -127,6 +117,6 @@ impl Shelf for InBucket {
             ),
         };
         let answer = self.client.send(Request { body: body.into(), ..bucket(Method::PUT) }).await?;
-        if answer.status.is_success() { Ok(()) } else { Err(refused(&answer)) }
+        answer.success().map(drop)
     }
 }

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use cobble_objects::{
-    Attributes, BucketSettings, Date, Document, Tag,
+    Acl, Attributes, BucketSettings, Checksum, Date, Document, Tag,
     lock::{BucketLock, Retention},
 };
 use hyper::HeaderMap;
@@ -62,6 +62,25 @@ pub fn attributes(mut headers: HeaderMap) -> Result<Attributes, String> {
     }
     let lock = locks::from_headers(&headers, |mode, until| Ok(Retention { mode, until: from_exact_timestamp(until) }));
     Ok(Attributes { lock: lock.map_err(in_words)?, ..attributes::from_headers(&headers).map_err(in_words)? })
+}
+
+/// From the answer about a whole object, whose ETag counts so many `parts`. `None` unless it would be shown as it came.
+pub fn checksum(headers: &HeaderMap, parts: u16) -> Option<Checksum> {
+    let (algorithm, text) = crate::checksum::claimed(headers).ok()??;
+    let digest = data_encoding::BASE64.decode(text.split('-').next()?.as_bytes()).ok()?;
+    let is_whole = digest.len() == crate::checksum::hasher(algorithm).finish().len();
+    let checksum = Checksum { algorithm, digest, composite: text.contains('-') };
+    (is_whole && crate::checksum::render(&checksum, parts) == text).then_some(checksum)
+}
+
+/// As `x-amz-acl` has it.
+pub fn acl_name(acl: Acl) -> &'static str {
+    match acl {
+        Acl::Private => "private",
+        Acl::AuthenticatedRead => "authenticated-read",
+        Acl::PublicRead => "public-read",
+        Acl::PublicReadWrite => "public-read-write",
+    }
 }
 
 /// Those of an object, sorted.

@@ -6,7 +6,8 @@ import { checked, currentEntry, element, type Entry, head, versioning, versionOf
 const BATCH = 1000;
 const CHANGED = "It has changed since the page showed it, so it was left as it is. Look at it again.";
 
-export const changed = (key: string) => new Error(`${key}: ${CHANGED}`);
+export class Changed extends Error {}
+export const changed = (key: string) => new Changed(`${key}: ${CHANGED}`);
 
 /** The id alone does not tell, since "null" passes to each file that is stored while versions are not kept. */
 export const isSame = (a: Entry, b: Entry) => a.etag === b.etag && a.date === b.date;
@@ -90,7 +91,7 @@ export async function copy(client: Client, bucket: string, { key, version, etag 
 }
 
 /** `undefined` for a key that may not read it. */
-async function cannedAcl(client: Client, bucket: string, entry: Entry) {
+export async function cannedAcl(client: Client, bucket: string, entry: Entry) {
   const query = { acl: "", ...versionOf(entry) };
   const answer = await client.send({ method: "GET", path: `${bucket}/${entry.key}`, query }).catch(unless(403));
   if (!answer) return undefined;
@@ -98,6 +99,15 @@ async function cannedAcl(client: Client, bucket: string, entry: Entry) {
   if (groups.length === 0) return "private";
   if (groups.some((it) => it.endsWith("/AuthenticatedUsers"))) return "authenticated-read";
   return groups.length > 1 ? "public-read-write" : "public-read";
+}
+
+/** A copy takes all other headers from its source. */
+export function uncopiedHeaders(header: (name: string) => string, acl = "private") {
+  const headers: Fields = acl === "private" ? {} : { "x-amz-acl": acl };
+  for (const name of ["x-amz-storage-class", "x-amz-website-redirect-location"]) {
+    if (header(name)) headers[name] = header(name);
+  }
+  return headers;
 }
 
 export interface Restoration {
@@ -119,14 +129,9 @@ export async function planRestoration(client: Client, bucket: string, entry: Ent
     current && cannedAcl(client, bucket, current),
   ]);
   const acl = itsAcl && itsAcl === currentAcl ? itsAcl : "private";
-  const headers: Fields = acl === "private" ? {} : { "x-amz-acl": acl };
-  // A copy takes all other headers from its source.
-  for (const name of ["x-amz-storage-class", "x-amz-website-redirect-location"]) {
-    if (header(name)) headers[name] = header(name);
-  }
   return {
     entry,
-    to: { bucket, key: entry.key, replaces: current?.etag, headers },
+    to: { bucket, key: entry.key, replaces: current?.etag, headers: uncopiedHeaders(header, acl) },
     erases: setting === "Enabled" || entry.version === "null" ? undefined : nullVersion(shown),
     hides: acl !== (currentAcl ?? itsAcl ?? acl),
   } satisfies Restoration;

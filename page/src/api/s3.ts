@@ -121,6 +121,19 @@ export async function onePage(client: Client, listing: Listing, from?: Cursor): 
   return (await pages(client, listing, from).next()).value ?? { folders: [], entries: [] };
 }
 
+/** Those of a page's folders that hold only older versions. That page of versions began after the name `after`. */
+export async function deletedFolders(client: Client, listing: Listing, folders: string[], after?: string) {
+  const left = new Set(folders);
+  // Such a page has every live name of its range, so the first name beyond it comes within one page more.
+  let passed = 0;
+  for await (const page of pages(client, { ...listing, versions: false }, after ? { "start-after": after } : {})) {
+    for (const folder of page.folders) left.delete(folder);
+    passed += page.folders.length + page.entries.length;
+    if (left.size === 0 || passed > (listing.size ?? 1000)) break;
+  }
+  return [...left];
+}
+
 export async function listAll(client: Client, listing: Listing) {
   const found: Entry[] = [];
   for await (const { entries } of pages(client, listing)) found.push(...entries);

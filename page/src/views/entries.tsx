@@ -15,6 +15,8 @@ interface Props {
   /** The one in view. */
   folder: string;
   folders: string[];
+  /** Those of them that hold only older versions. */
+  deletedFolders?: string[];
   files: Entry[];
   isGrid: boolean;
   selected?: string[];
@@ -28,6 +30,7 @@ export function Entries({
   bucket,
   folder,
   folders,
+  deletedFolders = [],
   files,
   isGrid,
   selected = [],
@@ -61,12 +64,13 @@ export function Entries({
       )}
       <ul class={`entries ${isGrid ? "grid" : "list"}`}>
         {folders.map((inner) => (
-          <li key={inner}>
+          <li key={inner} class={deletedFolders.includes(inner) ? "deleted" : ""}>
             {box(inner)}
             <a class="open" href={linkTo(inner)}>
               <Icon of="folder" />
               <bdi>{nameWithin(folder, inner)}</bdi>
             </a>
+            {deletedFolders.includes(inner) && <span class="size quiet">deleted</span>}
           </li>
         ))}
         {files.map((entry) => (

@@ -2,7 +2,7 @@
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
 import { isFolder } from "../api/links";
-import { createFolder, type Cursor, deleteBucket, keepVersions, onePage, versioning } from "../api/s3";
+import { createFolder, type Cursor, deleteBucket, deletedFolders, keepVersions, onePage, versioning } from "../api/s3";
 import { baseName, foldersAbove, messageOf } from "../format";
 import { link } from "../route";
 import type { Member } from "../session";
@@ -14,6 +14,7 @@ import { Entries, isMostlyPictures, PAGE_SIZE } from "./entries";
 import { FileDialog } from "./file";
 import { ShareDialog } from "./links";
 import { ProtectionSwitch } from "./protection";
+import { RewindDialog } from "./rewind";
 import { WebsiteDialog } from "./website";
 
 function Trail({ bucket, folder }: { bucket: string; folder: string }) {
@@ -91,6 +92,8 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
   const [selected, setSelected] = useState<string[]>([]);
   const [dialog, setDialog] = useState<ComponentChildren>();
   const [isDeleting, setDeleting] = useState(false);
+  // How often a dialog has closed, which may have changed what a folder holds.
+  const [rounds, setRounds] = useState(0);
   const listing = { bucket, prefix: folder + start, shallow: true, versions: withDeleted, size: PAGE_SIZE };
   // A row is a file, so the next page begins after the last file's older versions.
   const { "version-id-marker": _version, ...from } = cursors.at(-1) ?? {};
@@ -99,6 +102,12 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
 
   const hasVersions = setting.value !== undefined && setting.value !== "never";
   const { folders = [], entries = [], next } = page.value ?? {};
+  const gone = useLoad(
+    async (signal) =>
+      withDeleted && folders.length ? deletedFolders(client, { ...listing, signal }, folders, from["key-marker"]) : [],
+    [withDeleted, folders],
+    queue.rounds + rounds,
+  );
   const files = entries.filter((it) => it.isLatest && !(it.key === folder && folder.endsWith("/")));
   const isGrid = wantsGrid ?? isMostlyPictures(files);
   const isEmpty = page.value && !next && folders.length + files.length === 0;
@@ -128,6 +137,7 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
   function close() {
     setDialog(undefined);
     setDeleting(false);
+    setRounds((it) => it + 1);
     page.reload();
     setting.reload();
   }
@@ -222,6 +232,11 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
             Show deleted files
           </label>
         )}
+        {setting.value === "Enabled" && (
+          <button onClick={() => setDialog(<RewindDialog {...{ client, bucket, folder }} onClose={close} />)}>
+            Go back to a date
+          </button>
+        )}
         <button onClick={() => setWantsGrid(!isGrid)}>{isGrid ? "Show as list" : "Show as grid"}</button>
         <button disabled={selected.length === 0 || (isDeleting && page.isStale)} onClick={() => setDeleting(true)}>
           Delete
@@ -239,6 +254,7 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
       {page.value && !isEmpty && (
         <Entries
           {...{ client, bucket, folder, folders, files, isGrid, selected }}
+          deletedFolders={gone.value}
           linkTo={(other) => link({ bucket, folder: other })}
           onSelect={setSelected}
           onOpen={open}

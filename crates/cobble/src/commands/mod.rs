@@ -16,6 +16,7 @@ mod loss;
 pub mod name;
 pub mod nodes;
 pub mod reclaim;
+pub mod rewind;
 pub mod suspensions;
 pub mod upgrade;
 

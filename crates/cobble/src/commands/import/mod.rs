@@ -4,7 +4,7 @@ mod accounts;
 mod buckets;
 pub(super) mod events;
 pub(super) mod place;
-mod profile;
+pub(super) mod profile;
 pub(super) mod progress;
 mod restore;
 

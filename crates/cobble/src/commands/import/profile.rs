@@ -41,7 +41,7 @@ pub fn credentials(named: Option<&str>) -> Result<Store> {
     let of_key = |field: &str| if is_in_environment { variable(&field.to_uppercase()) } else { of_profile(field) };
     let (access_key_id, secret_access_key) = of_key("aws_access_key_id").zip(of_key("aws_secret_access_key")).with_context(|| {
         format!(
-            "there is no key for the other store: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give the AWS CLI's profile {name:?} one"
+            "there is no key for the store: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or give the AWS CLI's profile {name:?} one"
         )
     })?;
     let ca_bundle = variable("AWS_CA_BUNDLE").or_else(|| of_profile("ca_bundle"));
