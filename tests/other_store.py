@@ -54,11 +54,11 @@ class Minio:
         assert self.process.poll() is None, log
         return "API: " in log and (self.url.startswith("https") or http(f"{self.url}/minio/health/cluster")[0] == 200)
 
-    def mc(self, *arguments: object) -> None:
+    def mc(self, *arguments: object, **options: Any) -> None:
         """It knows this store as `old`."""
         environment = {"HOME": str(self.dir), "PATH": os.environ["PATH"], "MC_UPDATE": "off"}
         run(conda_program("mc"), "alias", "set", "old", self.url, *ROOT_KEY.values(), env=environment)
-        run(conda_program("mc"), *arguments, env=environment)
+        run(conda_program("mc"), *arguments, env=environment, **options)
 
     def add_service_account(self, parent: str, key: dict[str, str], *options: object) -> None:
         pair = ("--access-key", key["access_key_id"], "--secret-key", key["secret_access_key"])
