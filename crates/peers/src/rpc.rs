@@ -42,6 +42,8 @@ pub trait Call: Wire {
     const OPEN: bool = false;
     /// Whether the work may be dropped once the caller has given up. It is set where a disk's queue is at stake.
     const ONLY_READS: bool = false;
+    /// Whether it is only ever [told](Peers::tell), so that its reply crosses no line.
+    const IS_TOLD: bool = false;
     type Reply: Wire;
 }
 
@@ -296,7 +298,8 @@ impl<N: Send + Sync + 'static> Router<N> {
             }
             let (formats, meter) = (peers.formats.clone(), peers.lines.meter(from, C::ID));
             meter.count(Direction::In, request.len());
-            let encode = move |outcome| reply(&formats, &outcome).inspect(|it| meter.count(Direction::Out, it.len()));
+            let count = move |reply: &Bytes| meter.count(Direction::Out, if C::IS_TOLD { 0 } else { reply.len() });
+            let encode = move |outcome| reply(&formats, &outcome).inspect(count);
             let node = node.clone();
             let Some(urgency) = urgency else {
                 return Some(handle(node, from, call).map(encode).boxed());

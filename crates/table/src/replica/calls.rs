@@ -394,6 +394,7 @@ pub(crate) struct Confirm {
 
 impl Call for Confirm {
     const ID: u8 = 23;
+    const IS_TOLD: bool = true;
     type Reply = ();
 }
 
@@ -403,6 +404,7 @@ pub(crate) struct Acknowledged(pub Confirm);
 
 impl Call for Acknowledged {
     const ID: u8 = 26;
+    const IS_TOLD: bool = true;
     type Reply = ();
 }
 
@@ -418,6 +420,7 @@ pub(crate) struct PassOn {
 
 impl Call for PassOn {
     const ID: u8 = 27;
+    const IS_TOLD: bool = true;
     type Reply = ();
 }
 

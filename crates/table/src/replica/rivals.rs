@@ -52,6 +52,7 @@ pub(crate) struct Leave {
 
 impl Call for Leave {
     const ID: u8 = 180;
+    const IS_TOLD: bool = true;
     type Reply = ();
 }
 
