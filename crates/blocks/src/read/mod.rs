@@ -9,7 +9,7 @@ pub(crate) mod piece;
 use std::{collections::VecDeque, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, Layout, NodeId, id::short_hash, mutation};
+use cobble_model::{BLOCK_SIZE, BlockHash, BlockRef, Layout, NodeId, block::Fitness, id::short_hash, mutation};
 use cobble_peers::{
     Direction, Error, Result,
     quorum::Event,
@@ -29,7 +29,8 @@ use crate::{
 const CACHE_BYTES: u64 = 64 * BLOCK_SIZE as u64;
 /// The mean block is about half the largest, and the cache should also remember the names of those that it dropped.
 const CACHE_ITEMS: usize = 1024;
-/// A block of this size costs a line less time than it costs a disk. It comes from another site if that is sooner.
+/// A block of this size costs a line less time than it costs a disk. It comes from another site if that is sooner,
+/// unless this site's line is thin and its own holder is well.
 const SMALL_BLOCK: u32 = 64 << 10;
 /// How long a site that has just been cut off tries all sources together. It keeps a refusal within five seconds.
 const CUT_OFF_TIMEOUT: Duration = Duration::from_secs(4);
@@ -89,7 +90,8 @@ impl Blocks {
         }
         let holders = self.holders(block)?;
         let leaves_site = block.len <= SMALL_BLOCK && holders.first().is_some_and(|&node| !self.is_in_site(node));
-        let leaves_site = leaves_site && mutation::rule("small_block_comes_from_the_sooner_site");
+        let spares_line = || self.peers.lines.is_thin() && holders.iter().any(|&node| self.is_fit_and_in_site(node));
+        let leaves_site = leaves_site && !spares_line() && mutation::rule("small_block_comes_from_the_sooner_site");
         let (near, far): (Vec<_>, Vec<_>) = holders.into_iter().partition(|&node| self.is_in_site(node));
         let (near, near_but_late): (Vec<_>, Vec<_>) =
             near.into_iter().partition(|&node| self.peers.is_up(node) && !leaves_site);
@@ -111,6 +113,10 @@ impl Blocks {
             self.block_from(block, self.far_holders(block)?.into()).await
         };
         self.cache.0.get_or_insert_async(&block.hash, fetch).await
+    }
+
+    fn is_fit_and_in_site(self: &Arc<Self>, node: NodeId) -> bool {
+        self.is_in_site(node) && self.fitness(node) == Fitness::Fit
     }
 
     fn holders(self: &Arc<Self>, block: BlockRef) -> Result<Vec<NodeId>> {

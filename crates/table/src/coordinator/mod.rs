@@ -19,6 +19,7 @@ mod quorum;
 mod read;
 mod register;
 mod riders;
+mod settled;
 mod shard_move;
 mod site_cache;
 mod source;
@@ -32,9 +33,8 @@ mod write;
 
 use std::sync::{OnceLock, atomic::AtomicU64};
 
-use cobble_model::{Entry, Key};
+use cobble_model::Entry;
 use cobble_peers::rpc::Router;
-use quick_cache::{Weighter, sync::Cache};
 
 use crate::Table;
 
@@ -55,8 +55,7 @@ pub use self::{
 const SHORT_BODY: usize = 256;
 
 pub(crate) struct Coordinator {
-    /// Entries known to have reached a quorum. A read that finds the same stamp needs no content and no write-back.
-    settled: Cache<Key, Entry, EntryBytes>,
+    settled: settled::Settled,
     acknowledged: acknowledged::RecentAcks,
     restamp: OnceLock<Restamp>,
     last_ticket: AtomicU64,
@@ -68,9 +67,8 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     pub(crate) fn new(cache_bytes: u64) -> Self {
-        let settled = Cache::with_weighter((cache_bytes / 4096) as usize, cache_bytes, EntryBytes);
         Self {
-            settled,
+            settled: settled::Settled::new(cache_bytes),
             acknowledged: Default::default(),
             restamp: OnceLock::new(),
             last_ticket: AtomicU64::default(),
@@ -85,16 +83,6 @@ impl Coordinator {
 /// Whether sending the entry costs about as little as talking about it.
 fn is_short(entry: &Entry) -> bool {
     entry.content.as_ref().is_none_or(|content| content.body.len() < SHORT_BODY)
-}
-
-#[derive(Clone)]
-struct EntryBytes;
-
-impl Weighter<Key, Entry> for EntryBytes {
-    fn weight(&self, key: &Key, entry: &Entry) -> u64 {
-        let content = entry.content.as_ref().map_or(0, |content| content.head.len() + content.body.len());
-        (size_of::<(Key, Entry)>() + key.name.len() + content) as u64
-    }
 }
 
 pub(crate) fn routes(router: &mut Router<Table>) {

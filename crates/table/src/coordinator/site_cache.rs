@@ -45,7 +45,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     router.on(|table, from, CacheEntry(key, entry)| async move {
         let is_news = table.coordinator.settled.peek(&key).is_none_or(|kept| kept.stamp < entry.stamp);
         if is_news && table.peers.site_of(from).as_ref() == Some(table.peers.site()) {
-            table.coordinator.settled.insert(key, entry);
+            table.coordinator.settled.insert_for_site(key, entry);
         }
         Ok(())
     });
@@ -87,7 +87,9 @@ impl Table {
     /// Hands the cache node an entry that a request has just returned or acknowledged. The cache keeps no seal, so any
     /// that the request met must be on a quorum, where the entry's next reader is sure to meet it too.
     pub(super) fn lend(self: &Arc<Self>, cache_node: NodeId, key: &Key, entry: Entry) {
-        if !is_short(&entry) {
+        if cache_node == self.peers.id() {
+            self.coordinator.settled.insert_for_site(key.clone(), entry);
+        } else if !is_short(&entry) {
             self.peers.straggle(self.peers.call(cache_node, &CacheEntry(key.clone(), entry)).map(drop));
         }
     }

@@ -7,6 +7,9 @@
 //! ranking counts for several seeks, and the key's hash says how many. So a replica whose disk or uplink is overworked
 //! loses a share of its keys that grows with the trouble, and loses the same ones at every gateway.
 //!
+//! A far reader's own site may hold a replica too. Where the home's body would take room on a busy line, that one ranks
+//! with the home, and sends for as long as its disk's queue is shorter than the line is worth.
+//!
 //! Nothing here bears on safety. A poor choice costs a wait, a seek or bytes on a line.
 
 use std::time::Duration;
@@ -20,6 +23,9 @@ use crate::Table;
 /// there, and what it brings into that cache pushes out a key that only this replica would have kept.
 const MISS_WEIGHTS: (f64, f64) = (2.0, 32.0);
 
+/// Reads that take longer than this are the slowest 1%, so each millisecond that a sender adds beyond it counts for so many more.
+const LONG_TRIP: (Duration, u32) = (Duration::from_millis(200), 4);
+
 #[derive(Clone, Copy)]
 struct Candidate {
     node: NodeId,
@@ -31,6 +37,7 @@ struct Candidate {
     /// Its answer may well be late, which would cost another trip.
     is_degraded: bool,
     is_home: bool,
+    is_in_site: bool,
 }
 
 impl Table {
@@ -49,6 +56,7 @@ impl Table {
             line: peers.lines.cost_of_reading(node, peers.id()),
             is_degraded: status > Status::Up,
             is_home: home.is_some_and(|home| peers.site_of(node).is_some_and(|site| *site.0 == *home)),
+            is_in_site: peers.lines.is_in_site(node),
         };
         let sound = peers.health.rank(holders).into_iter().filter(|(_, status)| *status < Status::Saturated);
         cheapest(short_hash(&[name]), &sound.map(candidate).collect::<Vec<_>>())
@@ -60,16 +68,19 @@ fn cheapest(key: u64, candidates: &[Candidate]) -> Option<NodeId> {
     let waited_anyway = candidates.iter().take(2).map(|candidate| candidate.round_trip).max()?;
     let rank = |candidate: &Candidate| (candidate.is_home, short_hash(&[&key.to_be_bytes(), &candidate.node.0]));
     let (least, most) = MISS_WEIGHTS;
+    let is_home_dear = candidates.iter().any(|candidate| candidate.is_home && !candidate.line.is_zero());
     let cost = |candidate: &&Candidate| {
         let mut seeks = candidate.seek.saturating_sub(CHEAP_SEEK);
-        if !seeks.is_zero() {
+        let ranks_with_the_home = candidate.is_in_site && is_home_dear;
+        if !seeks.is_zero() && !ranks_with_the_home {
             let steps = candidates.iter().filter(|other| rank(other) > rank(candidate)).count();
             let weight = least * (most / least).powf(key as f64 / u64::MAX as f64);
             seeks = seeks.mul_f64(1.0 + weight * steps as f64);
         }
         let line = Some(candidate.line).filter(|line| !line.is_zero() && rule("body_comes_from_the_freer_line"));
         let risk = if candidate.is_degraded { waited_anyway } else { Duration::ZERO };
-        candidate.round_trip.saturating_sub(waited_anyway) + line.unwrap_or_default() + risk + seeks
+        let beyond = |trip: Duration| candidate.round_trip.saturating_sub(trip.max(waited_anyway));
+        beyond(Duration::ZERO) + beyond(LONG_TRIP.0) * LONG_TRIP.1 + line.unwrap_or_default() + risk + seeks
     };
     candidates.iter().min_by_key(cost).map(|candidate| candidate.node)
 }
@@ -87,6 +98,7 @@ mod tests {
             line: Duration::ZERO,
             is_degraded: false,
             is_home: home == Some(n),
+            is_in_site: replicas[n].0 == 0,
         })
     }
 
@@ -120,6 +132,21 @@ mod tests {
             assert_eq!(shares(candidates([(0, seek), (80, seek), (200, seek)], Some(0))), [300, 0, 0]);
             assert_eq!(shares(candidates([(0, seek), (80, seek), (200, seek)], Some(1))), [0, 300, 0]);
         }
+    }
+
+    #[test]
+    fn a_read_that_is_slow_anyway_seldom_goes_further_for_the_home() {
+        let from_home = |trip: u64| shares(candidates([(trip, 15), (trip, 15), (trip + 50, 15)], Some(2)))[2];
+        assert!(from_home(100) > 200 && from_home(240) < 75, "{} and {}", from_home(100), from_home(240));
+    }
+
+    #[test]
+    fn a_far_readers_own_replica_spares_a_busy_line_unless_its_disk_has_a_queue() {
+        let with_own_seek = |seek| {
+            let [own, home, far] = candidates([(0, seek), (80, 20), (200, 20)], Some(1));
+            shares([own, Candidate { line: Duration::from_millis(30), ..home }, far])
+        };
+        assert_eq!([40, 60].map(with_own_seek), [[300, 0, 0], [0, 300, 0]]);
     }
 
     #[test]
