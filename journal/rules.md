@@ -229,6 +229,7 @@ None of these guards an answer, only a wait or a line's bytes.
 | A new body is not sent unasked to the site that wrote it | `body_does_not_return_to_its_writers_site` | `a_body_that_has_just_left_a_site_does_not_come_back_with_a_read` |
 | A reader gives a late copy to its own site's replica | `reader_makes_its_sites_copy` | `a_body_that_a_returned_site_has_read_need_not_come_again` |
 | Repair spares a full uplink | `repair_comes_from_the_freer_line` | `a_late_copy_comes_from_the_holder_whose_uplink_is_freer` |
+| A write does not wait out a slow disk's tail for a site that is cut off | `write_heeds_what_reads_have_found` | `a_write_to_slow_disks_turns_to_the_third_replica_once_a_read_has_found_the_second_cut_off` |
 | A hedged read spares the line a second body | `hedge_brings_no_second_body` | `a_hedged_read_of_a_body_that_the_site_has_brings_only_a_stamp` |
 | A full one is spared third copies | `third_copy_yields` | `a_full_line_is_sent_no_third_copies_and_repair_brings_them` |
 | Also those of writes that take two trips | `stored_copy_yields` | `a_write_of_two_trips_leaves_a_full_line_once` |

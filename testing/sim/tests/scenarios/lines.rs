@@ -10,7 +10,11 @@ use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep};
 
+use crate::staging::set_round_trip;
+
 const BODY: usize = 8000;
+/// Times the usual. A sync then takes about as long as on a strained disk.
+const SLOW_SYNCS: u32 = 20;
 /// Between the first site and any other, besides the queue.
 const ROUND_TRIP: Duration = Duration::from_millis(10);
 /// In a round trip. The short one only sends bodies other ways, and the long one turns third copies away too.
@@ -447,5 +451,27 @@ fn other_sites_leave_a_saturated_line_to_its_own_members() {
         for bodies_per_second in [50, 100, 200] {
             sites(4).run(async |w| assert_eq!(reads_sent_to_a_saturated_line(w, bodies_per_second).await, 0));
         }
+    });
+}
+
+#[test]
+fn a_write_to_slow_disks_turns_to_the_third_replica_once_a_read_has_found_the_second_cut_off() {
+    needs_rule("write_heeds_what_reads_have_found", || {
+        sites(3).run(async |w| {
+            let [own, near, far] = [0, 1, 2].map(|site| w.site(site)[0]);
+            [(near, 20), (far, 200)].into_iter().for_each(|(node, millis)| set_round_trip(w, own, node, millis));
+            w.wait(60).await;
+            w.nodes().into_iter().for_each(|node| w.disk(node).slow_down(SLOW_SYNCS));
+            for number in 0..60 {
+                write(w, own, &format!("early{number}")).await;
+            }
+            let asked = count_bodies(w, true, &["FastWrite"]);
+            w.isolate(&[near]);
+            let look = async {
+                w.get(own, "absent").await.unwrap();
+                asked()
+            };
+            assert_eq!(tokio::join!(write(w, own, "late"), look).1, 2);
+        })
     });
 }

@@ -18,6 +18,8 @@ pub(super) struct RoundVoter {
     /// Whether it has lately failed to answer in time. It is asked if need be, but never relied on.
     pub suspect: bool,
     pub shunned: bool,
+    /// When its call is late, if the round [looks after it](QuorumRound::looks_again) before then.
+    pub late_at: Option<Instant>,
 }
 
 impl Table {
@@ -43,7 +45,7 @@ impl Table {
         }
         let voters = ranked.into_iter().map(|(node, status)| {
             let shunned = votes.shunned.contains(&node);
-            RoundVoter { node, suspect: status.is_suspect() || shunned, shunned }
+            RoundVoter { node, suspect: status.is_suspect() || shunned, shunned, late_at: None }
         });
         voters.collect()
     }

@@ -174,7 +174,8 @@ impl<Q: QuorumRequest> Round for QuorumRound<'_, Q> {
 
     fn hear(&mut self, event: Event<Self::Vote>) {
         match event {
-            Event::Late(node) if cobble_peers::bulk::is_bulk() || self.puts_off_hedge(node) => {}
+            Event::Late(node) if cobble_peers::bulk::is_bulk() || self.looks_again(node) => {}
+            Event::Late(node) if self.puts_off_hedge(node) => {}
             Event::Late(node) if Q::QUICK && !self.waits_for_relay(node) && !self.is_late_for_overload(node) => {
                 self.table.peers.missed(node);
             }
