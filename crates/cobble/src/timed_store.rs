@@ -159,7 +159,7 @@ impl Store for TimedStore {
         self.store.wait()
     }
 
-    fn rest_before_sync(&self) -> Option<Rest> {
-        self.store.rest_before_sync()
+    fn rest_before_sync(&self, is_pressing: bool) -> Option<Rest> {
+        self.store.rest_before_sync(is_pressing)
     }
 }

@@ -216,7 +216,7 @@ fn start_load(store: &Arc<RocksStore>, objects: u64, first: u64) -> Waits {
     let (writer, noted) = (store.clone(), waits.clone());
     tokio::spawn(async move {
         while let Some(first) = queue.recv().await {
-            futures::future::OptionFuture::from(writer.rest_before_sync()).await;
+            futures::future::OptionFuture::from(writer.rest_before_sync(false)).await;
             let all = std::iter::once(first).chain(std::iter::from_fn(|| queue.try_recv().ok()));
             let (objects, dues): (Vec<u64>, Vec<Instant>) = all.unzip();
             let outcome = write(&writer, objects).await;

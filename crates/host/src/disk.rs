@@ -187,8 +187,9 @@ pub trait Store: Rows {
         Duration::ZERO
     }
 
-    /// What the next commit should wait for, so that syncs leave a slow disk time for its other work.
-    fn rest_before_sync(&self) -> Option<Rest> {
+    /// What the next commit should wait for, so that syncs leave a slow disk time for its other work. One that
+    /// `is_pressing` waits only for the reads that members are waiting for now.
+    fn rest_before_sync(&self, _is_pressing: bool) -> Option<Rest> {
         None
     }
 }

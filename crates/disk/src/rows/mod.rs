@@ -291,8 +291,8 @@ impl Store for RocksStore {
         self.engine.disk.wait()
     }
 
-    fn rest_before_sync(&self) -> Option<Rest> {
-        self.engine.disk.rest_before_sync()
+    fn rest_before_sync(&self, is_pressing: bool) -> Option<Rest> {
+        if is_pressing { self.engine.disk.rest_while_members_read() } else { self.engine.disk.rest_before_sync() }
     }
 }
 

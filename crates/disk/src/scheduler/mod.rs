@@ -117,6 +117,8 @@ pub struct Scheduler {
     freed: Condvar,
     /// Whatever uses the disk, other than a sync of the rows, holds a receiver meanwhile.
     users: watch::Sender<()>,
+    /// Likewise the threads that are working off members' seeks.
+    readers: watch::Sender<()>,
 }
 
 impl Default for Scheduler {
@@ -124,7 +126,8 @@ impl Default for Scheduler {
         let lanes = [Lane::Lookup, Lane::Seek, Lane::BackgroundLookup, Lane::BackgroundSeek];
         let queues =
             lanes.map(|lane| Reads { waiting: Queue::new(lane.bounds()), sweep: Vec::new(), running: 0 }.into());
-        Self { queues, pace: Mutex::default(), freed: Condvar::new(), users: watch::Sender::new(()) }
+        let [users, readers] = [(); 2].map(watch::Sender::new);
+        Self { queues, pace: Mutex::default(), freed: Condvar::new(), users, readers }
     }
 }
 
@@ -171,8 +174,7 @@ impl Scheduler {
     }
 
     fn work_off(&self, lane: Lane) {
-        let (mut took, seekers) = (None, u32::from(lane == Lane::Seek));
-        self.pace.lock().seekers += seekers;
+        let (mut took, reader) = (None, (lane == Lane::Seek).then(|| self.readers.subscribe()));
         while let Some(job) = self.next_job(lane, took) {
             let job = || job(Ok(()));
             let (ran, time) = timed(|| match lane {
@@ -182,7 +184,9 @@ impl Scheduler {
             });
             took = ran.then_some(time);
         }
-        self.pace.lock().seekers -= seekers;
+        // Under the lock, or a resting thread could miss the notice.
+        let _pace = self.pace.lock();
+        drop(reader);
         self.freed.notify_all();
     }
 
@@ -244,7 +248,7 @@ impl Scheduler {
     /// A member who comes next waits for one read more. This is not for writes, which return before the disk has done
     /// them.
     fn rest_until_idle(&self, longest: Duration) {
-        let is_wanted = |pace: &mut Pace| pace.seekers + pace.syncs_under_way > 0;
+        let is_wanted = |pace: &mut Pace| pace.syncs_under_way > 0 || !self.readers.is_closed();
         self.freed.wait_while_for(&mut self.pace.lock(), is_wanted, longest);
     }
 
@@ -288,6 +292,13 @@ impl Scheduler {
         }
         let scheduler = self.clone();
         Some(timeout(longest, async move { scheduler.users.closed().await }).map(drop).boxed())
+    }
+
+    /// The rest before a sync that has no time to spare. It ends as soon as no member waits for a seek. The next sync is
+    /// put off by as much as this one comes early.
+    pub fn rest_while_members_read(self: &Arc<Self>) -> Option<Rest> {
+        let (longest, scheduler) = (Some(self.until_next_sync()).filter(|left| !left.is_zero())?, self.clone());
+        Some(timeout(longest, async move { scheduler.readers.closed().await }).map(drop).boxed())
     }
 
     /// How long the next sync waits if the disk stays busy.

@@ -32,8 +32,6 @@ pub struct Pace {
     /// A member's last seek.
     pub last_seek: Option<Instant>,
     pub syncs_under_way: u32,
-    /// The threads that are working off members' seeks.
-    pub seekers: u32,
 }
 
 impl Pace {

@@ -77,6 +77,20 @@ async fn a_sync_waits_only_while_the_disk_has_other_work() {
 }
 
 #[tokio::test]
+async fn on_a_strained_disk_only_a_pressing_sync_begins_when_the_last_read_has_ended() {
+    let (scheduler, barrier, _holders) = occupied();
+    scheduler.pretend_strain(true);
+    space_syncs(&scheduler, Duration::from_secs(3600));
+    scheduler.pace.lock().last_seek = Some(Instant::now() + Duration::from_secs(3600));
+    let [mut usual, mut pressing] =
+        [scheduler.rest_before_sync(), scheduler.rest_while_members_read()].map(Option::unwrap);
+    let has_waited = (&mut pressing).now_or_never().is_none();
+    barrier.wait();
+    assert!(has_waited && timeout(Duration::from_secs(60), pressing).await.is_ok());
+    assert!((&mut usual).now_or_never().is_none());
+}
+
+#[tokio::test]
 async fn reads_that_never_end_hold_up_a_sync_for_one_interval() {
     let (scheduler, barrier, _holders) = occupied();
     space_syncs(&scheduler, LONGEST_SYNC_INTERVAL);

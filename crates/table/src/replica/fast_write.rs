@@ -261,7 +261,7 @@ async fn fast_write(
         txn.require_in_time(&key, entry.stamp)?;
         Ok(FastWriteVote::Taken { seal: seal_of(txn, &key) })
     };
-    table.vote_writing(gateway, (partition_epoch, priority), keys, change).await
+    table.vote_writing(gateway, (partition_epoch, table.priority_of_write(gateway, priority)), keys, change).await
 }
 
 /// Sends the third copy, unless the entry has been replaced here. What replaced it has a third copy of its own on the

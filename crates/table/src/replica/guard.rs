@@ -156,7 +156,7 @@ impl Store for Guarded<dyn Store> {
         self.rows.wait()
     }
 
-    fn rest_before_sync(&self) -> Option<Rest> {
-        self.rows.rest_before_sync()
+    fn rest_before_sync(&self, is_pressing: bool) -> Option<Rest> {
+        self.rows.rest_before_sync(is_pressing)
     }
 }

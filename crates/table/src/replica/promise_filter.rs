@@ -138,8 +138,8 @@ impl Store for PromiseFilter {
         self.rows.wait()
     }
 
-    fn rest_before_sync(&self) -> Option<Rest> {
-        self.rows.rest_before_sync()
+    fn rest_before_sync(&self, is_pressing: bool) -> Option<Rest> {
+        self.rows.rest_before_sync(is_pressing)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use cobble_host::{DiskError, Rows};
+use cobble_host::{DiskError, Rows, priority::Urgency};
 use cobble_model::{
     Content, Entry, Key, NodeId, Seal, Stamp, Watermark,
     fast_write::FastWriteState,
@@ -98,6 +98,15 @@ impl Table {
             disk: self.disk_report(began.elapsed()),
             answer,
         })
+    }
+
+    /// How urgent the sync of a member's small write is. It is pressing if the trip alone uses up the write's time budget, as it
+    /// does for nearly all of the slowest 1%.
+    pub(super) fn priority_of_write(&self, gateway: NodeId, asked: SyncPriority) -> SyncPriority {
+        let back_at = || Instant::now() + self.peers.health.round_trip(gateway);
+        let is_pressing =
+            asked == SyncPriority::Now && !self.peers.lines.is_in_site(gateway) && back_at() > Urgency::current().due;
+        if is_pressing { SyncPriority::Pressing } else { asked }
     }
 
     pub fn disk_report(&self, spent: Duration) -> DiskReport {
@@ -283,7 +292,11 @@ async fn store(
         let reports_confirmed = node.replica.fast_write_states.confirmation_check();
         Ok(Stored { seal, kept: if is_held { Kept::held(reports_confirmed(entry.stamp)) } else { Kept::Superseded } })
     };
-    let priority = if source == Source::Spare { SyncPriority::Soon } else { SyncPriority::Now };
+    let priority = match source {
+        Source::Spare => SyncPriority::Soon,
+        Source::Writer => table.priority_of_write(gateway, SyncPriority::Now),
+        _ => SyncPriority::Now,
+    };
     let voted = table.vote_writing(gateway, (partition_epoch, priority), keys, change).await?;
     contests.note_vote(&own_key, || (stamp, partition_epoch.since, voted.incarnations.clone()));
     Ok(voted)

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::{Batch, DiskError, Runtime, Store, disk::Rest};
+use cobble_host::{Batch, DiskError, Runtime, Store};
 use cobble_model::{
     Entry, Horizon, Key, Kind, Layout, PartitionId, Stamp, Watermarks,
     fast_write::ReplacedStamps,
@@ -44,6 +44,9 @@ const MAX_BATCH: Limit = Limit::new(512, 6);
 pub enum SyncPriority {
     Now,
     Soon,
+    /// A [`Self::Now`] that has come a long way. The replica decides that, so it is never sent.
+    #[serde(skip)]
+    Pressing,
 }
 
 impl SyncPriority {
@@ -51,7 +54,7 @@ impl SyncPriority {
     /// packet for lost.
     pub(crate) const fn leeway(self) -> Duration {
         match self {
-            Self::Now => Duration::ZERO,
+            Self::Now | Self::Pressing => Duration::ZERO,
             Self::Soon => Duration::from_millis(12),
         }
     }
@@ -368,7 +371,7 @@ impl Writer {
     pub(super) async fn run(mut self, mut queue: Receiver<Job>) {
         let mut jobs = Vec::new();
         while queue.recv_many(&mut jobs, MAX_BATCH.get()).await > 0 {
-            wait_for_company(&mut queue, &mut jobs, self.store.rest_before_sync()).await;
+            wait_for_company(&mut queue, &mut jobs, &*self.store).await;
             let state = self.state.borrow().clone();
             let mut txn = Txn {
                 state,
@@ -440,13 +443,21 @@ impl Writer {
 
 /// Adds to `jobs` for as long as the disk asks to rest, and then until one is urgent or the first has waited long
 /// enough.
-async fn wait_for_company(queue: &mut Receiver<Job>, jobs: &mut Vec<Job>, rest: Option<Rest>) {
+async fn wait_for_company(queue: &mut Receiver<Job>, jobs: &mut Vec<Job>, store: &dyn Store) {
     let began = Instant::now();
-    if let Some(rest) = rest {
-        let fill = async {
-            while jobs.len() < MAX_BATCH.get() && queue.recv_many(jobs, MAX_BATCH.get() - jobs.len()).await > 0 {}
-        };
-        select(rest, pin!(fill)).await;
+    let is_pressing = |jobs: &[Job]| jobs.iter().any(|job| job.priority == SyncPriority::Pressing);
+    for pressing in [false, true] {
+        if is_pressing(jobs) == pressing
+            && let Some(rest) = store.rest_before_sync(pressing)
+        {
+            let fill = async {
+                while jobs.len() < MAX_BATCH.get()
+                    && is_pressing(jobs) == pressing
+                    && queue.recv_many(jobs, MAX_BATCH.get() - jobs.len()).await > 0
+                {}
+            };
+            select(rest, pin!(fill)).await;
+        }
     }
     while jobs.len() < MAX_BATCH.get() {
         let leeway = jobs.iter().map(|job| job.priority.leeway()).min().unwrap_or_default();
