@@ -21,7 +21,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use cobble_host::net::{Carried, Class, Congestion, NetError, Pacing, Path as Measured, Service, Transport, Way};
+use cobble_host::net::{
+    Carried, Class, Congestion, Inflow, NetError, Pacing, Path as Measured, Service, Transport, Way,
+};
 use cobble_model::NodeId;
 use futures::{
     FutureExt,
@@ -186,6 +188,10 @@ impl Transport for Guarded<dyn Transport> {
 
     fn pace(&self, pacing: Option<Pacing>) {
         self.inner.pace(pacing);
+    }
+
+    fn limit_inflow(&self, inflow: Option<Inflow>) {
+        self.inner.limit_inflow(inflow);
     }
 
     fn addresses(&self) -> Vec<String> {

@@ -91,6 +91,14 @@ pub struct Pacing {
     pub repair: f64,
 }
 
+/// How fast other sites may send long messages to a node, in bytes a second.
+#[derive(Clone, Copy, Debug)]
+pub struct Inflow {
+    /// Each of them in [`Class::Bulk`], and all together in [`Class::Repair`].
+    pub block: f64,
+    pub repair: f64,
+}
+
 /// How calls get to a peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Way {
@@ -132,6 +140,9 @@ pub trait Transport: Send + Sync + 'static {
 
     /// With `None`, long messages go as fast as the line's queue allows.
     fn pace(&self, pacing: Option<Pacing>);
+
+    /// The same for those that other sites send to this node.
+    fn limit_inflow(&self, _inflow: Option<Inflow>) {}
 
     /// Where others may find this node, each as `HOST:PORT` or another form that the transport understands.
     fn addresses(&self) -> Vec<String>;

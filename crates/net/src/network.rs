@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     Class, NetError, Service, Transport,
-    net::{Carried, Congestion, MAX_MESSAGE, Pacing, Path},
+    net::{Carried, Congestion, Inflow, MAX_MESSAGE, Pacing, Path},
     runtime::{expendable, extra_threads},
     uplink::{Lane, Uplink},
 };
@@ -224,6 +224,10 @@ impl Transport for Network {
 
     fn pace(&self, pacing: Option<Pacing>) {
         self.shared.state.lock().engine.pace(pacing);
+    }
+
+    fn limit_inflow(&self, inflow: Option<Inflow>) {
+        self.shared.state.lock().engine.limit_inflow(inflow);
     }
 
     fn expect(&self, peer: NodeId, bytes: u32) {

@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use cobble_host::net::{Carried, Congestion, Pacing, Path};
+use cobble_host::net::{Carried, Congestion, Inflow, Pacing, Path};
 use cobble_model::NodeId;
 
 use super::{Alarm, Engine};
@@ -145,6 +145,10 @@ impl Engine {
 
     pub fn pace(&self, pacing: Option<Pacing>) {
         self.hurrying.rates.lock().pacer.pacing = pacing;
+    }
+
+    pub fn limit_inflow(&self, inflow: Option<Inflow>) {
+        self.hurrying.rates.lock().downlink.inflow = inflow;
     }
 
     pub fn set_cap(&mut self, cap: Cap, neighbours: Vec<NodeId>) {

@@ -12,6 +12,7 @@
 //! Invariant: this only ever adds to what a window allows, and for no more than a round trip once a queue has formed.
 
 mod estimate;
+mod inflow;
 mod pacer;
 
 use std::{
@@ -27,7 +28,10 @@ use cobble_host::{
 use cobble_model::{NodeId, Site};
 use parking_lot::Mutex;
 
-pub use self::estimate::{CALM, Estimate, Mark, Sample, Sampler};
+pub use self::{
+    estimate::{CALM, Estimate, Mark, Sample, Sampler},
+    inflow::Limit,
+};
 use crate::{
     Cap, Traffic,
     wire::{FRAGMENT, Frame},
@@ -91,6 +95,8 @@ struct Other {
     pace: Pace,
     /// Bytes for it that the neighbours have not been told of.
     unreported: u64,
+    /// In the latest ack from any of its nodes.
+    limit: Option<(Limit, Instant)>,
 }
 
 impl Other {
@@ -118,6 +124,7 @@ pub struct Rates {
     pub reports: Vec<Frame>,
     pub carried: Carried,
     pub pacer: pacer::Pacer,
+    pub downlink: inflow::Downlink,
 }
 
 /// What the other end of a session allows one message.
@@ -212,6 +219,10 @@ pub struct Wan {
     told: Option<(Estimate, Instant)>,
     outward: Sampler,
     inward: Sampler,
+    /// In the peer's latest ack.
+    limit: Option<(Limit, Instant)>,
+    /// Whether a fragment of repair has come since the last ack to the peer.
+    has_repair: bool,
 }
 
 /// A peer is told of this site's downlink no more often than this.
@@ -219,21 +230,39 @@ const TELL_EVERY: Duration = Duration::from_secs(2);
 
 impl Wan {
     pub fn new(rates: Arc<Mutex<Rates>>, site: Site, peer: NodeId) -> Self {
-        let (offer, counted, offered, told, outward, inward) = Default::default();
-        Self { rates, site, peer, offer, counted, offered, told, outward, inward }
+        let (offer, counted, offered, told, outward, inward, limit) = Default::default();
+        Self { rates, site, peer, offer, counted, offered, told, outward, inward, limit, has_repair: false }
     }
 
     pub fn count_sent(&self, class: Class, bytes: u64) {
         self.rates.lock().carried.sent[class as usize] += bytes;
     }
 
-    pub fn count_received(&self, class: Class, bytes: u64) {
+    pub fn count_received(&mut self, class: Class, bytes: u64) {
+        self.has_repair |= class == Class::Repair;
         self.rates.lock().carried.received[class as usize] += bytes;
     }
 
     /// When the node's pacing lets one more fragment of this class leave.
     pub fn book(&self, now: Instant, class: Class) -> Instant {
         self.rates.lock().pacer.book(now, class)
+    }
+
+    /// What an ack to the peer says, if this site's downlink has a budget.
+    pub fn limit_for_peer(&mut self, now: Instant) -> Option<Limit> {
+        self.rates.lock().downlink.limit(now, self.peer, std::mem::take(&mut self.has_repair))
+    }
+
+    pub fn on_limit(&mut self, now: Instant, limit: Option<Limit>) {
+        self.limit = limit.map(|limit| (limit, now));
+        self.rates.lock().other(&self.site).limit = self.limit;
+    }
+
+    /// The least time between two fragments of this class that the peer's downlink allows.
+    pub fn gap(&self, now: Instant, class: Class) -> Duration {
+        let fresh = |limit: Option<(Limit, Instant)>, life| limit.filter(|(_, at)| now - *at < life);
+        let of_site = || fresh(self.rates.lock().others.get(&self.site)?.limit, inflow::SITE_LIFE);
+        fresh(self.limit, inflow::OWN_LIFE).or_else(of_site).map_or(Duration::ZERO, |(limit, _)| limit.gap(class))
     }
 
     pub fn on_offer(&mut self, now: Instant, kilobytes: u32) {

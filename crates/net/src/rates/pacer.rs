@@ -39,6 +39,10 @@ impl Pacer {
 
 fn book(until: &mut Option<Instant>, now: Instant, rate: f64) -> Instant {
     let at = (*until).max(now.checked_sub(BURST)).unwrap_or(now);
-    *until = Some(at + Duration::from_secs_f64(PACKET as f64 / rate.max(SLOWEST)));
+    *until = Some(at + time_of_a_packet(rate));
     at
+}
+
+pub(super) fn time_of_a_packet(rate: f64) -> Duration {
+    Duration::from_secs_f64(PACKET as f64 / rate.max(SLOWEST))
 }

@@ -15,7 +15,7 @@ use super::{
     window::Window,
 };
 use crate::{
-    rates::{Leave, Mark},
+    rates::{BURST, Leave, Mark},
     wire::{Ack, CLASSES},
 };
 
@@ -31,6 +31,9 @@ const MOST_OVERTAKING: u32 = 64;
 
 /// A block of up to this many fragments takes 50 ms of the thinnest line. Several photos at once would overflow it.
 const MOST_STARTING_FREELY: u32 = 96;
+
+/// Beyond this many fragments, acks have told a member's block of any queue. It may then go at twice the peer's limit.
+const BLIND_FRAGMENTS: u32 = 64;
 
 /// Of the other site's downlink, for a request until its first ack.
 const OPENING_SHARE: f64 = 0.5;
@@ -54,6 +57,8 @@ struct Lane {
     hurry_at: Option<Instant>,
     /// The time that it has booked under the node's pacing.
     booked: Option<Instant>,
+    /// Until when the peer's [limit](crate::rates::Limit) holds the next fragment back.
+    spaced_until: Instant,
     /// Runs of fragments to send. Lost ones go to the front.
     queue: VecDeque<(MessageId, std::ops::Range<u32>)>,
 }
@@ -61,7 +66,7 @@ struct Lane {
 impl Lane {
     /// When the next fragment may leave, but for the node's pacing.
     fn ready_at(&self) -> Option<Instant> {
-        self.window.ready_at().into_iter().chain(self.hurry_at).min()
+        self.window.ready_at().into_iter().chain(self.hurry_at).min().map(|at| at.max(self.spaced_until))
     }
 
     /// The next fragment has left.
@@ -106,6 +111,7 @@ impl Flow {
             last_lost: None,
             hurry_at: None,
             booked: None,
+            spaced_until: now,
             queue: VecDeque::new(),
         };
         let lanes = CLASSES.map(lane);
@@ -194,6 +200,9 @@ impl Flow {
             for _ in 0..MAX_BURST {
                 let Some((id, index)) = lane.queue.front().map(|(id, run)| (*id, run.start)) else { break };
                 let Some((message, _)) = self.messages.get(&id) else { break };
+                if lane.spaced_until > now {
+                    break;
+                }
                 let leave;
                 (leave, lane.hurry_at) = lane.window.leave_for(message, now, sender.link).unzip();
                 if leave.is_some() {
@@ -222,6 +231,9 @@ impl Flow {
                 let on_line = sender.link.wan.as_mut().map_or(0, |wan| wan.on_sent(now, (message.class, bytes), leave));
                 self.in_flight
                     .insert(counter, Sent { at: now, class: message.class, message: id, index, hurried, on_line });
+                let gap = sender.link.wan.as_ref().map_or(Duration::ZERO, |wan| wan.gap(now, message.class));
+                let gap = if message.class == Class::Bulk && index >= BLIND_FRAGMENTS { gap / 2 } else { gap };
+                lane.spaced_until = lane.spaced_until.max(now.checked_sub(BURST).unwrap_or(now)) + gap;
                 sender.expect_answer();
                 lane.advance();
             }

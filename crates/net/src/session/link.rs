@@ -130,7 +130,7 @@ impl Link {
         self.traffic.received += bytes;
         self.latest = (now.checked_sub(waited).unwrap_or(now), bytes, inward);
         let ((notice, frame), payload) = postcard::take_from_bytes::<(_, Frame)>(rest).ok()?;
-        self.wan.iter().for_each(|wan| wan.count_received(frame.class(), bytes));
+        self.wan.iter_mut().for_each(|wan| wan.count_received(frame.class(), bytes));
         let Notice { lossy, lost, congestion } = Notice::from_bytes(notice);
         (self.peer_is_lossy, self.path.congestion) = (lossy, congestion);
         let is_saturated = congestion.is_saturated || self.line.congestion.is_saturated;

@@ -35,6 +35,7 @@ pub use self::{
 };
 use crate::{
     outbox::{Outbox, Request, Ticket},
+    rates::Limit,
     wire::{CallId, Frame, SessionId, Sighting, class_of},
 };
 
@@ -146,6 +147,7 @@ impl Session {
             }
             Frame::Abandon(call) => self.callee.forget(call, flow),
             Frame::Ack(ack, over_cap) => {
+                sender.link.wan.iter_mut().for_each(|wan| wan.on_limit(now, Limit::from_bytes(payload)));
                 let over_cap = sender.link.line.sending.max(Duration::from_millis(over_cap.into()));
                 for delivered in flow.acknowledge(now, ack, sender.link, over_cap) {
                     match delivered {
@@ -197,7 +199,8 @@ impl Session {
     fn acknowledge(&mut self, now: Instant, out: &mut Outbox) {
         self.owed_ack = None;
         let over_cap = self.link.line.receiving.as_millis() as u16;
-        self.send(now, Frame::Ack(self.link.cipher.ack(), over_cap), &[], out);
+        let limit = self.link.wan.as_mut().and_then(|wan| wan.limit_for_peer(now)).map(Limit::to_bytes);
+        self.send(now, Frame::Ack(self.link.cipher.ack(), over_cap), limit.as_slice().as_flattened(), out);
     }
 
     fn next_ping(&self) -> Option<Instant> {

@@ -4,6 +4,8 @@
 //! site's nodes, stays below what they leave. So the nodes report their loads to each other, and each works out the same
 //! **budget** from those and the line's [capacity](super::capacity). Rates are in bytes a second.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 /// There is a budget while small calls take this share of the line. Below that, most of its load follows the queue by itself.
@@ -16,11 +18,17 @@ const ROOM_FOR_BURSTS: f64 = 500e3;
 const ROOM_FOR_SWINGS: f64 = 0.15;
 /// Of their load. A line of under 16 Mbit/s cannot spare what they need.
 const MOST_FOR_BURSTS: f64 = 0.25;
-/// Of what the line carries, however full it is.
+/// Of what the line carries. Where that and members' load would fill more than the second, repair keeps as little as a fifth of it.
 pub(super) const LEAST_REPAIR_SHARE: f64 = 0.1;
+const FULLEST: f64 = 0.92;
 /// For all long messages together: a share of the line, and 1 Mbit/s in case its capacity is underrated.
-const LEAST_LONG_SHARE: f64 = 0.4;
+const LEAST_LONG_SHARE: f64 = 0.25;
 const LEAST_LONG: f64 = 125e3;
+/// Of that rate, for one of members' blocks on its way here. Nothing keeps a second from coming at the same time.
+const SHARE_OF_A_BLOCK: f64 = 0.4;
+/// Loads swing at random within a second, and a new rate shows on the line only after half of one. To follow every swing
+/// would have repair at its fastest just when the next burst comes.
+const EASING: Duration = Duration::from_secs(2);
 
 /// What a node, or a whole site, has lately put on one direction of the line.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -52,6 +60,8 @@ pub(super) struct Budget {
     /// This node's rates: for members' blocks and repair together, and for repair alone.
     pub long: f64,
     pub repair: f64,
+    /// The rate for one flow of members' blocks on a downlink.
+    pub block: f64,
     /// The share of the line that small calls and members' blocks take.
     pub members: f64,
     /// The share by which they leave repair less than its least. It is negative where there is room.
@@ -66,14 +76,27 @@ impl Budget {
         let room = small * (ROOM_FOR_SWINGS + (ROOM_FOR_BURSTS / capacity).min(MOST_FOR_BURSTS));
         let (members, for_repair) = (small + blocks, capacity - room - small - blocks);
         let least = (capacity - room).max(capacity / 2.0) * LEAST_REPAIR_SHARE;
+        let assured = (capacity * FULLEST - members).clamp(least / 5.0, least);
         // Members wait for their blocks, so those may use most of the room.
         let for_long = (capacity - room / 4.0 - small).max(capacity * LEAST_LONG_SHARE).max(LEAST_LONG);
         (small > LEAST_SMALL.max(capacity * LEAST_SMALL_SHARE)).then(|| Self {
             long: own_part(for_long, loads.iter().map(|load| load.blocks + load.repair).collect()),
-            repair: own_part(for_repair.max(least), loads.iter().map(|load| load.repair).collect()),
+            repair: own_part(for_repair.max(assured), loads.iter().map(|load| load.repair).collect()),
+            block: for_long * SHARE_OF_A_BLOCK,
             members: members / capacity,
             excess: (least - for_repair) / capacity,
         })
+    }
+
+    /// With the rates that others keep to moved only part of the way from those of the `earlier` budget. On a line
+    /// that `is_queued` they fall at once.
+    pub(super) fn eased(self, earlier: Option<Self>, is_queued: bool, elapsed: Duration) -> Self {
+        let ease = |rate: fn(Self) -> f64| {
+            let from = rate(earlier.unwrap_or(self));
+            let from = if is_queued { from.min(rate(self)) } else { from };
+            from + (rate(self) - from) * elapsed.div_duration_f64(EASING).min(1.0)
+        };
+        Self { repair: ease(|it| it.repair), block: ease(|it| it.block), ..self }
     }
 }
 
@@ -89,6 +112,18 @@ fn own_part(rate: f64, mut used: Vec<f64>) -> f64 {
         used.pop();
     }
     next_step.min(left / (used.len() + 1) as f64).max(rate / nodes)
+}
+
+#[test]
+fn blocks_and_repair_are_promised_no_more_than_a_nearly_full_line_has_left() {
+    let percent = |small: f64, blocks: f64| {
+        let budget = Budget::of(10e6, &[Load { small: small * 1e5, blocks: blocks * 1e5, repair: 0.0 }]).unwrap();
+        [budget.long, budget.repair].map(|rate| (rate / 1e5).round())
+    };
+    assert_eq!(
+        [percent(65.0, 15.0), percent(65.0, 23.0), percent(70.0, 25.0)],
+        [[32.0, 9.0], [32.0, 4.0], [27.0, 2.0]]
+    );
 }
 
 #[test]

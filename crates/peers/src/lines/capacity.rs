@@ -9,12 +9,14 @@
 
 use std::time::Duration;
 
-use super::{Direction, gauge::Reading};
+use super::{Direction, gauge::Reading, loads::SPAN};
 
 /// A line is taken for busy all through a tick if even its quickest packets waited this long.
-const STANDING_QUEUE: Duration = Duration::from_millis(10);
+pub(super) const STANDING_QUEUE: Duration = Duration::from_millis(10);
 /// While it is, the rate moves to what gets through in about this time.
 const SETTLING: Duration = Duration::from_millis(500);
+/// A first estimate is a mean over mostly idle time, and lacks the neighbours' reports. For this long, any higher load replaces it.
+const FIRST_GUESS: Duration = Duration::from_secs(1);
 /// The rate is raised by the cube of the time without a queue, in these: by a tenth after 16 s, and a third after 24.
 const DOUBT_TIME: Duration = Duration::from_secs(35);
 /// That time runs while this share of the rate is in use, and faster at the share at which there should be a queue.
@@ -28,10 +30,13 @@ const OUT_OF_HAND: Duration = Duration::from_secs(5);
 pub(super) struct Capacity {
     /// In bytes a second.
     measured: Option<f64>,
+    known_for: Duration,
     doubted_for: Duration,
     queued_for: Duration,
     /// What was sent in the last ticks, the oldest first. Word of an uplink's queue takes that long to come back.
     sent: [f64; 2],
+    /// The standing queue in each tick of the [`SPAN`] over which a load is taken, the oldest first.
+    queues: [Duration; 4],
 }
 
 impl Capacity {
@@ -40,16 +45,28 @@ impl Capacity {
     pub(super) fn follow(&mut self, direction: Direction, reading: Reading, load: f64, elapsed: Duration) -> bool {
         let [sent, later] = self.sent;
         self.sent = [later, load];
-        let delivered = if direction == Direction::Out { sent * (1.0 - reading.loss.min(1.0)) } else { load };
+        let growth = reading.standing.saturating_sub(std::mem::replace(&mut self.queues[0], reading.standing));
+        self.queues.rotate_left(1);
+        let delivered = match direction {
+            // What has made the queue longer has not got through yet.
+            Direction::Out => sent * (1.0 - reading.loss.min(1.0)) / (1.0 + growth.div_duration_f64(SPAN)),
+            Direction::In => load,
+        };
         let is_standing = reading.standing > STANDING_QUEUE;
         self.queued_for = if is_standing { self.queued_for + elapsed } else { self.queued_for.saturating_sub(elapsed) };
         self.queued_for = self.queued_for.min(OUT_OF_HAND * 3 / 2);
         let Some((measured, rate)) = self.measured.zip(self.rate()) else {
             let measured = Some(delivered).filter(|&delivered| is_standing && reading.is_long() && delivered > 0.0);
             self.take(measured);
+            self.known_for = Duration::ZERO;
             return false;
         };
-        if is_standing {
+        self.known_for += elapsed;
+        if self.known_for <= FIRST_GUESS && delivered > measured {
+            self.take(Some(delivered));
+        } else if is_standing {
+            // Of what the rate has been raised by, only as much stays as the line has just carried.
+            let rate = delivered.clamp(measured, rate);
             self.take(Some(rate + (delivered - rate) * elapsed.div_duration_f64(SETTLING + elapsed)));
         } else if delivered > measured * 2.0 {
             self.take(None);

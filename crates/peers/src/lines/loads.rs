@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use super::{Direction, budget::Load};
 
 /// A load is the mean over this time: a hundred small bodies on the thinnest line.
-const SPAN: Duration = Duration::from_millis(400);
+pub(super) const SPAN: Duration = Duration::from_millis(400);
 /// Between two reports a node waits this long for each node of its site, so that a large site sends no more of them a node.
 const PAUSE_PER_NODE: Duration = Duration::from_millis(14);
 /// In bytes a second. A node with less keeps its load to itself.

@@ -32,7 +32,7 @@ mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use cobble_host::net::{Carried, Congestion, Pacing, Path};
+use cobble_host::net::{Carried, Congestion, Inflow, Pacing, Path};
 use cobble_model::{NodeId, Site, mutation::rule};
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -136,7 +136,8 @@ impl LinesState {
         let rate = mean(reports.clone().filter_map(|report| report.capacity.map(f64::from)).chain(capacity.rate()))?;
         mean(reports.map(|report| report.level.into()))
             .inspect(|&level| self.levels[direction as usize].approach(level));
-        Budget::of(rate, &loads)
+        let is_queued = reading.standing > capacity::STANDING_QUEUE;
+        Budget::of(rate, &loads).map(|budget| budget.eased(self.budgets[direction as usize], is_queued, elapsed))
     }
 
     /// For the neighbours, if it matters and it is time to tell them.
@@ -358,11 +359,12 @@ pub async fn run(peers: Arc<Peers>, send_report: fn(&Arc<Peers>, NodeId, &Report
         let paths = peers.net.measure(own);
         let (carried, mates) = (peers.net.carried(), peers.site_mates());
         lines.update(&paths, carried, tick, mates.len() + 1);
-        let (uplink, report) = {
+        let ([uplink, downlink], report) = {
             let mut state = lines.state.lock();
-            (state.budgets[Direction::Out as usize], state.report(mates.len() + 1))
+            (state.budgets, state.report(mates.len() + 1))
         };
         peers.net.pace(uplink.map(|Budget { long, repair, .. }| Pacing { long, repair }));
+        peers.net.limit_inflow(downlink.map(|Budget { block, repair, .. }| Inflow { block, repair }));
         report.inspect(|report| mates.iter().for_each(|&mate| send_report(&peers, mate, report)));
         let is_full = lines.is_full();
         peers.health.follow(lines.state.lock().links.iter(), is_full);

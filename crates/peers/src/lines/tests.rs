@@ -100,23 +100,17 @@ async fn third_copies_and_repair_take_most_of_what_members_leave_and_make_no_que
     share_lines(&[(7.5e6, 0.3)]).await;
 }
 
-/// Known issue 130: the level overshoots into detours, for 2% of the time.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "2500000, 0.55: Seen { long_queue: 0.0, detours: 0.02")]
 async fn so_they_do_on_the_thinnest_line() {
     share_lines(&[(2.5e6, 0.55)]).await;
 }
 
-/// Known issue 130, likewise.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "7500000, 0.65: Seen { long_queue: 0.0, detours: 0.01")]
 async fn and_on_a_faster_one_that_members_mostly_fill() {
     share_lines(&[(7.5e6, 0.65)]).await;
 }
 
-/// Known issue 130: here the queue is long too, for as much of the time.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "25000000, 0.75: Seen { long_queue: 0.01")]
 async fn and_on_the_fastest() {
     share_lines(&[(25e6, 0.75)]).await;
 }

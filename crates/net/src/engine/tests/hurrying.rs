@@ -1,6 +1,6 @@
 //! Transfers that start at the rate which their lines have shown before.
 
-use cobble_host::net::{Congestion, Pacing};
+use cobble_host::net::{Congestion, Inflow, Pacing};
 use cobble_model::Site;
 
 use super::*;
@@ -153,4 +153,28 @@ fn all_of_a_nodes_transfers_together_keep_to_its_pacing_and_blocks_do_not_wait_b
     let [blocks, repair] = [1, 2].map(|class| (after[class] - before[class]) as f64 / seconds);
     assert!((0.7e6..0.82e6).contains(&blocks) && (0.18e6..0.21e6).contains(&repair), "{blocks} and {repair}");
     assert!(queue < Duration::from_millis(5), "{queue:?}");
+}
+
+#[test]
+fn flows_to_a_thin_downlink_keep_to_its_limits_from_their_first_fragment_until_it_lifts_them() {
+    let mut world = with_known_line(&[0, 1, 2, 3], 1, 20);
+    let photos = [0, 1, 2].map(|from| (from, 3, PHOTO, 0));
+    let after_acks = |world: &mut World, inflow| {
+        world.nodes[3].engine.limit_inflow(inflow);
+        (0..3).for_each(|from| _ = transfer(world, &[(from, 3, 5000, 0)]));
+        pass(world, 5 * SECOND);
+        transfer(world, &photos)
+    };
+    let (slowness, queue) = after_acks(&mut world, Some(Inflow { block: 0.25e6, repair: 0.3e6 }));
+    assert!((2.0..2.4).contains(&slowness) && queue < Duration::from_millis(5), "{slowness}, {queue:?}");
+
+    let _repair = [0, 1, 2].map(|from| world.start(from, 3, Class::Repair, request(1, 2 * MIB, 0)));
+    let [before, after] = [1, 5].map(|seconds| {
+        pass(&mut world, seconds * SECOND);
+        world.nodes[3].engine.carried().received[Class::Repair as usize]
+    });
+    assert!((300_000..400_000).contains(&((after - before) / 5)), "{} bytes in 5 s", after - before);
+
+    pass(&mut world, 30 * SECOND);
+    assert!(after_acks(&mut world, None).0 < 1.8);
 }
