@@ -108,6 +108,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [returning-site.md](decisions/returning-site.md): no body crosses a line twice, which was why requests failed when a site returned
 - [whole-peak.md](decisions/whole-peak.md): members come before third copies, since what they wait for is 671 of the lines' 1,120 Mbit/s
 - [line-budget.md](decisions/line-budget.md): a site's nodes share a budget for their line. After a heal at the whole peak, the p99 fell from 1.45–1.93 trips to 1.05–1.12
+- [short-queues.md](decisions/short-queues.md): limits in acks, a steadier budget and earlier hedges. With a site cut or choked, `cobblenet`'s PUT p99 fell from 467–514 ms to 405–434
 - [late-copies.md](decisions/late-copies.md): each comparison counts the late copies, so operators see them at no cost in bytes
 - [rows.md](decisions/rows.md): RocksDB for entries, which made over 42,000 synced writes a second where fjall made 6,400
 - [commits-on-an-idle-disk.md](decisions/commits-on-an-idle-disk.md): commits follow each other at once on an idle disk, which won back most of what their second sync cost
