@@ -656,6 +656,7 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | Many changes at once do not multiply | `members_changes_spread_in_turn`, `grantor_asks_before_it_pushes` | the last two scenarios of `gossip.rs` |
 | New grantors have the old ones' changes | `new_grantors_take_over_all_records` | `new_grantors_do_not_take_over_without_the_changes_of_the_old_ones` |
 | A new record reaches every node that has leases | `lease_lists_what_missed_its_holder` | `a_node_that_a_new_record_has_missed_gets_no_lease_without_it`, and the model `missed_changes.rs` |
+| A node confirms only a record that it has | `pushed_record_that_looks_old_is_checked` | `a_new_record_is_everywhere_once_acknowledged_although_the_clocks_have_gone_back` |
 | A flood of new members does not multiply | `new_records_spread_in_batches` | `new_members_share_their_calls` |
 | The same, for bytes alone | `lease_leaves_out_new_names`, `grantors_push_no_new_records`, `wide_pulls_are_spaced_out` | No safety rests on them. [floods.md](decisions/floods.md#measured) has the runs without each |
 | Many changes end no lease | `lease_lists_the_latest_changes` | `nodes_keep_their_leases_while_rights_keep_changing_and_a_site_goes_away` |

@@ -28,6 +28,11 @@ and fails without each of five rules. A record that replaces another is still li
 Three smaller changes go with it. Grantors push no new record, and only wait for the lease to end. The second step is given up once the late nodes have answered. And a heartbeat sets off a pull of more than 8 branches only once in 10 s.
 No timer could go: the pause between batches and that between wide pulls are both new.
 
+## An older bug that the new check found
+
+Random runs now make new registers, and demand that every node with leases has each once it is acknowledged. That failed in 2 of 48 seeds. After the clocks had gone back, a new record's version lay before a tombstone that had been dropped.
+Its receivers took it for old, left it to a later pull, and confirmed it all the same. For about a second they would have refused an imported key. A receiver now reads such a record from its register before it answers.
+
 ## Measured
 
 **Real processes:** 48 nodes of `homes` with 1,024 partitions, on one crowded machine, in one run. 275 members came each second, whatever had been answered, through the nodes of eleven sites. Each got a key through the admin API, and then made a bucket.

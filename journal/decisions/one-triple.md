@@ -50,8 +50,15 @@ There the p99 is 213 ms against 205, and the busiest node 1.47 against 1.37.
 
 ## On real nodes
 
-Two runs of `cobblenet`, both on a machine that others crowded. The first collapsed, and the lab called it void, as it did a run of the old placement at that time.
-The second had time slowed by 2 and phases of 12 s. It failed no request while healthy, cut, healed or choked, and 686 just after the choke. Its waits say little, so **that the p99 is no longer rests on the arithmetic alone.**
+Runs of `cobblenet` on a machine that others crowded, with time slowed by 2 and phases of 12 s. There is one of each, ten minutes apart. An earlier run of the patterns at full speed collapsed and was void, as were runs of the old placement then.
+
+| | Small GET and PUT p99, ms: healthy | cut | choked | Failed in those | just after the choke | The busiest disk's operations | CPU for a request, µs |
+|---|---|---|---|---|---|---|---|
+| Before, made at once | 409, 590 | 415, 555 | 390, 593 | 0 | 1,499 | 142 | 1,055 |
+| Patterns | **514, 717** | **789, 1,150** | **533, 699** | 0 | 686 | 148 | 1,644 |
+
+**So the p99 may have grown.** The patterns' run met the more crowded machine, as its CPU time shows, and this needs runs in turn on an idle one. In the cut, a quarter of its slowest requests came through Lyon, and waited for lines.
+One guess is that some of Lyon's buckets lie in Gdansk and Porto, and so need Porto's thin line without Gdansk. A greater `SIZE_POWER` would test that.
 
 ## What each price does
 

@@ -33,7 +33,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::{DiskError, Rows};
-use cobble_model::{Horizon, Site};
+use cobble_model::{Horizon, NodeId, Site, mutation::rule};
 use cobble_peers::rpc::{Call, Refusal, Router};
 use cobble_table::replica::rows::{self, Keyspace};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -169,7 +169,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
     restoring::routes(router);
     screening::routes(router);
     to_all::routes(router);
-    router.on(|cluster, _, PushRecords { records, relay }| async move {
+    router.on(|cluster, from, PushRecords { records, relay }| async move {
         let passed_on = async {
             if relay {
                 let post = PushRecords { records: records.clone(), relay: false };
@@ -177,8 +177,7 @@ pub(crate) fn routes(router: &mut Router<Cluster>) {
                 let _ = timeout(LAN_WAIT, join_all(mates.map(|mate| cluster.peers.call(mate, &post)))).await;
             }
         };
-        // Records that may be older than a dropped tombstone are left to the next pull.
-        cluster.receive(&records)?;
+        cluster.receive(from, &records).await?;
         futures::join!(cluster.save(records.iter().map(|(name, _)| name.clone()).collect()), passed_on).0
     });
 }
@@ -271,9 +270,16 @@ impl Cluster {
     }
 
     /// Takes records that were pushed. It refuses them if the sender must not count on that.
-    fn receive(&self, records: &GossipRecords) -> Result<Vec<Bytes>, Refusal> {
-        let is_admitted = records.iter().all(|(_, record)| self.horizon().admits(record.version));
-        if is_admitted { Ok(self.remember(records).0) } else { Err(Refusal::Busy) }
+    async fn receive(self: &Arc<Self>, from: NodeId, records: &GossipRecords) -> Result<(), Refusal> {
+        if !records.iter().all(|(_, record)| self.horizon().admits(record.version)) {
+            return Err(Refusal::Busy);
+        }
+        // A new record looks older than a dropped tombstone if the clocks have gone back.
+        let (_, doubtful) = self.remember(records);
+        if doubtful.is_empty() || !rule("pushed_record_that_looks_old_is_checked") {
+            return Ok(());
+        }
+        Box::pin(pull::check(self, from, doubtful)).await.map_err(|_| Refusal::Busy)
     }
 
     /// Takes records from a peer, and saves them in the background.

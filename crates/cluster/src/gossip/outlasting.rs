@@ -70,12 +70,17 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
         let has_all = || wanted.iter().all(|(name, version)| cluster.gossip.version(name) >= *version);
         Ok(timeout(LAN_WAIT, until(has_all)).await.is_ok())
     });
-    router.on(|cluster, _, OutlastLeases(change, base)| serve(cluster, change, base));
+    router.on(|cluster, from, OutlastLeases(change, base)| serve(cluster, from, change, base));
 }
 
-async fn serve(cluster: Arc<Cluster>, change: MissedChange, base: BaseVersion) -> Result<Outlasted, Refusal> {
+async fn serve(
+    cluster: Arc<Cluster>,
+    from: NodeId,
+    change: MissedChange,
+    base: BaseVersion,
+) -> Result<Outlasted, Refusal> {
     let MissedChange { records, holders, relay } = change;
-    cluster.receive(&records)?;
+    cluster.receive(from, &records).await?;
     let (saver, names) = (cluster.clone(), records.iter().map(|(name, _)| name.clone()).collect());
     let (report, saved) = oneshot::channel();
     cluster.spawn(async move { drop(report.send(saver.save(names).await)) });

@@ -192,7 +192,7 @@ async fn take_newer(cluster: &Arc<Cluster>, peer: NodeId, sums: TreeSums) -> Res
 }
 
 /// Reads the registers of records that may have been deleted, and tells `peer` of those that were.
-async fn check(cluster: &Arc<Cluster>, peer: NodeId, doubtful: Vec<Bytes>) -> Result<(), Failure> {
+pub(super) async fn check(cluster: &Arc<Cluster>, peer: NodeId, doubtful: Vec<Bytes>) -> Result<(), Failure> {
     let read = |name: Bytes| async move {
         let record = Box::pin(cluster.read_or_restore_register(&name)).await.map_err(|_| Refusal::Busy)?;
         // The register has lost its tombstone with two of its replicas.

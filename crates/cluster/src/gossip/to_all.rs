@@ -70,11 +70,11 @@ struct Relayed {
 }
 
 pub(super) fn routes(router: &mut Router<Cluster>) {
-    router.on(|cluster, _, PushRecords(records)| relay(cluster, records));
+    router.on(|cluster, from, PushRecords(records)| relay(cluster, from, records));
 }
 
-async fn relay(cluster: Arc<Cluster>, records: GossipRecords) -> Result<Relayed, Refusal> {
-    cluster.receive(&records)?;
+async fn relay(cluster: Arc<Cluster>, from: NodeId, records: GossipRecords) -> Result<Relayed, Refusal> {
+    cluster.receive(from, &records).await?;
     let saved = cluster.save(records.iter().map(|(name, _)| name.clone()).collect());
     let post = super::PushRecords { records, relay: false };
     let (away, mates): (Vec<_>, Vec<_>) = cluster.site_mates().into_iter().partition(|&it| cluster.peers.is_away(it));

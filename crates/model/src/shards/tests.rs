@@ -92,7 +92,7 @@ fn a_bucket_lies_in_its_home_and_near_it_and_on_many_nodes() {
     let shards = patterns(&layout, 0).choose(Some(&site(0)), 16, 0);
     let mut nodes: Vec<_> = shards.iter().flat_map(|&shard| layout.placement(shard).unwrap().replicas).collect();
     nodes.sort_unstable();
-    assert!(nodes.chunk_by(|a, b| a == b).all(|same| same.len() <= 4));
+    assert!(nodes.chunk_by(|a, b| a == b).all(|same| same.len() <= 3));
 }
 
 #[test]

@@ -1,14 +1,14 @@
 //! Checking that no node judges by a right that has been taken away.
 //!
 //! One register counts up by changes of rights. Once a number is acknowledged, no node may go by a lower one.
-//! Each change comes with a new register. Once that is acknowledged, every node that judges by its gossip map must have it.
+//! Every second change comes with a new register. Once that is acknowledged, every node that judges by its gossip map must have it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 
 use bytes::Bytes;
 use cobble_cluster::Error;
 use cobble_model::NodeId;
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use tokio::time::{sleep, timeout};
 
 use super::{faults::Weather, load::PROMPT};
@@ -21,18 +21,11 @@ fn number(value: Option<&Bytes>) -> u64 {
 }
 
 pub async fn keep_changing(world: &World, weather: &Weather<'_>) {
-    let (dice, acknowledged, newest) = (world.dice(), Cell::new(0), RefCell::new(None::<Bytes>));
+    let (dice, acknowledged, mut creates) = (world.dice(), Cell::new(0), false);
     let judge = async |node: NodeId| {
         let least = acknowledged.get();
         let judged =
             world.on(node, |cluster| async move { cluster.refresh(NAME).await.map(|_| cluster.gossip().get(NAME)) });
-        let name = newest.borrow().clone();
-        let lacks_it = world.on(node, |cluster| async move {
-            Ok::<_, Error>(name.filter(|name| cluster.judges_by_gossip() && cluster.gossip().version(name) == 0))
-        });
-        if let Ok(Ok(Some(name))) = timeout(PROMPT, lacks_it).await {
-            panic!("rights: {node:?} has leases without {name:?}, which was acknowledged");
-        }
         // A node that has no copy looks the name up.
         if let Ok(Ok(Some(copy))) = timeout(PROMPT, judged).await {
             assert!(number(Some(&copy)) >= least, "rights: {node:?} goes by {copy:x} after {least:x} was acknowledged");
@@ -40,22 +33,36 @@ pub async fn keep_changing(world: &World, weather: &Weather<'_>) {
     };
     while !weather.is_over() {
         sleep(dice.millis(0..=6_000)).await;
-        let (node, name) = (dice.pick(&world.nodes()), Bytes::from(format!("new right at {:?}", world.elapsed())));
-        let creation = world.on(node, |cluster| async move {
-            cluster.change_rights(&name, |_| Some(Bytes::new())).await?.1.map(|()| name)
-        });
+        let node = dice.pick(&world.nodes());
         let change = world.on(node, |cluster| async move {
             let next = |held: Option<&Bytes>| Some((number(held) + 1).to_be_bytes().to_vec().into());
             let (value, spread) = cluster.change_rights(NAME, next).await?;
             spread.map(|()| number(value.as_ref()))
         });
-        let (changed, created) = futures::join!(timeout(PROMPT * 3, change), timeout(PROMPT * 3, creation));
-        if let Ok(Ok(number)) = changed {
-            acknowledged.set(number);
-        }
-        if let Ok(Ok(name)) = created {
-            newest.replace(Some(name));
-        }
-        join_all(world.nodes().into_iter().map(&judge)).await;
+        let change = async {
+            if let Ok(Ok(number)) = timeout(PROMPT * 3, change).await {
+                acknowledged.set(number);
+            }
+            join_all(world.nodes().into_iter().map(&judge)).await;
+        };
+        futures::join!(change, OptionFuture::from(creates.then(|| create(world, node))));
+        creates = !creates;
     }
+}
+
+async fn create(world: &World, through: NodeId) {
+    let name = Bytes::from(format!("new right at {:?}", world.elapsed()));
+    let creation = world.on(through, |cluster| async move {
+        cluster.change_rights(&name, |_| Some(Bytes::new())).await?.1.map(|()| name)
+    });
+    let Ok(Ok(name)) = timeout(PROMPT * 3, creation).await else { return };
+    let judge = async |node: NodeId| {
+        let wanted = name.clone();
+        let lacks_it = world.on(node, |cluster| async move {
+            Ok::<_, Error>(cluster.judges_by_gossip() && cluster.gossip().version(&wanted) == 0)
+        });
+        let lacks_it = matches!(timeout(PROMPT, lacks_it).await, Ok(Ok(true)));
+        assert!(!lacks_it, "rights: {node:?} has leases without {name:?}, which was acknowledged");
+    };
+    join_all(world.nodes().into_iter().map(judge)).await;
 }

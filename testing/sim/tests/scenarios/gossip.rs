@@ -136,6 +136,26 @@ fn a_site_that_was_away_for_longer_than_a_tombstone_lasts_does_not_bring_its_buc
     });
 }
 
+/// Its version is the time on those clocks, which is before the deletion.
+#[test]
+fn a_new_record_is_everywhere_once_acknowledged_although_the_clocks_have_gone_back() {
+    needs_rule("pushed_record_that_looks_old_is_checked", || {
+        Setup::default().run(async |w| {
+            let node = w.site(0)[0];
+            let deleted = w.create_bucket(node, "deleted").await.unwrap();
+            w.delete_bucket(node, &deleted).await.unwrap();
+            outlast_tombstones(w).await;
+            w.nodes().into_iter().for_each(|node| w.clock(node).set_error(-86_400));
+            w.wait(20).await;
+            let made = w.on(node, |it| async move { it.change_rights(b"new", |_| Some("x".into())).await?.1 });
+            made.await.unwrap();
+            for cluster in w.nodes().into_iter().map(|node| w.cluster(node)) {
+                assert!(!cluster.judges_by_gossip() || cluster.gossip().get(b"new").is_some());
+            }
+        })
+    });
+}
+
 #[test]
 fn a_node_whose_pulls_keep_failing_says_so_until_one_succeeds() {
     Setup { sites: 4, ..Setup::default() }.run(async |w| {
