@@ -3,9 +3,9 @@
 use std::{fmt, ops::Range, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::{Buffer, Class};
+use cobble_host::Class;
 use cobble_model::{BlockHash, BlockRef, NodeId, mutation::Limit, reference::Claim};
-use cobble_peers::rpc::Call;
+use cobble_peers::rpc::{Call, share_field};
 use cobble_table::replica::{
     Rank,
     calls::{At, FastWrite, FastWriteVote, PartitionEpoch, QuorumRequest, Voted},
@@ -15,15 +15,15 @@ use serde::{Deserialize, Deserializer, Serialize, de::Visitor};
 /// The most blocks or claims that one call names: 12 to 20 kB.
 pub(super) const MAX_BATCH: Limit = Limit::new(256, 6);
 
-/// A block in a call or a reply. It is encoded as [`Bytes`] is, and decoded into a [`Buffer`].
+/// A block in a call or a reply. It is encoded as [`Bytes`] is, and decoded without a copy.
 #[derive(Serialize)]
 #[serde(transparent)]
 pub(crate) struct Carried(pub Bytes);
 
 impl<'de> Deserialize<'de> for Carried {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct Copier;
-        impl Visitor<'_> for Copier {
+        struct Sharing;
+        impl Visitor<'_> for Sharing {
             type Value = Carried;
 
             fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -31,10 +31,10 @@ impl<'de> Deserialize<'de> for Carried {
             }
 
             fn visit_bytes<E>(self, bytes: &[u8]) -> Result<Carried, E> {
-                Ok(Carried(Buffer::concat(&[bytes]).into()))
+                Ok(Carried(share_field(bytes)))
             }
         }
-        deserializer.deserialize_byte_buf(Copier)
+        deserializer.deserialize_byte_buf(Sharing)
     }
 }
 

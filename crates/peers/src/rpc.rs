@@ -9,7 +9,7 @@
 //! A call that changes takes a new id. Every call may be sent twice, so handlers are idempotent. A node calls itself
 //! the same way, without the network.
 
-use std::{any::type_name, collections::BTreeMap, sync::Arc, time::Duration};
+use std::{any::type_name, cell::RefCell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::{
@@ -129,10 +129,12 @@ struct Appending(Buffer);
 impl postcard::ser_flavors::Flavor for Appending {
     type Output = Buffer;
 
+    #[inline]
     fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
         self.try_extend(&[byte])
     }
 
+    #[inline]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         self.0.extend_from_slice(bytes);
         Ok(())
@@ -145,6 +147,32 @@ impl postcard::ser_flavors::Flavor for Appending {
 
 fn encode_after<T: Serialize>(start: Buffer, value: &T) -> Buffer {
     postcard::serialize_with_flavor(value, Appending(start)).expect("our own types always encode")
+}
+
+/// A shorter message holds no block that is worth sharing.
+const LONG_MESSAGE: usize = 32 << 10;
+
+thread_local! {
+    /// The long message that is being decoded. Serde shows a field only as a slice.
+    static DECODING: RefCell<Option<Bytes>> = const { RefCell::new(None) };
+}
+
+fn decoding<T>(message: &Bytes, decode: impl FnOnce() -> T) -> T {
+    if message.len() < LONG_MESSAGE {
+        return decode();
+    }
+    let outer = DECODING.replace(Some(message.clone()));
+    let decoded = decode();
+    DECODING.set(outer);
+    decoded
+}
+
+/// For a field that is most of its message. It shares the message's memory if it can, and is copied otherwise.
+pub fn share_field(field: &[u8]) -> Bytes {
+    let part = field.as_ptr_range();
+    let holds_it = |message: &&Bytes| message.as_ptr() <= part.start && part.end <= message.as_ptr_range().end;
+    let shared = DECODING.with_borrow(|message| Some(message.as_ref().filter(holds_it)?.slice_ref(field)));
+    shared.unwrap_or_else(|| Bytes::copy_from_slice(field))
 }
 
 fn name_of<C>() -> &'static str {
@@ -234,12 +262,15 @@ impl Peers {
                     _ => Failure::Unreachable,
                 })
             };
-            let reply =
+            let message =
                 tokio::time::timeout(time_limit(C::CLASS), exchange).await.map_err(|_| Failure::Unreachable)??;
             // Whatever is wrong with the reply, the peer may have acted.
-            let (&format, reply) = reply.split_last().ok_or(Failure::Unreachable)?;
+            let (&format, reply) = message.split_last().ok_or(Failure::Unreachable)?;
             let reply = Some(reply).filter(|_| peers.formats.hear(peer, FormatState::from_byte(format)));
-            match reply.and_then(|reply| postcard::from_bytes(reply).ok()).ok_or(Failure::Unreachable)? {
+            match reply
+                .and_then(|reply| decoding(&message, || postcard::from_bytes(reply).ok()))
+                .ok_or(Failure::Unreachable)?
+            {
                 Err(Refusal::UnknownCall(_)) => Err(Refusal::UnknownCall(name_of::<C>().into()).into()),
                 // It makes no suspect. Nor does it clear one, since a node whose disk hangs refuses too.
                 Err(Refusal::Busy) => {
@@ -353,9 +384,9 @@ impl<N: Send + Sync + 'static> Router<N> {
     }
 
     /// For [`Service::answer`](cobble_host::Service::answer).
-    pub fn answer(&self, node: &Arc<N>, peers: &Peers, from: NodeId, request: &[u8]) -> Answer {
+    pub fn answer(&self, node: &Arc<N>, peers: &Peers, from: NodeId, request: &Bytes) -> Answer {
         let at_once = |reply| futures::future::ready(reply).boxed();
-        let &[id, format, newest, ref call @ ..] = request else { return at_once(None) };
+        let &[id, format, newest, ref call @ ..] = &request[..] else { return at_once(None) };
         let (newest, urgency, call) = match call.split_first_chunk() {
             _ if newest & HAS_URGENCY == 0 => (newest, None, call),
             Some((&urgency, call)) => (newest & !HAS_URGENCY, Some(Urgency::from_bytes(urgency)), call),
@@ -373,7 +404,9 @@ impl<N: Send + Sync + 'static> Router<N> {
             return at_once(Some(vec![own.to_byte()].into()));
         }
         match route {
-            Some(route) => (route.handler)(node, peers, from, urgency, call).unwrap_or_else(|| at_once(None)),
+            Some(route) => {
+                decoding(request, || (route.handler)(node, peers, from, urgency, call)).unwrap_or_else(|| at_once(None))
+            }
             None => at_once(reply::<()>(formats, &Err(Refusal::UnknownCall(String::new())))),
         }
     }
@@ -402,4 +435,14 @@ impl<N: Send + Sync + 'static> Router<N> {
     pub fn decoders(&self, id: u8) -> Option<[crate::fuzz::Decoder; 2]> {
         self.0.get(&id).map(|route| route.decoders)
     }
+}
+
+#[test]
+fn a_field_shares_only_the_message_that_it_lies_in() {
+    let [message, other] = [1, 2].map(|byte| Bytes::from(vec![byte; LONG_MESSAGE]));
+    let [own, foreign] = decoding(&message, || [&message, &other].map(|it| share_field(&it[9..])));
+    assert_eq!([&own, &foreign], [&message[9..], &other[9..]]);
+    assert!(own.as_ptr() == message[9..].as_ptr() && foreign.as_ptr() != other[9..].as_ptr());
+    drop(own);
+    assert!(message.is_unique());
 }

@@ -127,6 +127,8 @@ impl AuditState {
 #[derive(Default)]
 struct Notes {
     ledgers: BTreeMap<PartitionId, AuditState>,
+    /// Until any of them changes. It is asked for many times a second, and they seldom do.
+    outlook: Option<Outlook>,
     /// By the time of the reference's stamp.
     expected: BTreeSet<(u64, BlockRef)>,
     hinted: VecDeque<(BlockRef, Vec<NodeId>)>,
@@ -145,7 +147,26 @@ struct Notes {
     inherited: BTreeMap<PartitionId, Instant>,
 }
 
+/// What the ledgers say together.
+#[derive(Clone, Copy)]
+struct Outlook {
+    first_due: Option<Instant>,
+    waits_for_holders: bool,
+}
+
 impl Notes {
+    fn ledgers_mut(&mut self) -> &mut BTreeMap<PartitionId, AuditState> {
+        self.outlook = None;
+        &mut self.ledgers
+    }
+
+    fn outlook(&mut self) -> Outlook {
+        *self.outlook.get_or_insert_with(|| Outlook {
+            first_due: self.ledgers.values().filter_map(|ledger| ledger.due).min(),
+            waits_for_holders: self.ledgers.values().any(AuditState::waits_for_holders),
+        })
+    }
+
     /// The claimed blocks that no audit has counted as missing.
     fn unaudited(&self) -> impl Iterator<Item = (&BlockRef, &Instant)> {
         self.claimed.iter().filter(|(block, _)| self.ledgers.get(&block.partition).is_none_or(|it| it.missing == 0))
@@ -221,7 +242,7 @@ impl Backlog {
         if notes.expected.len() < MAX_EXPECTED.get() {
             notes.expected.insert((time, block));
         } else {
-            notes.ledgers.entry(block.partition).or_default().audit_by(Instant::now());
+            notes.ledgers_mut().entry(block.partition).or_default().audit_by(Instant::now());
         }
     }
 
@@ -264,7 +285,8 @@ impl Backlog {
     }
 
     pub(crate) fn ledger<R>(&self, partition: PartitionId, change: impl FnOnce(&mut AuditState) -> R) -> R {
-        let ledgers = &mut self.notes.lock().ledgers;
+        let mut notes = self.notes.lock();
+        let ledgers = notes.ledgers_mut();
         let ledger = ledgers.entry(partition).or_default();
         let result = change(ledger);
         ledger.short_since = (ledger.missed() > 0).then(|| ledger.short_since.unwrap_or_else(Instant::now));
@@ -303,13 +325,16 @@ impl Backlog {
 
     /// The partitions whose audit is due.
     pub(crate) fn due(&self) -> Vec<(PartitionId, AuditState)> {
-        let (notes, now) = (self.notes.lock(), Instant::now());
+        let (mut notes, now) = (self.notes.lock(), Instant::now());
+        if notes.outlook().first_due.is_none_or(|due| due > now) {
+            return Vec::new();
+        }
         let due = notes.ledgers.iter().filter(|(_, ledger)| ledger.due.is_some_and(|due| due <= now));
         due.map(|(&partition, ledger)| (partition, ledger.clone())).collect()
     }
 
     pub(crate) fn waits_for_holders(&self) -> bool {
-        self.notes.lock().ledgers.values().any(AuditState::waits_for_holders)
+        self.notes.lock().outlook().waits_for_holders
     }
 
     pub(super) fn found_damage(&self, partition: PartitionId) {

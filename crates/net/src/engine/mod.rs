@@ -58,6 +58,9 @@ const KEY_LIFE: Duration = Duration::from_secs(7 * 3600);
 /// The most sessions with peers that are not known to belong to the cluster. The oldest makes way for a new one.
 const MAX_STRANGER_SESSIONS: usize = 2048;
 
+/// Each acknowledgement lets a burst of fragments go, which must leave before the next is made.
+const MAX_OUTPUT_OF_A_RUN: usize = 32 << 10;
+
 /// A longer run of lost packets was a cut, and counts as no more than this.
 const MAX_MISSED: u32 = 8;
 
@@ -175,7 +178,7 @@ impl Engine {
     }
 
     /// Takes one packet, or a **run** of those that are sealed for one session. Each came by a route, and then waited in
-    /// the socket. `node` is what the service says of [`Engine::sender_of`] them.
+    /// the socket. `node` is what the service says of [`Engine::sender_of`] them. It may leave the end of a run for the next call.
     pub fn receive<'a>(&mut self, now: Instant, run: impl Iterator<Item = Arrival<'a>>, node: bool, out: &mut Outbox) {
         let mut run = run.peekable();
         let session = run.peek().and_then(|(.., packet)| SessionId::at_start_of(packet));
@@ -183,6 +186,9 @@ impl Engine {
             let mut was_heard = false;
             for arrival in run {
                 was_heard |= engine.on_packet(now, arrival, node, out);
+                if out.bytes.len() >= MAX_OUTPUT_OF_A_RUN {
+                    break;
+                }
             }
             if let Some(id) = session.filter(|_| was_heard) {
                 engine.settle(now, id, out);
