@@ -14,7 +14,7 @@ use std::{
     sync::{Mutex, MutexGuard, PoisonError},
 };
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 /// Shorter buffers share their pages with others, so the allocator mostly keeps those.
 const SHORTEST: usize = 64 << 10;
@@ -157,6 +157,18 @@ impl From<Buffer> for Bytes {
     }
 }
 
+impl io::Write for Buffer {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.extend_from_slice(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 impl Deref for Buffer {
     type Target = [u8];
 
@@ -174,6 +186,21 @@ impl DerefMut for Buffer {
 impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
         self
+    }
+}
+
+/// Copies many short pieces with few allocations. Each keeps its neighbours in memory, so this is for what is dropped soon.
+#[derive(Default)]
+pub struct Pieces(BytesMut);
+
+impl Pieces {
+    pub fn copy(&mut self, piece: &[u8]) -> Bytes {
+        const CHUNK: usize = 4 << 10;
+        if self.0.capacity() < piece.len() {
+            self.0 = BytesMut::with_capacity(CHUNK.max(piece.len()));
+        }
+        self.0.extend_from_slice(piece);
+        self.0.split().freeze()
     }
 }
 

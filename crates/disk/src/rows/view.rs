@@ -16,7 +16,8 @@ use std::{
 use bytes::Bytes;
 use cobble_host::{
     DiskError, Row, Rows, Scan,
-    disk::{DiskFuture, LARGE_TABLE, Leap},
+    buffers::Pieces,
+    disk::{DiskFuture, LARGE_TABLE, Leap, SMALL_TABLE},
 };
 use futures::{
     FutureExt,
@@ -249,10 +250,13 @@ impl View {
         }
         let mut cursor = self.engine().index.db.raw_iterator_opt(options);
         let (mut rows, mut bytes) = (Vec::new(), 0);
+        let (is_listing, mut pieces) =
+            (!self.is_background && scan.from.first() == Some(&SMALL_TABLE), Pieces::default());
+        let mut copy = |bytes: &[u8]| if is_listing { pieces.copy(bytes) } else { Bytes::copy_from_slice(bytes) };
         cursor.seek(&scan.from);
         while let Some((key, value)) = cursor.item() {
             bytes += key.len() + if is_large(key) { Place::decode(value)?.len as usize } else { value.len() };
-            rows.push((Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)));
+            rows.push((copy(key), copy(value)));
             if rows.len() >= scan.max_rows || bytes >= scan.max_bytes {
                 break;
             }

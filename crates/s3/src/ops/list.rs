@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use cobble_objects::{Bucket, ListRequest, ListedVersion, Page, Summary, VersionId};
+use cobble_host::Buffer;
+use cobble_objects::{Bucket, ListRequest, ListedVersion, Page, VersionId};
 use data_encoding::BASE64URL_NOPAD;
 use s3s::dto::{
     CommonPrefix, DeleteMarkerEntry, EncodingType, ListMultipartUploadsInput, ListMultipartUploadsOutput,
@@ -26,6 +27,11 @@ use crate::{
 };
 
 const XML_DECLARATION: &[u8] = br#"<?xml version="1.0" encoding="UTF-8"?>"#;
+
+/// How one empty [`Object`] is written. Text is escaped, so nothing else looks like it.
+const PLACE_OF_CONTENTS: &[u8] = b"<Contents></Contents>";
+/// Besides its key, and without an owner.
+const XML_PER_ROW: usize = 200;
 
 /// Clients skip past a key by adding a character to it.
 const MAX_PARAMETER: usize = MAX_KEY_BYTES + char::MAX.len_utf8();
@@ -142,17 +148,25 @@ impl Listing {
         Some(page.prefixes.iter().map(|prefix| CommonPrefix { prefix: self.show(prefix) }).collect())
     }
 
-    fn contents(&self, page: &Page, owner: Option<Owner>) -> Option<Vec<Object>> {
-        let object = |(key, summary): &(String, Summary)| Object {
-            key: self.show(key),
-            e_tag: etag(summary.etag),
-            size: size(summary.size),
-            last_modified: Some(timestamp(summary.last_modified())),
-            owner: owner.clone(),
-            storage_class: Some(ObjectStorageClass::from_static(classes::name(summary.class))),
-            ..Default::default()
-        };
-        Some(page.items.iter().map(object).collect())
+    /// Answers with `rest`, whose contents are [`PLACE_OF_CONTENTS`]. They are written one by one, since an [`Object`] for
+    /// each would take more memory than the whole answer.
+    fn reply<T: xml::Serialize + Default>(&self, page: &Page, owner: Option<Owner>, rest: T) -> Reply<T> {
+        let rest = to_xml(&rest)?;
+        let at = rest.windows(PLACE_OF_CONTENTS.len()).position(|text| text == PLACE_OF_CONTENTS);
+        let (start, end) = rest.split_at(at.ok_or_else(|| refusal!(InternalError))?);
+        let mut body = Buffer::concat(&[XML_DECLARATION, start]);
+        body.grow_to(rest.len() + page.items.iter().map(|(key, _)| XML_PER_ROW + key.len()).sum::<usize>());
+        let (mut writer, mut object) = (xml::Serializer::new(&mut body), Object { owner, ..Default::default() });
+        for (key, summary) in &page.items {
+            (object.key, object.e_tag, object.size) = (self.show(key), etag(summary.etag), size(summary.size));
+            object.last_modified = Some(timestamp(summary.last_modified()));
+            object.storage_class = Some(ObjectStorageClass::from_static(classes::name(summary.class)));
+            writer.content("Contents", &object).map_err(|error| refusal!(InternalError, "{error}"))?;
+        }
+        body.extend_from_slice(&end[PLACE_OF_CONTENTS.len()..]);
+        let mut response = S3Response::new(T::default());
+        response.extensions.insert(OwnBody(body.into()));
+        Ok(response)
     }
 }
 
@@ -169,7 +183,8 @@ fn charged<T>(call: &Call<'_>, page: Page<T>) -> Page<T> {
 pub(crate) async fn list_objects(call: &Call<'_>, input: ListObjectsInput) -> Reply<ListObjectsOutput> {
     let listing = Listing::new(call, &input.bucket, Action::LIST, input.marker.as_deref(), input.max_keys).await?;
     let page = listing.objects(call).await?;
-    reply(ListObjectsOutput {
+    let owner = call.owner(&listing.bucket).await?;
+    let rest = ListObjectsOutput {
         name: Some(input.bucket),
         // In this listing alone, the AWS SDKs do not decode the prefix.
         prefix: Some(listing.request.prefix.clone()),
@@ -179,10 +194,11 @@ pub(crate) async fn list_objects(call: &Call<'_>, input: ListObjectsInput) -> Re
         encoding_type: input.encoding_type,
         is_truncated: Some(page.next.is_some()),
         next_marker: listing.next(&page),
-        contents: listing.contents(&page, Some(call.owner(&listing.bucket).await?)),
+        contents: Some(vec![Object::default()]),
         common_prefixes: listing.common_prefixes(&page),
         ..Default::default()
-    })
+    };
+    listing.reply(&page, Some(owner), rest)
 }
 
 fn decode_token(token: &str) -> Result<String> {
@@ -197,7 +213,7 @@ pub(crate) async fn list_objects_v2(call: &Call<'_>, input: ListObjectsV2Input) 
     let listing = Listing::new(call, &input.bucket, Action::LIST, after, input.max_keys).await?;
     let page = listing.objects(call).await?;
     let owner = if input.fetch_owner == Some(true) { Some(call.owner(&listing.bucket).await?) } else { None };
-    reply(ListObjectsV2Output {
+    let rest = ListObjectsV2Output {
         name: Some(input.bucket),
         prefix: listing.prefix(),
         delimiter: listing.delimiter(),
@@ -208,10 +224,11 @@ pub(crate) async fn list_objects_v2(call: &Call<'_>, input: ListObjectsV2Input) 
         key_count: (page.items.len() + page.prefixes.len()).try_into().ok(),
         is_truncated: Some(page.next.is_some()),
         next_continuation_token: page.next.as_ref().map(|after| BASE64URL_NOPAD.encode(after.as_bytes())),
-        contents: listing.contents(&page, owner),
+        contents: Some(vec![Object::default()]),
         common_prefixes: listing.common_prefixes(&page),
         ..Default::default()
-    })
+    };
+    listing.reply(&page, owner, rest)
 }
 
 pub(crate) async fn list_object_versions(

@@ -18,6 +18,7 @@ use cobble_host::{
     disk::{DiskFuture, Rest},
 };
 use cobble_model::{Kind, PartitionId, mutation::rule};
+use futures::{FutureExt, future::ready};
 
 use super::rows;
 
@@ -80,7 +81,13 @@ impl Rows for PromiseFilter {
         })
     }
 
+    /// A listing looks for promises after it has read its entries.
     fn scan(&self, scan: Scan) -> DiskFuture<Vec<Row>> {
+        if matches!(self.state_of(&scan.from), Some((_, HAS_NONE)))
+            && scan.until <= rows::prefix_end(&scan.from[..=rows::PREFIX])
+        {
+            return ready(Ok(Vec::new())).boxed();
+        }
         self.rows.scan(scan)
     }
 
@@ -165,8 +172,11 @@ async fn a_promise_is_found_whether_it_was_made_before_the_start_or_since() {
         assert_eq!([finds(0).await, finds(1).await], [[true, false], [false, true]]);
     }
     assert_eq!(filter.known[1].load(SeqCst), HAS_NONE);
+    let scan = async |kinds: &[u8]| rows::scan_heads(&filter, PartitionId(1), &[], kinds, 9).await.unwrap().len();
+    assert_eq!([scan(&[Kind::SWAP_PROMISE.0]).await, scan(&[]).await], [0, 1]);
     let begun_before = filter.get(vec![row(1, Kind::OBJECT), row(1, Kind::SWAP_PROMISE)]);
     filter.commit(put(row(1, Kind::SWAP_PROMISE))).await.unwrap();
     assert!(begun_before.await.unwrap().iter().all(Option::is_some));
     assert_eq!(finds(1).await, [true, true]);
+    assert_eq!(scan(&[Kind::SWAP_PROMISE.0]).await, 1);
 }

@@ -7,7 +7,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_host::DiskError;
+use cobble_host::{DiskError, buffers::Pieces};
 use cobble_model::{
     Key, NodeId, Seal, Watermark,
     mutation::{Limit, rule},
@@ -129,13 +129,13 @@ impl Item {
 impl Sent {
     /// Each item with its whole name, or else its hash.
     pub(crate) fn unpack(items: Vec<Self>) -> impl Iterator<Item = Result<Item, [u8; 8]>> {
-        let mut last = Vec::new();
+        let (mut last, mut names) = (Vec::new(), Pieces::default());
         items.into_iter().map(move |sent| match sent {
             Sent::Hash(hash) => Err(hash),
             Sent::Whole(shared, mut item) => {
                 last.truncate(shared.into());
                 last.extend_from_slice(item.name_mut());
-                *item.name_mut() = Bytes::copy_from_slice(&last);
+                *item.name_mut() = names.copy(&last);
                 Ok(item)
             }
         })
