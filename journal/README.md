@@ -122,6 +122,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [block-files.md](decisions/block-files.md): packs, which win every put over one file for each block, by 1.2 to 7 times
 - [commits-after-a-loss.md](decisions/commits-after-a-loss.md): partitions share their commits, since five for each took an empty cluster a minute after `accept-loss`
 - [cpu.md](decisions/cpu.md): where the CPU goes. Profile-guided builds save about a sixth
+- [fewer-copies.md](decisions/fewer-copies.md): pooled buffers, AES where both ends have it, and listings in one pass. Small requests gained little
 - [memory.md](decisions/memory.md): one allocator that gives memory back at once, since two looked like a leak
 - [one-queue.md](decisions/one-queue.md): a priority and a time budget for each request, in place of a controller for each resource
 - [overload.md](decisions/overload.md): refuse early, since a tenth over capacity had raised the median wait to 5 s
