@@ -21,6 +21,7 @@ mod editors;
 mod expirers;
 mod faults;
 mod importers;
+mod intakes;
 mod invitations;
 mod known;
 mod load;
@@ -192,10 +193,11 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
     let expirers = OptionFuture::from(mix.has_interruptions.then(|| Expirers::new(world))).await;
     let expiring = OptionFuture::from(expirers.as_ref().map(|expirers| expirers.run(world, &weather)));
     let inviting = OptionFuture::from(mix.has_interruptions.then(|| invitations::keep_inviting(world, &weather)));
-    let rights = async { join!(rights::keep_changing(world, &weather), inviting) };
     let upgrades = mix.has_upgrade.then(|| Upgrades::install(world, (Format::OLDEST, Format::NEWEST)));
     let upgrading =
         OptionFuture::from(upgrades.as_ref().filter(|_| is_storm).map(|it| it.run_until(|| weather.is_over())));
+    let intakes = OptionFuture::from(mix.has_imports.then(|| intakes::keep_importing(world, &weather)));
+    let rights = async { join!(rights::keep_changing(world, &weather), inviting, intakes).2 };
     // Members are at work by then, so that the dead node holds what they later delete.
     let faults = async {
         let absence = OptionFuture::from(mix.has_absence.then(|| Absence::begin(world, &weather))).await;
@@ -203,7 +205,8 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
         join!(weather.run(), changes.run(), verdict::keep_judging(world, &weather), watch, upgrading);
         absence
     };
-    let (absence, ..) = join!(faults, load.run(), rights, editing, swapping, versioning, completing, expiring);
+    let (absence, _, intakes, ..) =
+        join!(faults, load.run(), rights, editing, swapping, versioning, completing, expiring);
     if let Some(absence) = absence {
         absence.end(world).await;
     }
@@ -220,6 +223,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
         world.recover_while(mix.moves_buckets).await;
     }
     OptionFuture::from(importers.as_ref().map(|importers| importers.finish(world))).await;
+    OptionFuture::from(intakes.as_ref().map(|done| intakes::finish(world, done))).await;
     if mix.moves_buckets {
         world.moves_leave_nothing_behind().await;
     }
