@@ -56,8 +56,21 @@ A store that ignores `If-None-Match` leaves a race of one round trip between two
 
 A nightly job on a new, empty cluster would have made that the latest run, and with `--keep-runs` deleted the rest. So an export remembers its cluster's founder, and another needs `--adopt`.
 
+## Rough figures
+
+The method and its caveats are those of [the import's](imports.md#nearer-the-limits). The exporting node had a replica of everything, and wrote to memory, so these show the engine's limit and not a line's or a disk's.
+
+| | First run | A second, with nothing changed |
+|---|---|---|
+| 30,000 objects of 1 kB | 2,700 a second, at 0.24 ms of the node's processor each | 13,000 a second |
+| 300,000 of a few bytes | 5,200 a second | 21,000 a second, while the node grew from 403 to 437 MiB |
+| 700 of 450 kB | 102 MB/s | |
+| 16 of 20 MiB | 137 MB/s | |
+
 ## What is open
 
+- An export whose bodies must cross the line has not been timed, nor what it then costs that site's members.
+- The files' parser has no fuzz target, and a restore believes a row whose hashes are right.
 - Objects are not encrypted, and hashes are not signed.
 - A shared pack stays whole while any run needs one of its bodies.
 - A large object begins again after a kill.

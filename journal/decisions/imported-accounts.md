@@ -21,6 +21,7 @@ Such an id is now refused only if that account has ever existed. Ours have 90 ra
 
 A second run must tell a key that was deleted here from one that a killed run never added. The alias exists in both cases. So the compare-and-set that adds a key also notes its alias in the account, for good.
 There is no model of this: each decision is one compare-and-set on one register, and the scenarios kill and race the steps between them.
+The random runs with imports do so amid faults, beside an operator who deletes keys (`explore/intakes.rs`).
 
 ## How much a key may do
 

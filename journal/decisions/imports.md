@@ -73,7 +73,12 @@ That is slow, but an option to do so would make the default wrong.
 
 The writes are [bulk work](bulk-work.md), under the window that moves and expiries use.
 
-## Rough figures
+## ACLs and checksums
+
+A checksum is kept if Cobble would show it as it came. An object's ACL is kept only if it is `public-read`, and a request without a key gets the object from the source: Amazon can void every ACL by a setting of the account, which no import sees.
+`authenticated-read` means other people here. A bucket's ACL is only listed as skipped, since its record has no digest by which a later run could tell the import's from a member's. Any store but MinIO now gets one more request for each version.
+
+## The first figures
 
 One run each, before the bound on keys below. Three nodes 60 ms apart and MinIO shared three cores of a machine with a load of over 50, and the program was built at `opt-level = 1`. The importing site's uplink had 100 Mbit/s.
 
@@ -89,3 +94,29 @@ Each time includes the survey and making the bucket. Small objects were held up 
 **I trusted the window of bulk work to bound memory.** It lets 8,192 keys be under way, and the gateway grew to 690 MiB. A run now works on 1,024 at most.
 With that bound its peak was 266 MiB for 20,000 objects and 292 for 60,000, from 70 at its start, and with its own replica's share. The rates were then 550 and 410 a second, but the simulator had the same three cores, so they say nothing of the bound.
 A second run peaked at 94 and 101 MiB, and sent under 0.1 MiB to other sites. A million objects have not been tried.
+
+## Nearer the limits
+
+`tests/moving_speed.py` measures these. Three sites have one node each, lines of 100 Mbit/s and round trips of 60 ms. The machine had a load of over 100, and these runs had priority on it. Each is one run of an optimised build, so **times and processor figures are rough.** Bytes are exact.
+
+| | Import from MinIO | Restore | The uplink in the run's middle half | The line's limit |
+|---|---|---|---|---|
+| 30,000 objects of 1 kB | 1,800 a second | 2,085 | 40% and 50% | 5,400 a second, at 2,305 bytes each |
+| 700 of 450 kB | 10.2 MB/s | 10.4 | 93% and 96% | 11.8 MB/s |
+| 16 of 20 MiB | 9.7 MB/s | 10.1 | 89% and 93% | 11.9 MB/s |
+
+Each rate includes the survey and making the bucket. Of the small import's 16.7 s, 4 s were MinIO's listing, and its middle half ran at 2,170 a second. A member's small PUT meanwhile took 0.11 s, and 0.51 s at worst.
+
+**Small objects wait for the processor, and not for the line.** The gateway takes 1 ms for each, with its own replica's share, so 2,000 a second need two cores. Its profile is flat: 15% kernel, 12% allocator, and nothing of ours above 4%. So only fewer calls would help.
+Each object is a prepare, two reads of traces and an accept.
+
+| Tried | Result |
+|---|---|
+| A run that is too large to remember read each key's two traces before its step, and again at the last look. It now skips the first until it has met a trace, and reviews 1,024 keys at once and not 256 | Such a run went from 500 and 790 a second to 1,050 and 2,290, without priority. The build became an optimised one too, so this is not its gain alone. It saves two of six rounds |
+| 2,048 keys at once | 1,640 and 2,350 a second, for 85 MiB more. Not kept |
+| Not built: one trace that says that a bucket has any, which a batch of swaps reads once | It would save two more rounds. But every deletion would write one hot key, and it needs a new model |
+
+300,000 objects of a few bytes were restored at 2,908 a second. A second run took 11 s, with every body deleted from the export, so it read none. The node grew from 261 to 315 MiB in it, caches included.
+A million has not been measured: without priority the restore got 180 a second, and I stopped it.
+
+A survey's memory was bounded in versions, of which each could have a key of 1 kB and ten long tags. The bound is now 32 MiB.
