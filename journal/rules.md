@@ -454,6 +454,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A new node gets the partitions whose blocks it has | `heir_gets_what_it_found` | `an_heir_in_a_large_cluster_keeps_all_that_it_found_even_if_the_dead_node_was_replaced_first` |
 | A returning node waits for the other two replicas | `return_waits_for_the_other_replicas` | `a_node_does_not_take_its_place_back_while_another_replica_is_away` |
 | Few partitions change hands at a time | `few_partitions_change_hands` | `few_partitions_need_both_quorums_at_a_time` |
+| A handover waits for the fast writes that are open | `handover_outlasts_open_fast_writes` | `a_fast_write_from_just_before_a_handover_is_aborted_with_a_replica_down` |
 | A newcomer fetches each entry once | `newcomer_keeps_its_copy` | `a_newcomer_fetches_each_entry_once_although_others_are_rewritten_before_it_enters` |
 | No quorum waits for it beside a stalled disk | `replica_with_a_stalled_disk_is_no_vote` | `a_newcomer_gives_up_its_copy_and_votes_if_the_disk_of_a_staying_replica_stalls` |
 | Handovers starve no new version | `handovers_make_way_for_a_version` | `a_second_change_gets_through_although_it_takes_longer_than_a_handover` |

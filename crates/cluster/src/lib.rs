@@ -139,7 +139,7 @@ impl Cluster {
         let learn_layout = |cluster: Arc<Self>| async move { cluster.catch_up_with_layout(false).await };
         peers.spawn(gossip::catch_up::run(cluster.clone(), learn_layout));
         peers.spawn(gossip::leases::run(cluster.clone()));
-        peers.spawn(lines::run(peers.clone(), Peers::tell));
+        peers.spawn(lines::run(peers.clone(), cobble_peers::load_reports::send));
         peers.spawn(traffic::run(cluster.clone()));
         layout::start(&cluster, were_silences_kept);
         table.start(cluster.clone());

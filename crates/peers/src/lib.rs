@@ -18,7 +18,7 @@ mod generation;
 mod health;
 pub mod lines;
 mod links;
-mod load_reports;
+pub mod load_reports;
 mod nodes;
 pub mod paxos;
 pub mod quorum;

@@ -65,7 +65,7 @@ impl Admin {
             Vec::from_iter(stopped.into_iter().chain(is_held_up.then(|| held_up(waiting.len(), format))));
         findings.extend(of_unusable(&unusable, format));
         let title = Work::RESTARTS.into();
-        (findings, Backlog { title, amount: left as u64, in_words: counted(left, "node"), slowest_node: None })
+        (findings, Backlog { title, amount: left as u64, in_words: counted(left, "node"), ..Backlog::default() })
     }
 
     fn stopped_by(&self, turn: &Turn, status: &Status) -> Option<Finding> {

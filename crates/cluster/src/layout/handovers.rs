@@ -100,10 +100,18 @@ impl Cluster {
     }
 
     /// An estimate from a sample, of all entries and of the recent ones.
-    async fn count_entries(self: &Arc<Self>, base: &Layout, partitions: &BTreeSet<PartitionId>) -> (u64, u64) {
+    pub(super) async fn count_entries(
+        self: &Arc<Self>,
+        base: &Layout,
+        partitions: &BTreeSet<PartitionId>,
+    ) -> (u64, u64) {
         let mut by_owner = BTreeMap::<NodeId, BTreeSet<PartitionId>>::new();
-        for &partition in partitions.iter().step_by(partitions.len().div_ceil(SAMPLE)) {
-            let owner = base.placement(partition).map(|it| it.replicas[usize::from(partition.0) % it.replicas.len()]);
+        for &partition in partitions.iter().step_by(partitions.len().div_ceil(SAMPLE).max(1)) {
+            let owner = base.placement(partition).and_then(|it| {
+                let mut owners = it.owners();
+                owners.rotate_left(usize::from(partition.0) % it.replicas.len());
+                owners.into_iter().find(|&owner| self.is_up(owner))
+            });
             owner.inspect(|&owner| _ = by_owner.entry(owner).or_default().insert(partition));
         }
         let ask = async |(owner, some): (NodeId, BTreeSet<PartitionId>)| {
@@ -117,14 +125,16 @@ impl Cluster {
         (scale(all), scale(recent))
     }
 
-    /// The planned moves whose newcomers are all ready.
+    /// The planned moves whose newcomers are all ready. Those that cross a line come first, since it idles while they wait.
     pub(super) async fn moves_that_may_begin(self: &Arc<Self>, layout: &Layout) -> Vec<PartitionId> {
         let newcomers = BTreeSet::from_iter(layout.placements.iter().flat_map(Placement::newcomers));
         let ready = BTreeMap::from_iter(self.poll(newcomers, &AskReady(layout.epoch)).await);
         let is_ready = |(partition, it): &(PartitionId, &Placement)| {
             it.planned.is_some() && it.newcomers().all(|node| ready.get(&node).is_some_and(|it| it.contains(partition)))
         };
-        layout.partitions().filter(is_ready).map(|(partition, _)| partition).collect()
+        let mut ready = Vec::from_iter(layout.partitions().filter(is_ready));
+        ready.sort_by_cached_key(|(_, it)| layout.awaiting_sites(it).next().is_none());
+        ready.into_iter().map(|(partition, _)| partition).collect()
     }
 
     /// As many of those that are `ready` as there is room for, beside the moves that have not `finished`.

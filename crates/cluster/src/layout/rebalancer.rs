@@ -28,7 +28,9 @@ const TICK: Duration = Duration::from_millis(500);
 const AGE_PER_PAUSE: u32 = 8;
 const MAX_PAUSE: Duration = Duration::from_secs(20);
 /// While planned moves wait, since a partition that has been handed over would keep the next one waiting.
-const MAX_PAUSE_IN_HANDOVERS: Duration = Duration::from_secs(1);
+const MAX_PAUSE_IN_HANDOVERS: Duration = Duration::from_millis(100);
+/// Between handovers. Ballots that cannot win would otherwise keep outbidding those of an operator who mends the voters.
+const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_secs(2);
 /// The extra pause of the rebalancer, and of each of the two voters that stand in for it.
 const TURNS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(15), Duration::from_secs(45)];
 
@@ -78,7 +80,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
     let (mut version, mut version_seen, mut last_look) = (0, Instant::now(), Instant::now());
     let (mut has_handovers, mut last_look_at_blocks) = (false, Instant::now());
     loop {
-        sleep(TICK).await;
+        sleep(if has_handovers { MAX_PAUSE_IN_HANDOVERS } else { TICK }).await;
         let Some(layout) = cluster.layout() else { continue };
         if layout.version != version {
             (version, version_seen, last_look) = (layout.version, Instant::now(), Instant::now());
@@ -99,6 +101,9 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
             }
             if let Err(error) = note_progress(&cluster, layout, with_blocks).await {
                 tracing::debug!("cannot finish moves yet: {error}");
+                if has_handovers {
+                    sleep(PAUSE_AFTER_A_FAILURE).await;
+                }
             }
             last_look = Instant::now();
         }

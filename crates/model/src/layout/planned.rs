@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use super::{Epoch, Layout, Placement};
 use crate::{
-    NodeId, PartitionId,
+    NodeId, PartitionId, Site,
     mutation::{Limit, rule},
 };
 
@@ -77,6 +77,17 @@ impl Layout {
                 now.also_drain(&at_once.draining);
             }
         }
+    }
+
+    /// The sites over whose lines a planned move's entries come: those of its newcomers in which it has no owner.
+    pub fn awaiting_sites<'a>(&'a self, placement: &'a Placement) -> impl Iterator<Item = &'a Site> {
+        let site = |node| {
+            self.node(node)
+                .or_else(|| self.retired.iter().map(|it| &it.node).find(|it| it.id == node))
+                .map(|it| &it.site)
+        };
+        let sites = placement.newcomers().filter_map(site);
+        sites.filter(move |&it| placement.owners().into_iter().all(|owner| site(owner) != Some(it)))
     }
 
     pub fn planned_moves(&self) -> usize {

@@ -21,6 +21,8 @@ const MOST_FOR_BURSTS: f64 = 0.25;
 /// Of what the line carries. Where that and members' load would fill more than the second, repair keeps as little as a fifth of it.
 pub(super) const LEAST_REPAIR_SHARE: f64 = 0.1;
 const FULLEST: f64 = 0.92;
+/// Of what repair has, for [moves](super::moves). Late copies keep the rest.
+const MOST_FOR_MOVES: f64 = 0.8;
 /// For all long messages together: a share of the line, and 1 Mbit/s in case its capacity is underrated.
 const LEAST_LONG_SHARE: f64 = 0.25;
 const LEAST_LONG: f64 = 125e3;
@@ -62,6 +64,8 @@ pub(super) struct Budget {
     pub repair: f64,
     /// The rate for one flow of members' blocks on a downlink.
     pub block: f64,
+    /// And for moves.
+    pub moves: f64,
     /// The share of the line that small calls and members' blocks take.
     pub members: f64,
     /// The share by which they leave repair less than its least. It is negative where there is room.
@@ -69,19 +73,25 @@ pub(super) struct Budget {
 }
 
 impl Budget {
-    /// `loads` are those of the site's nodes that use the line, this one's first.
-    pub(super) fn of(capacity: f64, loads: &[Load]) -> Option<Self> {
-        let Load { small, blocks, .. } = Load::sum(loads);
+    /// `loads` are those of the site's nodes that use the line, this one's first. So are the rates of `moves`, which are among the blocks.
+    pub(super) fn of(capacity: f64, loads: &[Load], moves: Vec<f64>) -> Option<Self> {
+        let (Load { small, blocks, .. }, moved) = (Load::sum(loads), moves.iter().sum::<f64>());
+        let blocks = blocks - moved;
         let capacity = capacity.max(LEAST_SMALL);
         let room = small * (ROOM_FOR_SWINGS + (ROOM_FOR_BURSTS / capacity).min(MOST_FOR_BURSTS));
         let (members, for_repair) = (small + blocks, capacity - room - small - blocks);
         let least = (capacity - room).max(capacity / 2.0) * LEAST_REPAIR_SHARE;
         let assured = (capacity * FULLEST - members).clamp(least / 5.0, least);
+        let for_moves = for_repair.max(assured) * MOST_FOR_MOVES;
         // Members wait for their blocks, so those may use most of the room.
         let for_long = (capacity - room / 4.0 - small).max(capacity * LEAST_LONG_SHARE).max(LEAST_LONG);
         (small > LEAST_SMALL.max(capacity * LEAST_SMALL_SHARE)).then(|| Self {
             long: own_part(for_long, loads.iter().map(|load| load.blocks + load.repair).collect()),
-            repair: own_part(for_repair.max(assured), loads.iter().map(|load| load.repair).collect()),
+            repair: own_part(
+                for_repair.max(assured) - moved.min(for_moves),
+                loads.iter().map(|load| load.repair).collect(),
+            ),
+            moves: own_part(for_moves, moves),
             block: for_long * SHARE_OF_A_BLOCK,
             members: members / capacity,
             excess: (least - for_repair) / capacity,
@@ -96,7 +106,7 @@ impl Budget {
             let from = if is_queued { from.min(rate(self)) } else { from };
             from + (rate(self) - from) * elapsed.div_duration_f64(EASING).min(1.0)
         };
-        Self { repair: ease(|it| it.repair), block: ease(|it| it.block), ..self }
+        Self { repair: ease(|it| it.repair), moves: ease(|it| it.moves), block: ease(|it| it.block), ..self }
     }
 }
 
@@ -117,7 +127,8 @@ fn own_part(rate: f64, mut used: Vec<f64>) -> f64 {
 #[test]
 fn blocks_and_repair_are_promised_no_more_than_a_nearly_full_line_has_left() {
     let percent = |small: f64, blocks: f64| {
-        let budget = Budget::of(10e6, &[Load { small: small * 1e5, blocks: blocks * 1e5, repair: 0.0 }]).unwrap();
+        let budget =
+            Budget::of(10e6, &[Load { small: small * 1e5, blocks: blocks * 1e5, repair: 0.0 }], vec![0.0]).unwrap();
         [budget.long, budget.repair].map(|rate| (rate / 1e5).round())
     };
     assert_eq!(
@@ -133,4 +144,17 @@ fn a_node_grows_into_what_the_others_leave_and_gives_it_back() {
     assert_eq!(settled([0.0, 4.0, 6.0], 0.0).round(), 90.0);
     assert_eq!(settled([0.0, 10.0, 45.0], 90.0).round(), 45.0);
     assert_eq!(settled([60.0; 3], 90.0), 25.0);
+}
+
+#[test]
+fn moves_have_most_of_what_the_whole_site_has_for_repair_and_take_nothing_else() {
+    let budget = |own: f64, neighbours: &[f64]| {
+        let moves = [&[own], neighbours].concat();
+        let load = |node: usize| Load { small: 0.7e6, blocks: moves.get(node).copied().unwrap_or(0.0), repair: 1e6 };
+        Budget::of(10e6, &std::array::from_fn::<_, 10, _>(load), moves.clone()).unwrap()
+    };
+    let (before, alone, beside) = (budget(0.0, &[]), budget(1.28e6, &[]), budget(0.64e6, &[0.64e6]));
+    assert_eq!([before.repair, alone.repair, beside.repair].map(f64::round), [160e3, 32e3, 32e3]);
+    assert_eq!([before.moves, alone.moves, beside.moves].map(f64::round), [1.28e6, 1.28e6, 0.64e6]);
+    assert_eq!([alone.excess, alone.members], [before.excess, before.members]);
 }

@@ -9,7 +9,7 @@
 //! As the congestion level on a line rises, things give way in this order:
 //!
 //! 1. What costs nobody anything: bodies are sent by other sites, and the site fetches a small body once for all nodes.
-//! 2. Third copies, and repair, whose `pages` and blocks pass one `throttle`.
+//! 2. Third copies, and repair, whose `pages` and blocks pass one `throttle`. `moves` get most of its share.
 //! 3. Members' `transfers` of blocks, which take turns.
 //! 4. Members' small requests: `admission` holds them briefly, and refuses the rest.
 //! 5. If the line overflows even so it is **saturated**, and other sites ask this one only what they must.
@@ -23,6 +23,7 @@ mod congestion;
 mod gauge;
 mod loads;
 mod meter;
+mod moves;
 mod pages;
 #[cfg(test)]
 mod tests;
@@ -46,6 +47,7 @@ use self::{
     gauge::{Gauge, Reading},
     loads::{Loads, Report},
     meter::Meter,
+    moves::NeighboursMoves,
     pages::Pacer,
     throttle::Throttle,
     transfers::Crowd,
@@ -56,6 +58,7 @@ use crate::{
 };
 
 pub use self::loads::ReportLoad;
+pub use self::moves::ReportMoves;
 pub use self::pages::MAX_PAGE;
 pub use self::throttle::Need;
 
@@ -92,6 +95,7 @@ pub struct Lines {
     crowd: Crowd,
     /// By [`Direction`].
     throttles: [Throttle; 2],
+    moves: [Throttle; 2],
     pacer: Pacer,
     meter: Arc<Meter>,
 }
@@ -107,6 +111,7 @@ struct LinesState {
     capacities: [Capacity; 2],
     budgets: [Option<Budget>; 2],
     loads: Loads,
+    moves: NeighboursMoves,
     thin_until: Option<Instant>,
     rationed_until: Option<Instant>,
     is_saturated: bool,
@@ -121,7 +126,7 @@ impl LinesState {
     }
 
     /// Works out the budget from what this node and its neighbours have measured.
-    fn plan(&mut self, direction: Direction, elapsed: Duration) -> Option<Budget> {
+    fn plan(&mut self, direction: Direction, moved: f64, elapsed: Duration) -> Option<Budget> {
         let (reports, reading) = (self.loads.of_neighbours(direction), self.readings[direction as usize]);
         let others = reports.clone().map(|report| report.load.map(f64::from));
         let loads: Vec<_> = [self.loads.own(direction)].into_iter().chain(others).collect();
@@ -137,7 +142,8 @@ impl LinesState {
         mean(reports.map(|report| report.level.into()))
             .inspect(|&level| self.levels[direction as usize].approach(level));
         let is_queued = reading.standing > capacity::STANDING_QUEUE;
-        Budget::of(rate, &loads).map(|budget| budget.eased(self.budgets[direction as usize], is_queued, elapsed))
+        Budget::of(rate, &loads, self.moves.beside(moved, direction))
+            .map(|budget| budget.eased(self.budgets[direction as usize], is_queued, elapsed))
     }
 
     /// For the neighbours, if it matters and it is time to tell them.
@@ -166,6 +172,7 @@ impl Lines {
             admission: Admission::default(),
             crowd: Crowd::default(),
             throttles: Default::default(),
+            moves: Default::default(),
             pacer: Pacer::default(),
             meter: Arc::default(),
         }
@@ -209,7 +216,7 @@ impl Lines {
             }
         }
         for direction in [Direction::Out, Direction::In] {
-            let budget = state.plan(direction, elapsed);
+            let budget = state.plan(direction, self.moves[direction as usize].used(), elapsed);
             state.budgets[direction as usize] = budget;
             let (reading, level) = (state.readings[direction as usize], &mut state.levels[direction as usize]);
             // Holding members back shortens the queue, which must not be taken for room.
@@ -220,12 +227,9 @@ impl Lines {
                 _ => level.follow(reading.queue, elapsed),
             }
             let carried = self.bytes_by_call(direction).map(|(_, bytes)| bytes).sum();
-            self.throttles[direction as usize].tick(
-                elapsed,
-                is_short_of_room || reading.is_long(),
-                carried,
-                budget.map(|it| it.repair),
-            );
+            let is_long = is_short_of_room || reading.is_long();
+            self.throttles[direction as usize].tick(elapsed, is_long, carried, budget.map(|it| it.repair));
+            self.moves[direction as usize].tick(elapsed, is_long, carried, budget.map(|it| it.moves));
         }
         if state.own_congestion().down >= THIN_LEVEL {
             state.thin_until = Some(now + THIN_FOR);
@@ -257,6 +261,11 @@ impl Lines {
     /// Whether this site's downlink is worth saving bytes on, at some cost in CPU.
     pub fn is_thin(&self) -> bool {
         self.state.lock().thin_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// What this site's downlink carries, in bytes a second, once a queue has shown that.
+    pub fn capacity_of_downlink(&self) -> Option<f64> {
+        self.state.lock().capacities[Direction::In as usize].rate()
     }
 
     /// The congestion on the line of the site of `node`, which may be this one.
@@ -351,7 +360,7 @@ impl Lines {
 }
 
 /// Reads the transport's measurements for ever, and acts on them.
-pub async fn run(peers: Arc<Peers>, send_report: fn(&Arc<Peers>, NodeId, &ReportLoad)) {
+pub async fn run(peers: Arc<Peers>, send_report: fn(&Arc<Peers>, NodeId, &ReportLoad, Option<ReportMoves>)) {
     let (lines, mut tick, mut adjusted) = (&peers.lines, IDLE_TICK, Instant::now());
     loop {
         sleep(tick).await;
@@ -365,7 +374,7 @@ pub async fn run(peers: Arc<Peers>, send_report: fn(&Arc<Peers>, NodeId, &Report
         };
         peers.net.pace(uplink.map(|Budget { long, repair, .. }| Pacing { long, repair }));
         peers.net.limit_inflow(downlink.map(|Budget { block, repair, .. }| Inflow { block, repair }));
-        report.inspect(|report| mates.iter().for_each(|&mate| send_report(&peers, mate, report)));
+        report.inspect(|report| mates.iter().for_each(|&mate| send_report(&peers, mate, report, lines.report_moves())));
         let is_full = lines.is_full();
         peers.health.follow(lines.state.lock().links.iter(), is_full);
         if adjusted.elapsed() >= transfers::ADJUST_EVERY {

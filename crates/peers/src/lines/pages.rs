@@ -22,7 +22,7 @@ use super::{Direction, Lines, Need, throttle::Throttle, waiting::Waiting};
 pub const MAX_PAGE: usize = 256 << 10;
 const MIN_PAGE: usize = 16 << 10;
 /// The least page of a whole partition that comes over a line. Eight seeks a second then carry more than repair gets of most lines.
-const MIN_COPIED_PAGE: Limit = Limit::new(128 << 10, MIN_PAGE);
+pub(super) const MIN_COPIED_PAGE: Limit = Limit::new(128 << 10, MIN_PAGE);
 /// Pages in a window, where they are not at their largest or smallest.
 const PAGES_IN_FLIGHT: usize = 8;
 const FIRST_WINDOW: usize = PAGES_IN_FLIGHT * MIN_PAGE;
@@ -130,7 +130,7 @@ impl Lines {
     pub async fn admit_page(&self, source: NodeId, wanted: usize, need: Need) -> Page<'_> {
         let whole = if self.is_in_site(source) { MAX_PAGE } else { MIN_COPIED_PAGE.get() };
         let (need, kind, least_page) = match need {
-            Need::Join(_) => (need, 0, whole),
+            Need::Join { .. } => (need, 0, whole),
             Need::Copy(_) => (need, 1, whole),
             Need::Late(_) if rule("oldest_copy_comes_first") => (need, 2, MIN_PAGE),
             Need::Late(_) => (Need::Late(Instant::now()), 2, MIN_PAGE),
@@ -138,9 +138,14 @@ impl Lines {
         let line = self.pacer.line_to((source, kind), least_page);
         let mut page = self.pacer.turn(line, wanted, need).await;
         if self.is_rationed() && !self.is_in_site(source) {
-            self.admit_repair_from(source, page.bytes as u32, need).await;
-            (page.began, page.throttle) = (Instant::now(), Some(&self.throttles[Direction::In as usize]));
+            let throttles = if matches!(need, Need::Late(_)) { &self.throttles } else { &self.moves };
+            let throttle = &throttles[Direction::In as usize];
+            throttle.turn(need, || self.cost_of_repair(page.bytes as u32)).await;
+            page.throttle = Some(throttle);
         }
+        // Only now, or a backlog of late copies that waits for the line would keep the memory from a move.
+        page.memory = self.pacer.unapplied.acquire_many(page.bytes as u32).await.ok();
+        page.began = Instant::now();
         page
     }
 }
@@ -152,10 +157,7 @@ impl Pacer {
             Some(wanted.min(window.page())).filter(|&bytes| window.try_ask(bytes))
         };
         let bytes = line.fetches.until(need, ask).await;
-        let mut turn = Page { bytes, began: Instant::now(), line: Some(line.clone()), memory: None, throttle: None };
-        turn.memory = self.unapplied.acquire_many(bytes as u32).await.ok();
-        turn.began = Instant::now();
-        turn
+        Page { bytes, began: Instant::now(), line: Some(line.clone()), memory: None, throttle: None }
     }
 
     fn line_to(&self, source: Flow, least_page: usize) -> Arc<Source> {

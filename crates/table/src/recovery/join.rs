@@ -30,7 +30,10 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::sources::{ENQUIRY_LIMIT, are_two_sound, find_sources, until_outpaced};
+use super::{
+    settling::Settling,
+    sources::{ENQUIRY_LIMIT, are_two_sound, find_sources, until_outpaced},
+};
 use crate::{
     Table,
     repair::{
@@ -50,13 +53,11 @@ use crate::{
 /// Partitions that join together, and so begin to count together.
 const GROUP: Limit = Limit::new(256, 3);
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
-/// Time for the fast writes that began before a join ended to finish.
-const FAST_WRITES_SETTLE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Joins {
     running: Mutex<BTreeSet<(PartitionId, Epoch)>>,
-    finished: Mutex<BTreeMap<PartitionId, Instant>>,
+    pub(super) settling: Settling,
 }
 
 impl State {
@@ -124,15 +125,6 @@ impl Join {
         // They were not compared.
         self.damaged_ranges.extend(state.partition(partition).damage.lost_bodies.iter().map(|name| only(name)));
         Ok(())
-    }
-}
-
-impl Table {
-    /// Whether the join ended only just now. A learner cannot say what became of a fast write from before its join, so
-    /// its move must not yet take away the old replica that can.
-    pub fn has_just_joined(&self, partition: PartitionId) -> bool {
-        let finished = self.joins.finished.lock().get(&partition).copied();
-        finished.is_some_and(|at| at.elapsed() < FAST_WRITES_SETTLE) && rule("move_outlasts_fast_writes")
     }
 }
 
@@ -398,7 +390,8 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
         .values()
         .filter(|join| join.forgot)
         .for_each(|join| table.observer.partition_refilled(join.partition_epoch.partition));
-    table.joins.finished.lock().extend(pulled.keys().map(|&partition| (partition, Instant::now())));
+    let (ended, now) = (Vec::from_iter(pulled.keys().copied()), Instant::now());
+    table.joins.settling.begin(&ended, now);
     let finish = move |txn: &mut Txn| {
         let id = txn.state().id;
         for (partition, join) in pulled {
@@ -418,5 +411,6 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
     };
     table.replica.update(Vec::new(), finish).await?;
     table.resyncing.news.notify_one();
+    ended.into_iter().filter(|&it| table.copies.has_begun(it)).for_each(|it| table.settle_early(it, now));
     Ok(())
 }

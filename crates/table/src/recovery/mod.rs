@@ -20,6 +20,7 @@ pub(crate) mod reconciling;
 pub(crate) mod resync;
 mod returning;
 pub(crate) mod scrub;
+mod settling;
 pub(crate) mod sources;
 pub(crate) mod underlying;
 pub(crate) mod witness;
@@ -48,6 +49,7 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     reconciling::routes(router);
     returning::routes(router);
     scrub::routes(router);
+    settling::routes(router);
     underlying::routes(router);
     witness::routes(router);
 }

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use cobble_host::net::Congestion;
 use cobble_model::NodeId;
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
@@ -28,9 +29,19 @@ pub(crate) async fn find_sources(
     let ask = |&node: &NodeId| async move { (node, timeout(ENQUIRY_LIMIT, table.peers.call(node, call)).await) };
     let mut replies: FuturesUnordered<_> = candidates.iter().map(ask).collect();
     let (mut sources, mut answered) = (vec![Vec::new(); partition_epochs.len()], Vec::new());
+    let distance = |node| is_remote(table, node).then(|| table.peers.lines.strain_of_uplink(node));
+    // A busy, thin uplink would hold up the whole partition.
+    let is_much_freer = |rival: NodeId, node| {
+        let strain = distance(node).filter(|&strain| strain > Congestion::BUSY.into());
+        strain.is_some_and(|strain| distance(rival) < Some(strain * 3 / 4))
+            && !table.peers.health.status(rival).is_suspect()
+    };
     loop {
         let has_enough = sources.iter().all(|found| are_two_sound(found));
-        if has_enough && answered.iter().all(|&node| faster_among(table, &candidates, node) == 0) {
+        let is_best = |&node: &NodeId| {
+            faster_among(table, &candidates, node) == 0 && !candidates.iter().any(|&it| is_much_freer(it, node))
+        };
+        if has_enough && answered.iter().all(is_best) {
             break;
         }
         let next = if has_enough {
@@ -46,9 +57,11 @@ pub(crate) async fn find_sources(
             found.extend(status.map(|status| (node, status)));
         }
     }
-    let distance = |node| is_remote(table, node).then(|| table.peers.lines.congestion(node).up);
     for found in &mut sources {
-        found.sort_by_cached_key(|(node, status)| (status.is_damaged, faster_among(table, &answered, *node)));
+        let freer = |node| answered.iter().filter(|&&it| is_much_freer(it, node)).count();
+        found.sort_by_cached_key(|(node, status)| {
+            (status.is_damaged, faster_among(table, &answered, *node), freer(*node))
+        });
         found.truncate(2);
         found.sort_by_cached_key(|&(node, _)| (faster_among(table, &answered, node), distance(node)));
     }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     pull::{Mode, Pull, PullError},
-    span_queue::MAX_STEPS,
+    span_queue::{ComparedSpan, MAX_STEPS},
 };
 use crate::replica::{
     State,
@@ -53,6 +53,23 @@ impl Pull {
         let heads = rows::heads(&*replica.unguarded_snapshot().await.1, &keys).await?;
         self.leftovers.lock().kept.extend(keys.into_iter().zip(heads).filter_map(|(key, held)| held.map(|_| key)));
         Ok(())
+    }
+
+    /// Drops what the source may lack of a span, or returns its parts that differ, down to a pair of entries.
+    pub(super) async fn prune(
+        &self,
+        ComparedSpan { span, theirs, mine }: ComparedSpan,
+    ) -> Result<Vec<ComparedSpan>, PullError> {
+        let descends = mine.count > 2 && rule("newcomer_keeps_its_copy");
+        let parts = if descends { self.descend(span).await? } else { Vec::new() };
+        if parts.len() > 1 {
+            return self.compare(&parts).await;
+        }
+        // Entries with one time cannot be split. But if only one of them has been replaced, the sums show which.
+        let mut replaced = None;
+        let look = |item: Item| replaced = replaced.or((theirs + item.fingerprint() == mine).then_some(item));
+        self.view()?.visit(span, self.cleared, look).await?;
+        self.drop_extras(Extras { span, items: replaced.map(|item| [item].into()) }).await.map(|()| Vec::new())
     }
 
     /// A head that the source lacks may only have a successor that is yet to come, and no version is found without one.

@@ -150,7 +150,8 @@ async fn open(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Resul
     let joins = |order: &PullOrder| {
         order.announces || (!matches!(order.mode, Mode::Merge) && rule("learner_keeps_its_snapshots"))
     };
-    let opened = table.peers.call(source, &Open { requests, is_for_join: orders.iter().any(joins) }).await?;
+    let call = Open { requests, is_for_join: orders.iter().any(joins) };
+    let opened = table.peers.call_as(orders[0].mode.class(table, source), source, &call).await?;
     let source_views = opened.source_views.unpack().ok_or(PullError::Inconsistent)?;
     let pulls = orders.into_iter().zip(source_views).filter_map(|(order, source_view)| {
         let (source_view, partition_epoch) = (source_view?, order.partition_epoch);

@@ -74,6 +74,10 @@ impl Snapshots {
         }
     }
 
+    fn is_for_join(&self, puller: NodeId, place: SnapshotSpan) -> bool {
+        self.0.lock().get(&(puller, place.snapshot)).is_some_and(|it| it.is_for_join)
+    }
+
     pub(crate) fn expire(&self) {
         self.0.lock().retain(|_, snapshot| snapshot.used.elapsed() < SNAPSHOT_IDLE);
     }
@@ -265,5 +269,8 @@ async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<Fetched
         }
     }
     let page = table.work_on_page(move || Compressed::new(&page)).await.ok_or(Refusal::Busy)??;
+    if table.repair.snapshots.is_for_join(puller, call.place) {
+        table.peers.lines.admit_move_to(puller, page.len()).await;
+    }
     Ok(FetchedPage { page, shared, bookmark: entries.bookmark() })
 }

@@ -1,12 +1,12 @@
 //! A replica's side of a write in one trip. The rules are in [`cobble_model::fast_write`].
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
 };
 
 use cobble_model::{
-    Epoch, Key, NodeId, Seal, Site, Stamp,
+    Epoch, Key, NodeId, PartitionId, Seal, Site, Stamp,
     fast_write::{
         AbortAnswer, FastWriteState, ReplacedStamps, copy_is_pending, is_fresh, reports_confirmed, speaks_alone, trace,
     },
@@ -57,6 +57,8 @@ struct Accepted {
     status: FastWriteState,
     /// The last move in which this replica had joined the partition by then. `None` if it was about to.
     joined: Option<Epoch>,
+    /// `None` for a copy, whose writer confirms nothing here.
+    partition: Option<PartitionId>,
     /// The seal in the writer's confirmation, once that has come.
     acknowledged: Option<Seal>,
     left_out: Option<Hint>,
@@ -84,13 +86,14 @@ impl Recent {
 }
 
 impl FastWriteStates {
-    fn open(&self, fast_write: Stamp, joined: Option<Epoch>, origin: Option<Site>) {
+    fn open(&self, fast_write: Stamp, partition: Option<PartitionId>, joined: Option<Epoch>, origin: Option<Site>) {
         let mut recent = self.0.lock();
         recent.fast_write_states.insert(
             fast_write,
             Accepted {
                 status: FastWriteState::Pending,
                 joined,
+                partition,
                 acknowledged: None,
                 left_out: None,
                 origin,
@@ -179,7 +182,7 @@ impl Table {
         {
             let (held, state) = (txn.held(key), txn.state().partition(key.partition));
             if copy_is_pending(copy, held.map(|held| held.stamp), &state.past_of(held)) {
-                self.replica.fast_write_states.open(copy, Some(state.joined), None);
+                self.replica.fast_write_states.open(copy, None, Some(state.joined), None);
             }
         }
     }
@@ -197,6 +200,13 @@ impl Table {
         tracing::debug!(%fast_write, ?status, ?held, ?past, "a fast write is aborted");
         let is_early = states.is_early(fast_write, txn.state().partition(key.partition).joined);
         trace(fast_write, status, held, past).given(is_early)
+    }
+
+    /// The fast writes to a partition, with stamps from this time on, whose writers have not said that they are done.
+    pub(crate) fn open_fast_writes(&self, partition: PartitionId, time: u64) -> BTreeSet<Stamp> {
+        let recent = self.replica.fast_write_states.0.lock();
+        let lately = recent.fast_write_states.range(Stamp { time, writer: 0 }..);
+        lately.filter(|(_, it)| it.partition == Some(partition) && it.acknowledged.is_none()).map(|it| *it.0).collect()
     }
 
     /// Whether a key that was last written at `held` takes a fast write at `time`. Reading an entry between its fast
@@ -248,6 +258,7 @@ async fn fast_write(
             let has_origin = txn.state().placement(key.partition).is_some_and(|it| it.voters().any(is_beside_writer));
             node.replica.fast_write_states.open(
                 entry.stamp,
+                Some(key.partition),
                 joined,
                 node.peers.site_of(gateway).filter(|_| has_origin),
             );

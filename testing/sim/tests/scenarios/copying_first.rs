@@ -8,9 +8,10 @@ use cobble_sim::{Calls, Setup, World, fake::Trap, needs_rule};
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
+use crate::fast_writes::fast_write_below_a_rival;
 use crate::staging::{
-    accept_loss, add_successor, assert_held_nowhere, put_unknown_to, recover, stop_anti_entropy, until_purged,
-    write_in_bulk, write_only_to,
+    accept_loss, add_successor, assert_held_nowhere, put_unknown_to, recover, set_round_trip, stop_anti_entropy,
+    until_purged, write_in_bulk, write_only_to,
 };
 
 fn copying_first(partitions: u16) -> Setup {
@@ -319,6 +320,35 @@ fn an_accepted_loss_brings_back_nothing_from_a_copy_that_the_survivor_has_purged
             w.settle().await;
             assert_eq!(w.get(survivor, "k").await.unwrap(), None);
             assert_held_nowhere(w, "k").await;
+        })
+    });
+}
+
+#[test]
+fn a_fast_write_from_just_before_a_handover_is_aborted_with_a_replica_down() {
+    needs_rule("handover_outlasts_open_fast_writes", || {
+        Setup { fast_writes: true, ..copying_first(1) }.run(async |w| {
+            let [_, gateway, dead] = w.replicas("k");
+            for (a, b) in w.nodes().into_iter().flat_map(|a| w.nodes_except(&[a]).into_iter().map(move |b| (a, b))) {
+                set_round_trip(w, a, b, 40);
+            }
+            w.put(gateway, "other").await.unwrap();
+            w.converge().await;
+            let not_ready = w.net().hold(Calls::named("Fetch"));
+            let (leaver, _, later) = plan_a_move(w).await;
+            later.release();
+            let _repair = stop_anti_entropy(w);
+            w.wait(3).await;
+            let (put, late) = fast_write_below_a_rival(w, gateway, leaver).await;
+            let abort = w.net().hold(Calls::named("Abort"));
+            late.release();
+            abort.catches(1).await;
+
+            not_ready.release();
+            w.wait(3).await;
+            w.crash(dead);
+            abort.release();
+            put.await.unwrap();
         })
     });
 }
