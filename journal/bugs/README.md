@@ -312,3 +312,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-1280-1283-failures-by-chance.md](bug-1280-1283-failures-by-chance.md): a dead node silenced its site in surveys, a copied folder rebuilt empty partitions, and a writer's own replica missed confirmations
 - [bug-1250-1300-1302-what-a-loss-passed-over.md](bug-1250-1300-1302-what-a-loss-passed-over.md): `accept-loss` passed over a newcomer's copy and a set that its bucket had left, and a move took a promotion for a third copy
 - [bug-1284-1285-starved-listings-and-filler.md](bug-1284-1285-starved-listings-and-filler.md): promotions starved a listing of versions, and a body could nearly pass for an unused log
+- [bug-1440-1442-restoring-again.md](bug-1440-1442-restoring-again.md): a restore put back removed settings or left a closed bucket open, and an export left out a key whose version was replaced

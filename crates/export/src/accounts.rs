@@ -137,6 +137,7 @@ impl Members {
                         done.new += 1;
                         done.flawed.extend(flaws.into_iter().map(|flaw| (name.clone(), flaw)));
                     }
+                    Ok(Restored::Wider(flaws)) => done.flawed.extend(flaws.into_iter().map(|it| (name.clone(), it))),
                     Ok(Restored::Same) => done.unchanged += 1,
                     Ok(Restored::Kept(cause)) => done.kept.push((name, cause.into())),
                     Err(error @ Error::Cluster(cobble_objects::Error::Cluster(_))) => return Err(error),

@@ -14,7 +14,7 @@ use cobble_import::{
     Counts, Error, Event, Fault, Subject, Summary,
     listing::{MAX_VERSIONS, Pair, Rows, in_cluster, rows, side_by_side},
 };
-use cobble_objects::{Attributes, Bucket, Error as Refusal, ListedVersion, Object, Standing};
+use cobble_objects::{Attributes, Bucket, Error as Refusal, ListedVersion, Object, Standing, VersionId};
 use data_encoding::BASE64;
 use futures::{
     FutureExt, TryStreamExt,
@@ -128,6 +128,7 @@ impl Exporter {
             let mut held = BTreeMap::from_iter(held.into_iter().flatten().map(|row| (row.id.clone(), row)));
             let is_too_long = offered.len() > MAX_VERSIONS;
             offered.truncate(MAX_VERSIONS);
+            let all: Arc<[VersionId]> = offered.iter().map(|it| it.summary.version).collect();
             for (index, listed) in offered.into_iter().enumerate() {
                 let row: Coming = match held.remove(&listed.summary.id().to_string()) {
                     _ if is_too_long && index + 1 == MAX_VERSIONS => {
@@ -141,7 +142,8 @@ impl Exporter {
                     old => {
                         let share = listed.summary.size.div_ceil(1024).clamp(SHARES[0], SHARES[1]);
                         let share = self.under_way.clone().acquire_many_owned(share as u32).await;
-                        begun(Box::pin(job.clone().fetch(key.clone(), listed, old)).inspect(|_| drop(share))).boxed()
+                        let fetch = job.clone().fetch(key.clone(), listed, all.clone(), old);
+                        begun(Box::pin(fetch).inspect(|_| drop(share))).boxed()
                     }
                 };
                 let _ = rows.send(row).await;
@@ -220,16 +222,18 @@ impl Job {
         Ok(Whole { root: writer.finish().await?, ..whole })
     }
 
+    /// `all` are the key's listed versions.
     async fn fetch(
         self: Arc<Self>,
         key: String,
         listed: ListedVersion,
+        all: Arc<[VersionId]>,
         old: Option<VersionRow>,
     ) -> Result<Option<VersionRow>, Error> {
         let mut attempts = 0;
         loop {
             attempts += 1;
-            match self.run.reporter.patiently(|| self.try_to_fetch(&key, &listed, old.as_ref())).await {
+            match self.run.reporter.patiently(|| self.try_to_fetch(&key, &listed, &all, old.as_ref())).await {
                 Err(Error::Cluster(
                     error @ (Refusal::Cluster(cobble_cluster::Error::MissingBlock) | Refusal::Unreadable),
                 )) => {
@@ -246,10 +250,16 @@ impl Job {
         &self,
         key: &str,
         listed: &ListedVersion,
+        all: &[VersionId],
         old: Option<&VersionRow>,
     ) -> Result<Option<VersionRow>, Error> {
         let (objects, summary) = (&self.run.objects, &listed.summary);
-        let found = in_bulk(Box::pin(objects.version_by_own_id(&self.bucket, key, summary.version))).await?;
+        let mut found = in_bulk(Box::pin(objects.version_by_own_id(&self.bucket, key, summary.version))).await?;
+        // Its successor stands for it, or a key that always had an object would be left out.
+        if found.is_none() && listed.is_current {
+            let current = Box::pin(objects.get_current(&self.bucket, key)).await?;
+            found = current.filter(|it| it.summary.version == summary.version || !all.contains(&it.summary.version));
+        }
         // A new null version takes the place of the current one. Beneath others it would be out of order.
         let Some(object) = found.filter(|it| listed.is_current || it.summary.modified == summary.modified) else {
             return Ok(None);

@@ -30,6 +30,8 @@ use crate::{
 const REVIEWS_AT_ONCE: usize = 1024;
 const TASKS_AT_ONCE: usize = 256;
 const NO_ACL: &str = "its ACL: it opens the bucket to others; give it that ACL here, or use `cobble bucket grant`";
+const IS_WIDER: &str = "it is open to more people here than in the export, so nothing was copied; give it the same ACL, \
+                        grants and suspension here first";
 const LIFECYCLE: Setting = Setting::Document(Document::Lifecycle);
 
 /// The work on one bucket.
@@ -194,8 +196,20 @@ impl Survey {
     }
 
     async fn try_to_take(run: Arc<Run>, name: String) -> Result<Self> {
-        let settings = run.source.settings(&name).await?;
+        let mut settings = run.source.settings(&name).await?;
         let bucket = run.find(&name, settings.former.as_ref()).await?;
+        let mut left_alone = Vec::new();
+        match settings.former.as_ref().zip(bucket.as_deref()) {
+            Some((former, here)) if former.has_its_copy_in(here) && former.is_narrower_than(here) => {
+                return Err(Error::Refused(IS_WIDER.into()));
+            }
+            // Its owner may have removed a policy or a rule since the export, which nothing here would show.
+            Some((former, here)) if !former.has_its_copy_in(here) => {
+                let holds_versions = |it: &Setting| [Setting::Versioning, Setting::Lock].contains(it);
+                (settings.known, left_alone) = settings.known.iter().partition(|it| holds_versions(it));
+            }
+            _ => {}
+        }
         let followed = bucket.as_ref().and_then(|it| it.import.as_ref()).map_or(0, |it| it.source);
         let has_other_source = ![0, run.source.identity()].contains(&followed);
         let rights =
@@ -225,11 +239,9 @@ impl Survey {
         if lacks_acl && job.former().is_none() {
             run.give_up(job.name.clone(), Error::Refused(NO_ACL.into())).await;
         }
-        for &setting in &job.settings.known {
-            if bucket
-                .as_ref()
-                .is_some_and(|it| it.has_own(setting) && setting.differs(&it.settings, &job.settings.wanted))
-            {
+        let own = job.settings.known.iter().copied().filter(|&it| bucket.as_ref().is_some_and(|of| of.has_own(it)));
+        for setting in left_alone.into_iter().chain(own).collect::<Vec<_>>() {
+            if here.is_some_and(|it| setting.differs(it, &job.settings.wanted)) {
                 run.reporter.tell(Event::Kept(job.about_setting(setting, "changed here"))).await;
             }
         }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use crate::{Bucket, BucketSettings, NewBucket, Objects, Quota, Result, Standing, record::Registered};
+use crate::{Bucket, BucketSettings, NewBucket, Objects, Quota, Result, Rights, Standing, record::Registered};
 
 /// A bucket as an export has it.
 #[derive(Clone, Debug)]
@@ -25,6 +25,22 @@ impl Bucket {
 }
 
 impl Former {
+    /// Whether a restore has made that bucket.
+    pub fn has_its_copy_in(&self, bucket: &Bucket) -> bool {
+        bucket.id != self.record.id && bucket.created == self.record.created
+    }
+
+    /// Whether that bucket lets in anybody whom this did not, by what only a first restore sets.
+    pub fn is_narrower_than(&self, bucket: &Bucket) -> bool {
+        let (had, has) = (&self.record.settings, &bucket.settings);
+        let is_new = |(account, now): (&String, &Rights)| {
+            let was = had.grants.get(account).copied().unwrap_or_default();
+            !was.owner && (now.owner || now.read && !was.read || now.write && !was.write)
+        };
+        let is_served = |it: &Bucket| it.standing == Standing::InService;
+        has.acl > had.acl || has.grants.iter().any(is_new) || is_served(bucket) && !is_served(&self.record)
+    }
+
     /// It has only the settings that no import brings later. One that was suspended is never in service.
     pub fn as_new(&self, with_grants: bool) -> NewBucket {
         let Bucket { settings: had, home, has_fixed_shards, created, standing, .. } = &self.record;

@@ -8,7 +8,8 @@ impl Objects {
         Ok(self.get_current(bucket, key).await?.filter(|object| !object.summary.is_marker))
     }
 
-    pub(crate) async fn get_current(&self, bucket: &Bucket, key: &str) -> Result<Option<Object>> {
+    /// A delete marker too.
+    pub async fn get_current(&self, bucket: &Bucket, key: &str) -> Result<Option<Object>> {
         self.note_request(bucket);
         let (place, entry) = self.admit(self.read_entry(bucket, &bucket.object_key(key))).await?;
         entry.map_or(Ok(None), |entry| Object::decode(place, entry))
