@@ -8,6 +8,7 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [where-the-time-goes.md](where-the-time-goes.md): the main job on 120 old desktops, with what requests wait for and how busy each machine is
 - [cobblenet-0.5.md](cobblenet-0.5.md): release 0.5.0 on 24 old desktops behind home lines, which later releases are compared with
 - [cobblenet-after-the-first-changes.md](cobblenet-after-the-first-changes.md): the same before and after the changes of 0.6 to reads, commits and moves
+- [cobblenet-after-the-new-admission.md](cobblenet-after-the-new-admission.md): no failure after a choke. The whole runs were void while nodes restarted, and 1.25 times the peak fails 1%
 - [second-reading-of-format-8.md](second-reading-of-format-8.md): whether the tests that changed after release 0.3 are as strict as before
 - [outside-checks.md](outside-checks.md): the checks of the promises, and every defect that they found
 - [outside-checks-of-the-fixes.md](outside-checks-of-the-fixes.md): what the outside checks found once bugs 1 to 18 were mended
