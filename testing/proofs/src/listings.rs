@@ -36,10 +36,25 @@ struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
-    Store { replica: usize, name: usize, time: u8 },
-    Read { quorum: [usize; 2], name: usize },
-    Skip { quorum: [usize; 2], names: usize },
-    Sketch { sender: usize, witness: usize },
+    Store {
+        replica: usize,
+        name: usize,
+        time: u8,
+    },
+    Read {
+        quorum: [usize; 2],
+        name: usize,
+    },
+    Skip {
+        quorum: [usize; 2],
+        names: usize,
+    },
+    /// The gateway uses them from their start, and again from a row that both have.
+    Sketch {
+        sender: usize,
+        witness: usize,
+        from: usize,
+    },
 }
 
 struct Listings(Option<Rule>);
@@ -73,8 +88,8 @@ impl Model for Listings {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         let both_ways = QUORUMS.into_iter().flat_map(|[a, b]| [(a, b), (b, a)]);
-        actions.extend(both_ways.map(|(sender, witness)| Action::Sketch { sender, witness }));
         for name in 0..NAMES {
+            actions.extend(both_ways.clone().map(|(sender, witness)| Action::Sketch { sender, witness, from: name }));
             actions.extend((0..3).flat_map(|replica| TIMES.map(|time| Action::Store { replica, name, time })));
             actions.extend(QUORUMS.map(|quorum| Action::Read { quorum, name }));
             actions.extend(QUORUMS.map(|quorum| Action::Skip { quorum, names: name + 1 }));
@@ -95,15 +110,16 @@ impl Model for Listings {
                 quorum.into_iter().for_each(|replica| state.held[replica][name] = time);
                 state.show(name, time);
             }
-            Action::Sketch { sender, witness } => {
+            Action::Sketch { sender, witness, from } => {
                 let (sent, hashed) = (before.held[sender], before.held[witness]);
+                (from == 0 || sent[from] > 0 && sent[from] == hashed[from]).then_some(())?;
                 let is_unknown = |&name: &usize| hashed[name] > 0 && hashed[name] != sent[name];
                 // The gateway cannot tell the name of such a row, so the witness's page ends with the row before it.
-                let end = match (0..NAMES).find(is_unknown).filter(|_| self.0 != Some(Rule::EndsAtUnknownHash)) {
+                let end = match (from..NAMES).find(is_unknown).filter(|_| self.0 != Some(Rule::EndsAtUnknownHash)) {
                     Some(unknown) => (0..unknown).rfind(|&name| hashed[name] > 0).map_or(0, |last| last + 1),
                     None => NAMES,
                 };
-                for name in 0..end {
+                for name in from..end {
                     if sent[name] == if is_unknown(&name) { 0 } else { hashed[name] } {
                         state.show(name, sent[name]);
                     } else {

@@ -78,6 +78,42 @@ fn a_key_that_one_replica_holds_as_deleted_is_not_skipped() {
     });
 }
 
+/// Repair is stopped, so the replicas differ at the end of the run as they do while it grows.
+#[test]
+fn what_follows_a_run_on_which_replicas_differ_is_not_asked_for_again() {
+    Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+        let ((gateway, bucket), [a, b, c]) = (create(w, 1).await, w.replicas(""));
+        let put = async |number| _ = gateway.put(&bucket, &key(number), "body".into()).await.unwrap();
+        stream::iter(0..360).for_each_concurrent(50, put).await;
+        delete_all(&gateway, &bucket, 330).await;
+        w.wait(30).await;
+        let (_stopped, other) = (w.stop_repair(), w.objects(b));
+        for number in [330, 331, 333] {
+            without(w, a, async || other.delete(&bucket, &key(number)).await.unwrap()).await;
+        }
+        w.wait(30).await;
+        let left = Vec::from_iter([332].into_iter().chain(334..360).map(key));
+        without(w, c, async || assert_eq!(list(&w.objects(a), &bucket).await.0, left)).await;
+        assert!(mutation::times("listing_crossed_a_gap") > 0);
+    })
+}
+
+#[test]
+fn a_replica_that_has_missed_many_deletions_is_left_out_unless_it_is_needed() {
+    Setup { partitions: 1, ..Setup::default() }.run(async |w| {
+        let ((gateway, bucket), [a, b, c]) = (create(w, 1).await, w.replicas(""));
+        let put = async |number| _ = gateway.put(&bucket, &key(number), "body".into()).await.unwrap();
+        stream::iter(0..401).for_each_concurrent(50, put).await;
+        w.wait(30).await;
+        let _stopped = w.stop_repair();
+        without(w, a, async || delete_all(&w.objects(b), &bucket, 400).await).await;
+        w.wait(30).await;
+        assert_eq!(list(&w.objects(a), &bucket).await.0, [key(400)]);
+        assert!(mutation::times("listing_left_out_a_laggard") > 0);
+        without(w, c, async || assert_eq!(list(&w.objects(a), &bucket).await.0, [key(400)])).await;
+    })
+}
+
 /// It is the judge that objects, if the listing skips the key and the read finds it.
 #[test]
 fn a_deletion_that_only_one_replica_holds_is_written_back_and_not_skipped() {

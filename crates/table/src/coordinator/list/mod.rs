@@ -8,6 +8,8 @@
 //! Deleted names and common prefixes take more rounds. Invariant: a round fetches a bounded number of bytes, and brings
 //! every shard that it asks further.
 
+mod gap;
+mod laggard;
 mod shard;
 
 use std::{
@@ -18,7 +20,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    Key, PartitionId, Seal, Stamp, Watermark,
+    Key, NodeId, PartitionId, Seal, Stamp, Watermark,
     mutation::{Limit, reached, rule},
 };
 use cobble_peers::Result;
@@ -144,6 +146,8 @@ struct Cursor {
     /// As its last [`Step`] said.
     skipped: usize,
     has_met_a_difference: bool,
+    /// A replica that has shown itself to be far behind. It is asked only if there is no quorum without it.
+    laggard: Option<NodeId>,
 }
 
 /// A few shards that go ahead to find most of the common prefixes, so that the others need not send them all again.
@@ -231,16 +235,17 @@ impl Table {
                 };
                 let query = &query;
                 async move {
+                    let mut laggard = cursor.laggard;
                     let step = match has_sketches && !cursor.has_met_a_difference {
-                        true => self.list_sketches(shard, &sketch, folders, query).await,
-                        false => Box::pin(self.list_pages(shard, &sketch.range, query)).await,
+                        true => self.list_sketches((shard, &mut laggard), &sketch, folders, query).await,
+                        false => Box::pin(self.list_pages((shard, &mut laggard), &sketch.range, query)).await,
                     };
-                    Result::<_>::Ok((shard, step?))
+                    Result::<_>::Ok(((shard, laggard), step?))
                 }
             };
             let mut steps: FuturesUnordered<_> = behind.into_iter().enumerate().map(step).collect();
             let (asked, mut received, mut new, mut dead_bytes, mut all_skipped) = (steps.len(), 0, 0_u32, 0, 0);
-            while let Some((shard, Step { listing, skipped, cost_of_runs, has_met_a_difference })) =
+            while let Some(((shard, laggard), Step { listing, skipped, cost_of_runs, has_met_a_difference })) =
                 steps.try_next().await?
             {
                 for item in listing.items.into_iter().filter(|it| shows_tombstones || !matches!(it, Listed::Deleted(_)))
@@ -258,7 +263,7 @@ impl Table {
                 (dead_bytes, all_skipped) = (dead_bytes + listing.passed_over, all_skipped + skipped as u64);
                 sum.passed_over += cost_of_runs;
                 match listing.next {
-                    Some(from) => cursors.insert(shard, Cursor { from, skipped, has_met_a_difference }),
+                    Some(from) => cursors.insert(shard, Cursor { from, skipped, has_met_a_difference, laggard }),
                     None => cursors.remove(&shard),
                 };
             }

@@ -4,7 +4,7 @@ use std::{ptr, sync::Arc};
 
 use bytes::Bytes;
 use cobble_model::{
-    Content, Entry, Key, PartitionId, Seal, Watermark,
+    Content, Entry, Key, NodeId, PartitionId, Seal, Watermark,
     mutation::{Limit, reached, rule},
     verdict::{Holding, Verdict, Version, verdict},
     versions::{is_delete_marker, is_removed_copy},
@@ -13,7 +13,7 @@ use cobble_peers::Result;
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{ListQuery, Listed, Listing};
+use super::{ListQuery, Listed, Listing, gap::Gap};
 use crate::{
     Table,
     coordinator::{Fanout, Found, Votes},
@@ -48,22 +48,23 @@ pub(super) struct Step {
 impl Table {
     pub(super) async fn list_pages(
         self: &Arc<Self>,
-        shard: PartitionId,
+        (shard, laggard): (PartitionId, &mut Option<NodeId>),
         range: &Range,
         query: &ListQuery,
     ) -> Result<Step> {
-        let votes = self.gather(shard, Fanout::Nearest, || range.clone()).await?;
+        let votes = self.gather_pages(shard, laggard, range).await?;
         Ok(Step { listing: self.settle_pages(&votes, range, None, query).await?, ..Step::default() })
     }
 
     pub(super) async fn list_sketches(
         self: &Arc<Self>,
-        shard: PartitionId,
+        (shard, laggard): (PartitionId, &mut Option<NodeId>),
         asked: &Sketch,
         folders: &Folders,
         query: &ListQuery,
     ) -> Result<Step> {
         let mut votes = self.no_votes(shard)?;
+        votes.shunned.extend(*laggard);
         // A hedge sends hashes too, if the replica that sends the items is too near to be the late one.
         let is_near = |node| node == self.peers.id() || (self.peers.lines.is_in_site(node) && self.peers.is_up(node));
         let hashing = if votes.placement().voters().any(is_near) { 1..=usize::MAX } else { 1..=1 };
@@ -74,13 +75,30 @@ impl Table {
         };
         self.complete_quorum(&mut votes, Fanout::Nearest, &[], request).await?;
 
-        let sketches = Sketches::take(asked, &mut votes);
-        let pages = votes.carry(|sketch| Some(sketches.page(place_of(&votes, sketch), sketch, folders)));
-        let end = pages.answers().filter_map(|page| page.cut.as_ref()).min();
-        if end.is_some_and(|end| *end <= asked.range.from) {
-            reached("sketches_differ");
-            return Box::pin(self.list_pages(shard, &asked.range, query)).await;
+        let (mut sketches, tails) = Sketches::take(asked, &mut votes);
+        let head = self.settle_sketches(&votes, &sketches, folders, query).await?;
+        if let Some(Tails { usable, from, names_before }) = tails {
+            sketches.usable = usable;
+            let tail = self.settle_sketches(&votes, &sketches, folders, query);
+            let gap = Gap { until: sketches.name(&from), names: names_before };
+            return Box::pin(self.list_across(gap, (shard, laggard), &asked.range, query, (head, tail))).await;
         }
+        if head.listing.next.as_ref().is_some_and(|next| *next <= asked.range.from) {
+            reached("sketches_differ");
+            return Box::pin(self.list_pages((shard, laggard), &asked.range, query)).await;
+        }
+        Ok(head)
+    }
+
+    /// What is usable of the sketches, which may be nothing.
+    async fn settle_sketches(
+        self: &Arc<Self>,
+        votes: &Votes<Sketched>,
+        sketches: &Sketches<'_>,
+        folders: &Folders,
+        query: &ListQuery,
+    ) -> Result<Step> {
+        let pages = votes.carry(|sketch| Some(sketches.page(place_of(votes, sketch), sketch, folders)));
         let (mut skipped, mut skipped_to, mut cost_of_runs) = (0, None, 0);
         for item in sketches.usable(0) {
             if let &Item::Run { count, ref last, .. } = item {
@@ -91,12 +109,11 @@ impl Table {
                 (skipped, skipped_to) = (skipped + count as usize, Some(sketches.name(last)));
             }
         }
-        let has_met_a_difference = sketches.usable.iter().any(|it| it.is_cut_short);
         Ok(Step {
-            listing: self.settle_pages(&pages, &asked.range, skipped_to, query).await?,
+            listing: self.settle_pages(&pages, &sketches.asked.range, skipped_to, query).await?,
             skipped,
             cost_of_runs,
-            has_met_a_difference,
+            has_met_a_difference: sketches.usable.iter().any(|it| it.is_cut_short),
         })
     }
 
@@ -183,6 +200,19 @@ struct Usable {
     is_cut_short: bool,
 }
 
+/// Where sketches differ among deleted names: their ends, from a row that all have and after which all is usable. Each is
+/// what its replica would have answered if it had been asked from that name on.
+struct Tails {
+    usable: Vec<Usable>,
+    /// That row's name, without the range's prefix.
+    from: Bytes,
+    /// About how many names lie between the first difference and it.
+    names_before: usize,
+}
+
+/// An item's hash, and its place if it is known.
+type Noted = ([u8; 8], Option<usize>);
+
 /// What is known of the item with some hash.
 #[derive(Default)]
 struct Known {
@@ -192,7 +222,7 @@ struct Known {
 
 impl<'a> Sketches<'a> {
     /// Takes the items out of the votes.
-    fn take(asked: &'a Sketch, votes: &mut Votes<Sketched>) -> Self {
+    fn take(asked: &'a Sketch, votes: &mut Votes<Sketched>) -> (Self, Option<Tails>) {
         let (longest, voters) = (votes.answers().map(|it| it.items.len()).max().unwrap_or(0), votes.votes.len());
         let mut known = HashMap::<[u8; 8], Known>::with_capacity_and_hasher(longest, Default::default());
         let (mut items, mut hasher) = (Vec::with_capacity(longest), ItemHasher::new(asked.salt));
@@ -207,17 +237,43 @@ impl<'a> Sketches<'a> {
         let sent = votes.votes.iter_mut().map(|vote| Sent::unpack(std::mem::take(&mut vote.answer.items)));
         let sent: Vec<Vec<_>> = sent.map(|sketch| sketch.map(&mut note).collect()).collect();
 
-        let usable = |sent: Vec<([u8; 8], Option<usize>)>| {
-            let is_usable = |hash, at: usize| {
-                !matches!(items[at], Item::Run { .. }) || known[hash].holders == voters || !rule("dead_run_is_agreed")
-            };
-            let places = sent.iter().map(|(hash, own)| (hash, own.or_else(|| known[hash].place)));
-            let places = places.filter(|(_, place)| place.is_some() || rule("sketch_ends_at_an_unknown_item"));
-            let items: Vec<_> = places.map_while(|(hash, place)| place.filter(|&at| is_usable(hash, at))).collect();
+        let sent: Vec<Vec<Noted>> = (sent.into_iter())
+            .map(|sketch| sketch.into_iter().map(|(hash, own)| (hash, own.or_else(|| known[&hash].place))).collect())
+            .collect();
+        let is_shared = |hash: &[u8; 8]| known[hash].holders == voters;
+        let if_usable = |(hash, place): &Noted| {
+            place.filter(|&at| !matches!(items[at], Item::Run { .. }) || is_shared(hash) || !rule("dead_run_is_agreed"))
+        };
+        let usable = |sent: &[Noted]| {
+            let places = sent.iter().filter(|(_, place)| place.is_some() || rule("sketch_ends_at_an_unknown_item"));
+            let items: Vec<_> = places.map_while(if_usable).collect();
             Usable { is_cut_short: items.len() < sent.len(), items }
         };
-        let usable = sent.into_iter().map(usable).collect();
-        Self { asked, items, usable }
+        let heads: Vec<Usable> = sent.iter().map(|sketch| usable(sketch)).collect();
+        let tails = || {
+            let run =
+                |&(_, place): &Noted| if let Item::Run { count, .. } = items[place?] { Some(count) } else { None };
+            let rests = || sent.iter().zip(&heads).map(|(sketch, head)| &sketch[head.items.len()..]);
+            rests().flatten().find_map(run)?;
+            let clean = sent.iter().map(|sketch| sketch.rsplit(|item| if_usable(item).is_none()).next());
+            let clean: Vec<&[Noted]> = clean.collect::<Option<_>>()?;
+            let start_in = |sketch: &[Noted], hash| sketch.iter().position(|item| item.0 == hash);
+            // Shared items have one order, so the latest of the first shared rows is in every clean end.
+            let first_row = |sketch: &&[Noted]| {
+                sketch.iter().filter(|(hash, _)| is_shared(hash)).find_map(|&(hash, place)| match &items[place?] {
+                    Item::Row(row) => Some((row.suffix.clone(), hash)),
+                    _ => None,
+                })
+            };
+            let (from, hash) = clean.iter().map(first_row).collect::<Option<Vec<_>>>()?.into_iter().max()?;
+            let usable = clean.iter().map(|sketch| Some(usable(&sketch[start_in(sketch, hash)?..])));
+            let names = |rest: &[Noted]| {
+                rest[..start_in(rest, hash).unwrap_or(0)].iter().map(|item| run(item).unwrap_or(1) as usize).sum()
+            };
+            Some(Tails { usable: usable.collect::<Option<_>>()?, from, names_before: rests().map(names).max()? })
+        };
+        let tails = tails();
+        (Self { asked, items, usable: heads }, tails)
     }
 
     fn name(&self, suffix: &[u8]) -> Bytes {

@@ -9,7 +9,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use cobble_host::{DiskError, buffers::Pieces};
 use cobble_model::{
-    Key, NodeId, Seal, Watermark,
+    Format, Key, NodeId, Seal, Watermark,
     mutation::{Limit, rule},
     record,
     versions::is_delete_marker,
@@ -24,21 +24,23 @@ use super::{
 };
 use crate::{
     Table,
-    replica::{
-        Replica,
-        calls::{At, PageRow, QuorumRequest, Range, Voted},
-    },
+    replica::calls::{At, PageRow, QuorumRequest, Range, Voted},
 };
 
-/// A few megabytes of short names, which a spinning disk reads well within a call's time.
-const MOST_SKIPPED: Limit = Limit::new(1 << 15, 8);
-/// A run ends at this length, and each next one at four times the last. So replicas that differ somewhere still skip a good
-/// part of the way there.
+/// Ten megabytes of short names, which a spinning disk reads well within a call's time.
+const MOST_SKIPPED: Limit = Limit::new(1 << 17, 8);
+/// A run ends at this length, and each next one at four times the last, up to the longest. So replicas that differ somewhere
+/// skip nearly all the way there, and one page then gets past that place.
 const FIRST_RUN: Limit = Limit::new(64, 1);
-/// The deleted rows that a replica holds in memory at once.
-const DEAD_ROWS_PER_PAGE: Limit = Limit::new(256, 3);
+const LONGEST_RUN: Limit = Limit::new(128, 4);
+/// The same two bounds in a sketch of release 0.5. A run that ends elsewhere than the other replica's is of no use.
+const BOUNDS_OF_0_5: (usize, usize) = (1 << 15, 1 << 15);
+/// The deleted rows that a replica holds in memory at once. Each such page takes several turns of a busy node's threads.
+const DEAD_ROWS_PER_PAGE: Limit = Limit::new(2000, 3);
+/// A gateway reads its own shard on another task if it may skip more names than this.
+const LONG_SKIP: Limit = Limit::new(256, 3);
 /// In microseconds. A row is sent whole while it is so young that the other replica may well lack it.
-const YOUNG: u64 = 2_000_000;
+pub(crate) const YOUNG: u64 = 2_000_000;
 /// Likewise all of a range that has no more items than this.
 const FEW_ITEMS: Limit = Limit::new(8, 0);
 
@@ -163,8 +165,7 @@ impl Sketch {
 
 /// A gateway's own shards would otherwise all be read by its one task.
 pub(super) async fn answer(table: Arc<Table>, gateway: NodeId, call: At<Sketch>) -> Result<Voted<Sketched>, Refusal> {
-    let is_long =
-        gateway == table.peers.id() && (call.1.has_folders || call.1.skip as usize > DEAD_ROWS_PER_PAGE.get());
+    let is_long = gateway == table.peers.id() && (call.1.has_folders || call.1.skip as usize > LONG_SKIP.get());
     let vote = Box::pin(vote(table, gateway, call));
     if is_long { cobble_peers::bulk::apart(vote).await } else { vote.await }
 }
@@ -178,7 +179,7 @@ async fn vote(
     let (table, asked, folders) = (&table, &asked, &*told.unwrap_or_default());
     let prefix = &partition_epoch.key(asked.range.prefix.clone());
     let look = |resolved| async move {
-        let (items, seal) = walk(&table.replica, prefix, asked, folders, resolved).await?;
+        let (items, seal) = walk(table, prefix, asked, folders, resolved).await?;
         Ok(Sketched { items: asked.pack(items, table.peers.now().micros()), resolved, seal })
     };
     table.vote_reading(gateway, partition_epoch, |state| look(state.resolved_watermark_for(prefix))).await
@@ -186,14 +187,17 @@ async fn vote(
 
 /// Reads the very pages that a [`Range`] would bring. Also returns the seal.
 async fn walk(
-    replica: &Replica,
+    table: &Table,
     prefix: &Key,
     asked: &Sketch,
     folders: &Folders,
     resolved: Watermark,
 ) -> Result<(Vec<Item>, Seal), DiskError> {
+    let (replica, is_new) = (&table.replica, table.peers.formats.state().format >= Format::RELEASE_0_6);
+    let (most_skipped, run_limit) = if is_new { (MOST_SKIPPED.get(), LONGEST_RUN.get()) } else { BOUNDS_OF_0_5 };
+
     let (mut range, mut items, mut hasher) = (asked.range.clone(), Vec::new(), Box::new(blake3::Hasher::new()));
-    let (mut rows, mut skip) = (Budget::of(range.rows()), Budget::of(MOST_SKIPPED.get().min(asked.skip as usize)));
+    let (mut rows, mut skip) = (Budget::of(range.rows()), Budget::of(most_skipped.min(asked.skip as usize)));
     let (mut skipped, mut longest_run) = (0, FIRST_RUN.get() as u32);
     let cut_at = |name: &[u8]| Item::Cut(Bytes::copy_from_slice(name.get(prefix.name.len()..).unwrap_or_default()));
     loop {
@@ -214,7 +218,7 @@ async fn walk(
                 continue;
             }
             if !matches!(items.last(), Some(Item::Run { count, .. }) if *count < longest_run) {
-                longest_run = if goes_on { longest_run * 4 } else { FIRST_RUN.get() as u32 };
+                longest_run = if goes_on { (longest_run * 4).min(run_limit as u32) } else { FIRST_RUN.get() as u32 };
                 items.push(Item::Run { count: 0, last: Bytes::new(), digest: [0; 8] });
             }
             if let Some(Item::Run { count, last, digest }) = items.last_mut() {
