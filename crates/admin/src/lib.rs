@@ -90,6 +90,9 @@ pub trait Machine: Send + Sync + 'static {
 
     /// How many reads of small objects have missed the cache since the start.
     fn cache_misses(&self) -> u64;
+
+    /// How many bodies the row store can find without its index.
+    fn places_in_memory(&self) -> u64;
 }
 
 pub struct Admin {

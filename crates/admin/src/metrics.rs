@@ -155,6 +155,12 @@ impl Collector for NodeMetrics {
             "About how many entries this node has yet to pull",
             vitals.entries_missing as f64,
         )?;
+        let places = admin.machine.places_in_memory() as f64;
+        gauges.one(
+            "places_in_memory",
+            "Entries in the place table, or 0 while the whole index fits in memory",
+            places,
+        )?;
         let repair = cluster.entry_backlog();
         gauges.one("entries_pulled", "Entries that repair has fetched since the start", repair.pulled as f64)?;
         gauges.one("tombstones_purged", "Tombstones purged since the start", repair.purged as f64)?;

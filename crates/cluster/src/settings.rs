@@ -113,6 +113,10 @@ pub struct Tuning {
     /// so that a small store takes little room. Raise it to make a small store sort its log as seldom as a full one, as
     /// the lab does (`journal/decisions/cobblenet.md`).
     pub least_file_size: ByteSize,
+    /// Keeps the places of bodies in a table in memory, however small the store is. On a full node that table saves a seek
+    /// for each read of a body (`journal/decisions/full-node.md`). It is off, since a node makes the table by itself once its
+    /// index outgrows the page cache, and until then it only costs memory. Turn it on to test a small store as a full one.
+    pub always_place_table: bool,
     /// How long every node must have run a release before the cluster switches to its format.
     pub switch_format_after: Duration,
     /// How long a node that has restarted into a new release must be well before the next restarts.
@@ -146,6 +150,7 @@ impl Default for Tuning {
             value_cache: None,
             gateway_cache: ByteSize::mib(32),
             least_file_size: ByteSize(0),
+            always_place_table: false,
             switch_format_after: DAY,
             well_after: Duration::from_secs(60),
             newest_format: Format::NEWEST,

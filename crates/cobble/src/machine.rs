@@ -84,6 +84,7 @@ impl RealMachine {
             caches: memory::for_caches(memory::limit()),
             value_cache: settings.tuning.value_cache.map(|size| size.0),
             least_file: settings.tuning.least_file_size.0,
+            always_place_table: settings.tuning.always_place_table,
         };
         let store = RocksStore::open_with(&folder.rows(), sizes).with_context(|| {
             format!("cannot open {}: check its disk, and that it has room", folder.rows().display())
@@ -337,5 +338,9 @@ impl Machine for RealMachine {
 
     fn cache_misses(&self) -> u64 {
         self.rows().cache_misses()
+    }
+
+    fn places_in_memory(&self) -> u64 {
+        self.rows().places_in_memory()
     }
 }

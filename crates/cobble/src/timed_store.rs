@@ -155,6 +155,10 @@ impl Store for TimedStore {
         self.store.preload(keys)
     }
 
+    fn is_slow(&self) -> bool {
+        self.store.is_slow()
+    }
+
     fn wait(&self) -> Duration {
         self.store.wait()
     }

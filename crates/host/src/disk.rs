@@ -187,6 +187,11 @@ pub trait Store: Rows {
         Duration::ZERO
     }
 
+    /// Whether its disk has lately been too slow to sync each change at once.
+    fn is_slow(&self) -> bool {
+        false
+    }
+
     /// What the next commit should wait for, so that syncs leave a slow disk time for its other work. One that
     /// `is_pressing` waits only for the reads that members are waiting for now.
     fn rest_before_sync(&self, _is_pressing: bool) -> Option<Rest> {

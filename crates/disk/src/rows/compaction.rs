@@ -197,8 +197,8 @@ fn places<'a>(
     engine: &Engine<impl Index>,
     keys: impl IntoIterator<Item = &'a Bytes>,
 ) -> Result<Vec<Option<Place>>, DiskError> {
-    let place = |key: &Bytes| engine.index.get(key)?.map(|place| Place::decode(&place)).transpose();
-    keys.into_iter().map(place).collect()
+    let in_index = |key: &Bytes| engine.index.get(key)?.map(|place| Place::decode(&place)).transpose();
+    keys.into_iter().map(|key| engine.places.get(key).map_or_else(|| in_index(key), |it| Ok(Some(it)))).collect()
 }
 
 type Values = Vec<(Bytes, Place, Bytes)>;

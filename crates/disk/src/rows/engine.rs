@@ -63,6 +63,8 @@ pub struct Engine<I = RocksIndex> {
     pub lookups: LookupCache,
     pub places: PlaceTable,
     pub cache_size: AtomicU64,
+    /// The part of that which is left to the page cache, where the [heads](super::residency) need it more.
+    pub left_to_heads: AtomicU64,
     /// Held for the whole of a commit.
     pub log: Mutex<Log>,
     /// Held while the index changes, so that compaction can move a value only if its row has stayed as it was.
@@ -227,7 +229,8 @@ impl Engine {
         self.index.cache.lock().set_capacity(for_index as usize);
         let for_places =
             self.places.resize((bytes - for_index).saturating_sub(SMALLEST_CACHES - SMALLEST_INDEX_CACHE) / 3 * 2);
-        self.values.resize(bytes - for_index - for_places);
+        let for_values = bytes - for_index - for_places;
+        self.values.resize(for_values - self.left_to_heads.load(Relaxed).min(for_values / 4 * 3));
     }
 }
 

@@ -24,6 +24,7 @@ mod marks;
 mod moved_values;
 mod opened_index;
 pub(crate) mod options;
+mod pacing;
 mod page_cache;
 mod parity;
 mod patrol;
@@ -87,6 +88,8 @@ pub struct Sizes {
     pub value_cache: Option<u64>,
     /// The least size of a new log or sorted file.
     pub least_file: u64,
+    /// Turns the [place table](places) on, even for an index that fits in memory.
+    pub always_place_table: bool,
 }
 
 pub struct RocksStore {
@@ -114,6 +117,9 @@ impl RocksStore {
         });
         engine.values.limit_to(sizes.value_cache.unwrap_or(u64::MAX));
         engine.set_cache_size(sizes.caches);
+        if sizes.always_place_table {
+            engine.places.turn_on();
+        }
         engine.files.least_target.store(sizes.least_file, Relaxed);
         engine.values.awaits_saved.store(saved_cache::path_in(dir).exists(), Relaxed);
         let upkeep = Upkeep::start(engine.clone(), ask, tasks).map_err(file_error)?;
@@ -236,6 +242,11 @@ impl RocksStore {
         self.engine.values.misses()
     }
 
+    /// How many rows the place table holds. It is empty while the whole index fits in memory.
+    pub fn places_in_memory(&self) -> u64 {
+        self.engine.places.rows()
+    }
+
     /// Commits rows with the next commit that somebody else makes, or alone if none comes when a sync is due.
     /// They take effect in the order of these calls, even if the future is dropped.
     pub(crate) fn commit_along(&self, rows: Vec<(Bytes, Option<Bytes>)>) -> DiskFuture<()> {
@@ -285,6 +296,10 @@ impl Store for RocksStore {
 
     fn preload(&self, keys: Vec<Bytes>) -> DiskFuture<()> {
         self.get(keys).map(|read| if let Err(DiskError::Busy) = read { Err(DiskError::Busy) } else { Ok(()) }).boxed()
+    }
+
+    fn is_slow(&self) -> bool {
+        self.engine.disk.is_contended()
     }
 
     fn wait(&self) -> Duration {

@@ -9,6 +9,7 @@ use super::{
     engine_error, file_error,
     index::{Start, room_to_rewrite, tables},
     options,
+    pacing::Pacing,
     parity::{self, Outcome},
     salvage,
 };
@@ -21,11 +22,11 @@ pub struct OpenedIndex {
 
 impl OpenedIndex {
     /// If it is damaged, repairs it from its parity first, or else salvages it. Also returns whether that has failed.
-    pub fn open(folder: &Path, cache: &Cache) -> Result<(Self, bool), DiskError> {
+    pub fn open(folder: &Path, cache: &Cache, pacing: &Pacing) -> Result<(Self, bool), DiskError> {
         salvage::tidy(folder).and_then(|()| fs::create_dir_all(folder)).map_err(file_error)?;
         parity::tidy(folder).map_err(file_error)?;
         let manifest = parity::repair_manifest(folder).unwrap_or(Outcome::BeyondRepair);
-        let read_unless_damaged = || match Self::read(folder, cache) {
+        let read_unless_damaged = || match Self::read(folder, cache, pacing) {
             Err(error @ DiskError::Corrupt(_)) => {
                 tracing::error!("{}: {error}", folder.display());
                 Ok(None)
@@ -50,13 +51,13 @@ impl OpenedIndex {
         // The copy leaves out dead rows, and so may fit into less than the original takes.
         let failure = if room < size / 2 { Some(DiskError::Full) } else { salvage::salvage(folder).err() };
         failure.iter().for_each(|error| tracing::error!("cannot salvage {} for now: {error}", folder.display()));
-        Ok((Self::read(folder, cache)?, failure.is_some()))
+        Ok((Self::read(folder, cache, pacing)?, failure.is_some()))
     }
 
-    fn read(folder: &Path, cache: &Cache) -> Result<Self, DiskError> {
+    fn read(folder: &Path, cache: &Cache, pacing: &Pacing) -> Result<Self, DiskError> {
         salvage::check_manifest(folder)?;
         let is_new = tables(folder).map_err(file_error)?.is_empty();
-        let db = DB::open(&options::rows(cache, is_new), folder).map_err(engine_error)?;
+        let db = DB::open(&options::rows(cache, pacing, is_new), folder).map_err(engine_error)?;
         let start = Start::read(|key| db.get(key).map_err(engine_error))?;
         Ok(Self { db, start })
     }

@@ -4,6 +4,8 @@ use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DBRecoveryMode, LogLevel, Options, SstFileManager,
 };
 
+use super::pacing::Pacing;
+
 const MIB: usize = 1 << 20;
 
 const WRITE_BUFFER_BYTES: usize = 16 * MIB;
@@ -14,15 +16,17 @@ pub const BUFFERED_BYTES: u64 = WRITE_BUFFER_BYTES as u64 * WRITE_BUFFERS as u64
 /// Leaves room for sockets and blocks under the usual limit of 1,024 descriptors.
 const MAX_OPEN_FILES: i32 = 400;
 
-/// RocksDB writes at a twentieth of this, ten operations a second, and speeds up for as long as that leaves it behind.
-const FASTEST_WRITING: i64 = 200 << 20;
-const LIMITER_PERIOD_MICROS: i64 = 10_000;
-/// One request in this many puts a compaction ahead of a flush.
-const LIMITER_FAIRNESS: i32 = 10;
+/// Linux cuts a request to read ahead down to the disk's largest operation, a megabyte or little more, and tells nobody.
+/// A compaction reads the rest page by page.
+const COMPACTION_READ_AHEAD: usize = MIB - (64 << 10);
+/// The page cache holds both the old tables and the new until a compaction ends. A full node has little more to spare.
+const LARGEST_COMPACTION: u64 = 96 << 20;
 
 /// For the index of the rows. The cache holds its own indexes and filters too: 25 MiB for ten million entries.
-pub(super) fn rows(cache: &Cache, is_new: bool) -> Options {
+pub(super) fn rows(cache: &Cache, pacing: &Pacing, is_new: bool) -> Options {
     let mut options = database(family(cache));
+    options.set_compaction_filter_factory(pacing.clone());
+    options.set_max_compaction_bytes(LARGEST_COMPACTION);
     // A manifest that is gone must not pass for a new store.
     options.create_if_missing(is_new);
     // Its parity is made again at every change.
@@ -37,7 +41,6 @@ pub(super) fn rows(cache: &Cache, is_new: bool) -> Options {
     let files = SstFileManager::new();
     files.set_compaction_buffer_size(MIB as u64);
     options.set_sst_file_manager(&files);
-    options.set_auto_tuned_ratelimiter(FASTEST_WRITING, LIMITER_PERIOD_MICROS, LIMITER_FAIRNESS);
     options
 }
 
@@ -67,6 +70,9 @@ fn database(mut options: Options) -> Options {
     options.set_skip_stats_update_on_db_open(true);
     // Compactions trickle out, so that a commit's sync never waits behind a whole file.
     options.set_bytes_per_sync(MIB as u64);
+    options.set_compaction_readahead_size(COMPACTION_READ_AHEAD);
+    // So the kernel reads ahead by itself where a disk takes less than that, or those pages have been dropped.
+    options.set_advise_random_on_open(false);
     // Whoever drops the last reference to a file may be an async thread.
     options.set_avoid_unnecessary_blocking_io(true);
     options.set_log_level(LogLevel::Warn);

@@ -139,6 +139,10 @@ impl PlaceTable {
         self.table.lock().loaded_until.is_some()
     }
 
+    pub fn rows(&self) -> u64 {
+        self.table.lock().size() / BYTES_PER_ROW
+    }
+
     /// Drops the last groups until it fits, and returns the bytes that it then takes.
     pub fn resize(&self, limit: u64) -> u64 {
         let mut table = self.table.lock();

@@ -114,6 +114,7 @@ impl<I: Index> Engine<I> {
             lookups: LookupCache::new(),
             places: PlaceTable::new(),
             cache_size: SMALLEST_CACHES.into(),
+            left_to_heads: 0.into(),
             log: Log::new(checkpoint, upkeep).into(),
             changing_index: Mutex::default(),
             riders: Mutex::default(),

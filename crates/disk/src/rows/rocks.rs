@@ -22,6 +22,7 @@ use super::{
     index::{Changes, Index, Start, Visit, room_to_rewrite, unlogged},
     index_files::{Flaw, IndexFiles},
     opened_index::OpenedIndex,
+    pacing::Pacing,
     parity::{Parity, Protected},
     salvage,
 };
@@ -45,6 +46,7 @@ pub struct RocksIndex {
     /// Only to be measured. The ballast belongs to whoever owns the folder above.
     pub room: Reserve,
     disk: Arc<Scheduler>,
+    pacing: Pacing,
     pub cache: Mutex<Cache>,
     parity: Mutex<Parity>,
     files: Mutex<IndexFiles>,
@@ -64,9 +66,11 @@ pub struct RocksIndex {
 impl RocksIndex {
     pub fn open(dir: &Path, home: Arc<Home>, disk: Arc<Scheduler>) -> Result<(Self, Start), DiskError> {
         let (folder, cache) = (dir.join("index"), Cache::new_lru_cache(SMALLEST_INDEX_CACHE as usize));
-        let room_to_start = dir.join("room-to-start");
-        let opened = match OpenedIndex::open(&folder, &cache) {
-            Err(DiskError::Full) if fs::remove_file(&room_to_start).is_ok() => OpenedIndex::open(&folder, &cache),
+        let (room_to_start, pacing) = (dir.join("room-to-start"), Pacing::new(disk.clone()));
+        let opened = match OpenedIndex::open(&folder, &cache, &pacing) {
+            Err(DiskError::Full) if fs::remove_file(&room_to_start).is_ok() => {
+                OpenedIndex::open(&folder, &cache, &pacing)
+            }
             opened => opened,
         };
         let (OpenedIndex { db, start }, salvage_has_failed) = opened?;
@@ -81,6 +85,7 @@ impl RocksIndex {
             home,
             room: Reserve::unmeasured(dir),
             disk,
+            pacing,
             cache: cache.into(),
             parity: Mutex::default(),
             files: Mutex::default(),
@@ -210,6 +215,7 @@ impl Index for RocksIndex {
     }
 
     fn write(&self, changes: WriteBatch) -> Result<(), DiskError> {
+        self.pacing.follow(&self.db);
         self.db.write_opt(&changes, &unlogged()).map_err(|error| self.halt(error))
     }
 

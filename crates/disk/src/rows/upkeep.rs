@@ -1,7 +1,7 @@
 //! The store's one background thread: it prepares the next log, compacts, and protects and patrols the index.
 
 use std::{
-    cell::Cell,
+    cell::{Cell, RefCell},
     fs::{self, File},
     io::{self, Write},
     sync::{
@@ -62,6 +62,7 @@ impl Upkeep {
             next_survey: now,
             halted_since: None,
             trouble: None,
+            patrol: RefCell::default(),
         };
         let thread = thread::Builder::new().name("rows-upkeep".into()).spawn(move || worker.run(&tasks))?;
         Ok(Self { ask, stop, thread: Some(thread) })
@@ -92,18 +93,19 @@ struct Worker {
     halted_since: Option<Instant>,
     /// The last failure, which is logged only once.
     trouble: Option<String>,
+    patrol: RefCell<Patrol>,
 }
 
 impl Worker {
     fn run(mut self, tasks: &Receiver<Task>) {
-        let (mut task, mut patrol) = (None, Patrol::default());
+        let mut task = None;
         while self.go_on().is_ok() {
             let merged = tight::tend(&self.engine.index);
             // This also lets go of the tables that were merged, which frees their room.
             let named = self.engine.undo_clean_ups();
             self.engine.index.room.measure();
             let (prepared, parity) = (self.prepare_log(), self.engine.index.update_parity());
-            patrol.go_round_if_due(&self.engine, || self.go_on().is_ok());
+            self.patrol();
             self.notice_if_stuck();
             let repeated = self.engine.repeat_last_commit(REPEAT_AFTER);
             let outcomes = [
@@ -161,11 +163,17 @@ impl Worker {
         spare.prepare(files.target_size(), disk, || self.go_on()).map_err(file_error)
     }
 
-    /// For long work. The next log comes first, since each sync of a log that has to grow costs twice as much.
+    fn patrol(&self) {
+        self.patrol.borrow_mut().go_round_if_due(&self.engine, || self.go_on().is_ok());
+    }
+
+    /// For long work. The next log comes first, since each sync of a log that has to grow costs twice as much. So does the
+    /// patrol: a full node's survey takes minutes, in which Linux would evict the heads that nobody reads.
     fn between_steps(&self) -> impl Fn() -> io::Result<()> {
         let has_failed = Cell::new(false);
         move || {
             has_failed.set(has_failed.get() || self.prepare_log().is_err());
+            self.patrol();
             self.go_on()
         }
     }

@@ -91,7 +91,6 @@ impl View {
     fn options(&self, tier: ReadTier) -> ReadOptions {
         let mut options = ReadOptions::default();
         options.set_read_tier(tier);
-        options.fill_cache(!self.is_background);
         if let Some((snapshot, _)) = self.at.borrow_dependent() {
             options.set_snapshot(snapshot);
         }
@@ -141,7 +140,7 @@ impl View {
             let value = self.engine().index.db.get_pinned_opt(key, &self.options(tier))?;
             Ok(value.map(|value| Bytes::copy_from_slice(&value)))
         };
-        let is_cached = self.at.borrow_dependent().is_none() && !self.is_background && !is_large(key);
+        let is_cached = self.at.borrow_dependent().is_none() && !is_large(key);
         if is_cached { self.engine().lookups.get_or(key, in_index) } else { in_index() }
     }
 
@@ -244,8 +243,11 @@ impl View {
 
     fn scan_index(&self, scan: Scan, leap: Option<Leap>) -> Result<Vec<Row>, DiskError> {
         let mut options = self.options(ReadTier::All);
+        let is_on_disk = scan.from[..] >= [LARGE_TABLE][..] && self.engine().places.is_on();
+        // Repair seldom scans the same rows twice, except the newest of each partition, at every comparison.
+        options.fill_cache(!self.is_background || is_on_disk);
         options.set_iterate_upper_bound(scan.until.to_vec());
-        if self.is_background && scan.from[..] >= [LARGE_TABLE][..] && self.engine().places.is_on() {
+        if self.is_background && is_on_disk {
             options.set_readahead_size(READ_AHEAD);
         }
         let mut cursor = self.engine().index.db.raw_iterator_opt(options);

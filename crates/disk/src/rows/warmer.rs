@@ -22,7 +22,7 @@ use super::{
     index::Index,
     page_cache::read_in_haste,
     places::END,
-    residency::{Table, drop_tables_before, make_room, tables},
+    residency::{PAGE_CACHE_BEYOND_CACHES, Table, drop_tables_before, make_room, tables},
     saved_cache::{self, CHANGES_PER_SAVE},
 };
 use crate::{
@@ -35,8 +35,6 @@ const TICK: Duration = Duration::from_millis(250);
 
 /// Background work passes up to 40 MB through the page cache in this time.
 const ROOM_IS_MADE_EVERY: Duration = Duration::from_secs(4);
-/// The page cache has about this much more than the caches do, and an index that fits there needs no place table.
-const PAGE_CACHE_BEYOND_CACHES: u64 = 128 << 20;
 /// While the index is on the disk alone, the node can answer next to nothing. So reading it takes nearly the whole disk.
 const CHUNKS_AT_ONCE: usize = 32;
 /// About 2 MB of the index.
@@ -108,7 +106,7 @@ fn warm(engine: &Engine, go_on: impl Fn() -> bool) {
     }
 }
 
-/// It stays on until the next start.
+/// An index that fits in the page cache needs no place table. Once on, that stays on until the next start.
 fn turn_places_on_if_needed(engine: &Engine, cache_size: u64) {
     if engine.index.size() > cache_size.saturating_add(PAGE_CACHE_BEYOND_CACHES) {
         engine.places.turn_on();

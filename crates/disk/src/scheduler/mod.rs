@@ -245,6 +245,11 @@ impl Scheduler {
         self.with_rest(step, thread::sleep)
     }
 
+    /// Rests as after one operation, for background work whose operations are not ours to see.
+    pub fn rest(&self) {
+        self.background_rest().into_iter().for_each(thread::sleep);
+    }
+
     /// A member who comes next waits for one read more. This is not for writes, which return before the disk has done
     /// them.
     fn rest_until_idle(&self, longest: Duration) {

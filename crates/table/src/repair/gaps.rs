@@ -136,7 +136,7 @@ async fn fetch_page(
     turn.arrived(packed.len());
     table.repair.paces.arrived(source, packed.len());
 
-    let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
+    let _unpacked = table.repair.unpacked_bytes.acquire_many(table.permits_for(turn.bytes)).await;
     let pages = table.work_on_page(move || packed.unpack()).await.flatten();
     let pages = pages.filter(|pages| (1..=bundle.len()).contains(&pages.len())).ok_or(PullError::Inconsistent)?;
     let take = |(&terms, page): (&Terms, EntryPage)| {

@@ -57,10 +57,12 @@ pub(crate) const PAGE_BYTES: Limit = Limit::new(MAX_PAGE, 3000);
 pub(crate) const ENTRIES_PER_CHANGE: Limit = Limit::new(1024, 6);
 /// Repair's entries that may wait for the writer: a change being synced, and one ready to follow it.
 const WAITING_ENTRIES: usize = 2 * ENTRIES_PER_CHANGE.real;
-/// A smaller change counts as this many, so that repair takes at most 128 places in the writer's queue.
+/// A smaller change counts as this many, so that repair takes at most 128 places in the writer's queue, or 256.
 const SMALLEST_CHANGE: usize = 16;
 /// A page takes several times the memory once it is unpacked, so it stays packed until the writer is nearly ready.
 const UNPACKED_BYTES: usize = 4 * MAX_PAGE;
+/// On a slow disk both bounds are so many times higher. A commit there takes 30 ms or more, however little it holds.
+const MORE_IF_SLOW: usize = 2;
 /// Each page that is being packed or unpacked takes a thread, which keeps a megabyte or so for as long as it lives.
 const PAGES_AT_WORK: usize = 4;
 /// A pull is given up once its source has been away at this many looks in a row, a second apart.
@@ -100,8 +102,8 @@ impl Repair {
             backlog: Default::default(),
             late: Default::default(),
             beside_stand_ins: Default::default(),
-            writer_turns: Semaphore::new(WAITING_ENTRIES),
-            unpacked_bytes: Semaphore::new(UNPACKED_BYTES),
+            writer_turns: Semaphore::new(WAITING_ENTRIES * MORE_IF_SLOW),
+            unpacked_bytes: Semaphore::new(UNPACKED_BYTES * MORE_IF_SLOW),
             page_turns: Semaphore::new(PAGES_AT_WORK),
         }
     }
@@ -140,12 +142,13 @@ impl Table {
     ) -> Result<R, Refusal> {
         // The heads are then in memory, and neither the writer nor members' lookups wait behind their seeks.
         let _ = rows::heads(&*self.replica.store.background(), &keys).await;
-        let _turn = self
-            .repair
-            .writer_turns
-            .acquire_many(keys.len().clamp(SMALLEST_CHANGE, ENTRIES_PER_CHANGE.real) as u32)
-            .await;
+        let entries = keys.len().clamp(SMALLEST_CHANGE, ENTRIES_PER_CHANGE.real);
+        let _turn = self.repair.writer_turns.acquire_many(self.permits_for(entries)).await;
         self.replica.update(keys, change).await
+    }
+
+    fn permits_for(&self, amount: usize) -> u32 {
+        (if self.replica.store.is_slow() { amount } else { amount * MORE_IF_SLOW }) as u32
     }
 
     /// Resolves once a peer is away, so that a pull need not sit out the time limits of its calls.

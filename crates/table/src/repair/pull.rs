@@ -351,7 +351,7 @@ impl Pull {
             turn.arrived(fetched.page.len());
             table.repair.paces.arrived(source, fetched.page.len());
 
-            let _unpacked = table.repair.unpacked_bytes.acquire_many(turn.bytes as u32).await;
+            let _unpacked = table.repair.unpacked_bytes.acquire_many(table.permits_for(turn.bytes)).await;
             let page = table.work_on_page(move || unpack(partition_epoch, &fetched.page)).await.flatten();
             let (mut entries, sent) = page.ok_or(PullError::Inconsistent)?;
             let has_unnamed = unmatched.len() > MAX_NAMED.get();

@@ -152,6 +152,10 @@ impl Store for Guarded<dyn Store> {
         self.rows.preload(keys)
     }
 
+    fn is_slow(&self) -> bool {
+        self.rows.is_slow()
+    }
+
     fn wait(&self) -> Duration {
         self.rows.wait()
     }

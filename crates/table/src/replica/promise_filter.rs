@@ -141,6 +141,10 @@ impl Store for PromiseFilter {
         self.rows.preload(keys)
     }
 
+    fn is_slow(&self) -> bool {
+        self.rows.is_slow()
+    }
+
     fn wait(&self) -> Duration {
         self.rows.wait()
     }
