@@ -8,6 +8,7 @@ use cobble_host::{RealRuntime, Store};
 use cobble_model::{BlockHash, Entry, Format, Key, NodeId, PartitionId, Salt};
 use cobble_peers::Formats;
 use cobble_table::replica::Replica;
+pub use cobble_table::replica::rows::of_new_entry as rows_of;
 
 use crate::{Cluster, Gossip, Result, Tuning};
 

@@ -8,6 +8,7 @@
 //! The [engine] reaches files through [`crate::vfs`] and RocksDB through [`index::Index`], so that `tests/crashes` can
 //! crash it at every step.
 
+mod bulk;
 mod cache;
 mod clean_ups;
 mod clock;

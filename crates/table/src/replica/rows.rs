@@ -1,6 +1,6 @@
 //! How a node's state lies in its store.
 //!
-//! An entry is two rows, written together with its item in the [index](super::index). The small one is found by name,
+//! An entry is two rows, written together with its item in the [index]. The small one is found by name,
 //! and is all that a listing, a write or a comparison of stamps reads. The large one lies in stamp order, so new
 //! entries append and a catch-up reads in sequence.
 
@@ -12,10 +12,12 @@ use cobble_host::{
     disk::{LARGE_TABLE, Leap, SMALL_TABLE},
 };
 use cobble_model::{
-    Content, Key, Layout, PartitionId, Stamp, damage::ALL_NAMES, fast_write::ReplacedStamps, fixture, format::Record,
-    record, verdict::Version,
+    Content, Entry, Key, Layout, PartitionId, Stamp, damage::ALL_NAMES, fast_write::ReplacedStamps, fixture,
+    format::Record, record, verdict::Version,
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::index;
 
 /// The first byte of a row's key. The values are part of the disk format.
 #[derive(Clone, Copy)]
@@ -107,6 +109,16 @@ pub(super) fn partition_of_head(row: &[u8]) -> Option<PartitionId> {
 
 pub fn version_key(key: &Key, stamp: Stamp) -> Bytes {
     Keyspace::Versions.key(&[&key.partition.0.to_be_bytes(), &<[u8; 16]>::from(stamp), &key.name])
+}
+
+/// What the writer would store for an object that is new, for benchmarks that fill a store without it.
+pub fn of_new_entry(key: &Key, entry: &Entry) -> [Row; 3] {
+    let head = Head { stamp: entry.stamp, head: entry.head().cloned(), past: ReplacedStamps::default() };
+    [
+        (head_key(key), HEAD.encode(&head)),
+        (version_key(key, entry.stamp), CONTENT.encode(&entry.content)),
+        index::item_row(key, index::item(key, entry.stamp, entry.head())),
+    ]
 }
 
 /// The inverse of [`version_key`].

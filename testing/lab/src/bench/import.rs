@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use cobble_cluster::import;
-use cobble_disk::RocksStore;
+use cobble_disk::{RocksStore, Sizes};
 use cobble_model::{Entry, Key, NodeId, PartitionId};
 use cobble_objects::Bucket;
 use nix::sys::signal::Signal;
@@ -16,7 +16,8 @@ pub(crate) fn block_on<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 fn rows(node: &Node) -> Result<RocksStore> {
-    Ok(RocksStore::open(&node.dir().join("meta/rows"))?)
+    let sizes = Sizes { caches: 1 << 30, value_cache: Some(0), ..Sizes::default() };
+    Ok(RocksStore::open_with(&node.dir().join("meta/rows"), sizes)?)
 }
 
 /// All nodes of a cluster, stopped.
@@ -28,6 +29,10 @@ impl Stopped {
         let nodes = nodes.collect::<Result<Vec<_>>>()?;
         nodes.iter().try_for_each(|(node, _)| node.stop(Signal::SIGTERM))?;
         Ok(Self(nodes))
+    }
+
+    pub(super) fn only(&self, is_wanted: impl Fn(&Node) -> bool) -> Self {
+        Self(self.0.iter().filter(|(node, _)| is_wanted(node)).cloned().collect())
     }
 
     pub(crate) fn buckets(&self, names: impl Iterator<Item = String>) -> Result<Vec<Bucket>> {

@@ -7,7 +7,9 @@ mod batch_delete;
 mod blocks;
 mod catch_up;
 mod desktops;
+mod emptied_bucket;
 mod figure;
+mod full_desktop;
 mod full_node;
 mod hostile;
 pub(crate) mod import;
@@ -78,6 +80,13 @@ pub enum Group {
     /// One node with 10 million entries and 5 million blocks: memory, a restart, and what LIST, repair, scrub and
     /// collection cost it. Runs only when it is named.
     FullNode,
+    /// One node with 10 million objects, a spinning disk and 2 GB, at its share of the peak. Needs root, and 10 GB of
+    /// scratch space. Runs only when it is named.
+    FullDesktop,
+    /// The same node catches up on 4 million changes over 20 Mbit/s, and is then the source. Likewise.
+    DesktopCatchUp,
+    /// Listings of a bucket while its million keys are deleted. Runs only when it is named.
+    EmptiedBucket,
     /// Listings of buckets of 256 shards at three sizes, and the pace of a split, an expiry and a deletion by force. Runs
     /// only when it is named.
     LargeBucket,
@@ -104,6 +113,9 @@ impl Group {
             || matches!(
                 self,
                 Self::FullNode
+                    | Self::FullDesktop
+                    | Self::DesktopCatchUp
+                    | Self::EmptiedBucket
                     | Self::LargeBucket
                     | Self::OldDesktops
                     | Self::Hostile
@@ -132,6 +144,9 @@ impl Group {
             Self::Transfer => blocks::transfer(bench),
             Self::BatchDelete => batch_delete::batch_delete(bench),
             Self::FullNode => full_node::full_node(bench),
+            Self::FullDesktop => full_desktop::at_its_share(bench),
+            Self::DesktopCatchUp => full_desktop::catching_up(bench),
+            Self::EmptiedBucket => emptied_bucket::emptied_bucket(bench),
             Self::LargeBucket => large_bucket::large_bucket(bench),
             Self::OldDesktops => desktops::old_desktops(bench),
             Self::Hostile => hostile::hostile(bench),
@@ -176,6 +191,7 @@ pub struct Request {
     /// The objects on a full node, each two entries and a block. Each million takes up to 6 GB of disk [default: 5
     /// million, as far as the disk has room]. For `old-desktops`, the objects on each: a million take 80 GB in all
     /// [default: 1.2 million, likewise]. For `large-bucket`, those in the largest: a million take 1 GB [default: 10 million].
+    /// For `full-desktop` and `desktop-catch-up` the same, and for `emptied-bucket` a million.
     #[arg(long)]
     objects: Option<u64>,
     /// How many of the light groups run side by side [default: one for every 8 cores].

@@ -267,8 +267,13 @@ impl<'a> Cluster<'a> {
     fn new_node(&self, site: usize) -> Result<Arc<Node>> {
         let mut node = Node::new(self.rig, site, self.endpoints(site).len());
         std::fs::create_dir(&node.disk)?;
-        if self.scenario.desktops.is_some() {
-            let site = &self.rig.topology.names[site];
+        let site = &self.rig.topology.names[site];
+        if self
+            .scenario
+            .desktops
+            .as_ref()
+            .is_some_and(|desktops| !desktops.others_are_plain || desktops.only.contains(site))
+        {
             let desktop = node.desktop.insert(Desktop::new(&self.rig.sandbox, &self.scenario, site, &node.disk)?);
             desktop.set_slow(self.has_slow_disks.load(Relaxed));
         }

@@ -45,6 +45,8 @@ pub struct Desktops {
     pub disk_gb: u64,
     /// If any sites are named, only their disks are slow.
     pub only: Vec<String>,
+    /// The other sites' nodes then have neither an emulated disk nor a limit on their memory.
+    pub others_are_plain: bool,
 }
 
 impl Default for Desktops {
@@ -58,6 +60,7 @@ impl Default for Desktops {
             memory_mib: None,
             disk_gb: 20,
             only: Vec::new(),
+            others_are_plain: false,
         }
     }
 }
@@ -127,8 +130,16 @@ impl Desktop {
 
     /// Takes every file out of the page cache that is in no folder named `index`.
     pub fn forget_bodies(&self) -> Result<()> {
-        let is_of_index = |path: &PathBuf| path.parent().is_some_and(|folder| folder.ends_with("index"));
-        for file in files::files_in(&self.folder).iter().filter(|path| !is_of_index(path)).flat_map(File::open) {
+        self.forget(|path| !path.parent().is_some_and(|folder| folder.ends_with("index")))
+    }
+
+    /// Empties the page cache. What another process has put there does not count toward the desktop's memory.
+    pub fn forget_all(&self) -> Result<()> {
+        self.forget(|_| true)
+    }
+
+    fn forget(&self, is_wanted: impl Fn(&Path) -> bool) -> Result<()> {
+        for file in files::files_in(&self.folder).iter().filter(|path| is_wanted(path)).flat_map(File::open) {
             // Dirty pages would stay.
             file.sync_data()?;
             fadvise(&file, 0, None, Advice::DontNeed)?;
