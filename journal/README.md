@@ -34,6 +34,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [popular-buckets.md](decisions/popular-buckets.md): a bucket that everybody uses does not leave its home by itself. A trial of that failed 1,539 requests
 - [moving-shards.md](decisions/moving-shards.md): new shards lie over the old ones until those are frozen, so a bucket moves and splits while in use
 - [dead-runs.md](decisions/dead-runs.md): a listing goes on until it has something to show, and replicas skip up to 131,072 deleted keys in a trip
+- [emptied-buckets.md](decisions/emptied-buckets.md): a listing chased the keys that were being deleted, for up to a minute. It now asks only for the gap between two sketches, which is not yet enough
 - [large-listings.md](decisions/large-listings.md): hashed shards and not ranges. Hashes and scouts keep a listing of 256 of them small
 - [bulk-work.md](decisions/bulk-work.md): moves, expiry and erasure travel in bundles, which took them from hundreds of entries a second to thousands
 - [objects.md](decisions/objects.md): buckets and objects are entries, so that there is one way to replicate

@@ -60,10 +60,75 @@ It is on only while the index is 128 MiB larger than the caches, since a smaller
   shares its thread with the survey, had not been round. A file of heads had lost half of its pages, and votes waited for over a second. Now whatever only passes through is dropped every 4 s, and the page cache stays 150 to 300 MiB short of full.
   We took that for the whole cause of the refusals. It was at most a part.
 
+## A whole node
+
+`cobble-lab bench full-desktop` runs a real node with 10 million objects and 560,000 references, in 2 GiB and on the disk of 150 operations. It sends 200 bodies a second, votes on 300 more reads, and takes 200 writes and a photo every other second.
+Its peer has a fast disk, and the third site is dead, so every request waits for it. Only the bodies that are read have their size, and the other large objects share their blocks. The heads take 580 MB.
+
+**No run had the cores that it needs.** The machine's load was 110 to 270, and the node's threads waited for a core three times as long as they ran. So counts are usable, and waits and refusals are not. **The bar on upkeep is not shown.** Each row is one run.
+
+| At its share | Entries | Heads in the page cache | Reads of the index, a second | Failed |
+|---|---|---|---|---|
+| Compactions paced, just after a catch-up on 1.5 million changes | 11.4 million | a fifth were gone after 90 s | 81, and up to 118 | 16%, with the disk 96% busy |
+| And the changes below, after one on 300,000 | 10.7 million | all, after 110 s | 34, and up to 64 | 33%, with the disk 87% busy. The peer's log blames the processor |
+
+The store's own rig had hidden three things.
+
+| What a whole node adds | Change | What it costs |
+|---|---|---|
+| Linux evicted heads during a survey, which takes minutes and kept the patrol from its rounds. Votes then seeked, the survey slowed down, and nothing brought the heads back | The patrol goes on between the steps of long work | That work takes longer |
+| After a burst of changes the index holds old and new heads, 800 MB and more. Sorted files and blocks had 150 MB of the page cache too | Sorted files are dropped from it. The cache of values gives up to a quarter of all caches to heads that would not fit | About five seeks a second for each 100 MB, by simulation |
+| Each comparison reads each partition's newest items, which were dropped every 4 s | On a full node these scans fill the index's cache | Lookups lose some of that cache, which costs only CPU |
+
+The second row has all three, so their gains are not known apart. Its reads of the index were of items, probably since repair reads an old leaf for each overwrite that a replica lacks.
+In the spells in which few requests failed, bodies took 90 operations a second, blocks 5 to 10, commits 19 and items 19. **That is the whole disk, before any upkeep,** so we expect waits to rise on an idle machine too.
+
+### Pacing compactions
+
+| Option | Verdict |
+|---|---|
+| RocksDB's limiter, on reads too | It knows nothing of members. Tuning itself, it never left its floor of 10 MB/s on this machine, so writing 1.3 GB once took six minutes. Removed |
+| Direct reads for compactions | They would spare the page cache, but open each table by its name, and a table that has vanished has none |
+| **A compaction filter that rests** | Chosen. On a disk that is slow and in use it rests after each 512 kB of rows, unless eight flushes are waiting. Under load compactions wrote 1.5 to 2.7 MB a second |
+
+A flush is now written at once, which is up to 8 operations in a row. A compaction takes in about 96 MiB at most, and not 800. It reads ahead 960 kB and not 2 MB, since Linux cuts a longer request short and RocksDB then reads page by page.
+That is from their sources. It cannot show on this rig, whose kernel gave the disk a read-ahead of 2 MB although the lab asks for 128 kB.
+
+### The least memory
+
+The node holds 1,050 to 1,100 MiB of 2 GiB, which leaves the page cache 900 for 580 of heads. But **the package's unit gives a node 85% of its machine.** By arithmetic, 1,740 MiB leave bodies under 100 MB, which miss some 100 times a second. With 25 operations for commits and 15 for upkeep
+that is the whole disk. So the node needs at least 2 GiB, and its machine 2.4. With 4 GB, bodies would leave 25 to 40 operations more, by simulation.
+
+## Catching up
+
+`cobble-lab bench desktop-catch-up` gives the peer changes that the same node has missed, of which a quarter delete and a quarter overwrite an object anywhere in the store. The line has 20 Mbit/s and 150 ms. Then 20,000 of them are read back. One peer stands for a hundred, so only four partitions are pulled at a time.
+
+| Each row is one run | Changes | Seconds | Their bytes alone | Disk busy | For each: WAN, read, written, CPU | Operations for 1,000 | Waits for a core, of one |
+|---|---|---|---|---|---|---|---|
+| To the desktop, with the limiter and commits of 2,048 | 1.5 million | 164 | 84 | 48% | 140 B, 224 B, 1,751 B, 60 µs | 7.5 | 58% |
+| From the desktop, the same build | 364,000, its share | 112 | 21 | 56% | 148 B, 1,028 B, 459 B, 41 µs | 26 | 12% |
+| To the desktop, with all changes | 4 million | **579**, and 480 until as many were pulled | 220 | 69% | 138 B, 1,858 B, 2,522 B, 88 µs | 14 | 40% |
+
+**The bar of 360 s is missed.** No object that was read back had returned. While the heads are in memory, the limit is the writer, which looks up, writes, syncs and indexes one commit after the other.
+In the spells in which it had a core it made 13,500 to 14,700 changes a second at first, and 16,000 to 18,700 with all changes, which fills the line. The bar needs 11,100.
+
+**Then it stalled with cores to spare,** for 60 s after 2.9 million changes. Compactions had fallen behind, and without rests they read up to 37 MB a second. The index's reads rose to 140 a second, so they had probably pushed heads out of the page cache.
+The last 100 s went by with the disk full, until both nodes counted the same entries. Neither was traced, nor run with the limiter.
+
+Three changes shorten its turn, and were not measured apart:
+
+- The heads that repair reads ahead of the writer stay in the caches, so they are not looked up twice.
+- Sorting a log takes places from the place table, and not three times from the index.
+- On a slow disk a commit may hold 4,096 of repair's entries. A member's write in the same commit then waits about 50 ms longer.
+
+The source needs a third to a half of the time that it has, mostly for small reads of the index.
+
 ## What is left
 
-- **Pacing RocksDB's compactions.** Its limiter covers only writes, and starts at 10 MB/s. Limiting reads too, or holding the survey back meanwhile, is the next thing to try.
+- **Both benchmarks on an idle machine.**
+- **Compactions that are behind** need a bound on what they put into the page cache.
+- **A catch-up leaves its logs unsorted,** 650 bytes for each change, since preparing the next log takes all of the background's share. Each survey then sorts 250,000 keys after reading all places twice: by arithmetic, 45 minutes for 4 million changes under load.
 - **A start after a reboot** reads 1.6 GB, which is 14 s of the whole disk, and loads the table in about 12 s of one core (at `opt-level = 1`). On the rig that took 50 to 120 s, three quarters of it waiting for a core, and a fifth to four fifths of the requests were refused meanwhile.
   Saving the table like the cache would spare the CPU, but would have to prove each place current.
-- **Blocks pass through the page cache too,** and are not dropped. A whole node with photos has not been run at this size.
+- **Blocks pass through the page cache too,** and are not dropped. They had 58 MB of it after 90 s.
 - **Longer keys need more memory,** since the heads hold them. The design with stamps in the table is the one to try then.

@@ -88,8 +88,9 @@ fn what_it_needs(vitals: &Vitals) -> String {
     let ssd = (2 * vitals.disks.first().map_or(0, |meta| meta.used)).div_ceil(GB).max(4);
     format!(
         "Other replicas take what reads they can, and the rest are refused with SlowDown. After a start this passes as \
-         the caches fill. On a spinning disk its entries need {memory} GB of memory, or more if keys are long. If it has \
-         that and this lasts, move `meta/` to an SSD of at least {ssd} GB, or add nodes."
+         the caches fill. On a spinning disk its entries need {memory} GB of memory, or more if keys are long, and \
+         its systemd unit gives it only 85% of the machine's. If it has that and this lasts, move `meta/` to an SSD \
+         of at least {ssd} GB, or add nodes."
     )
 }
 
