@@ -28,6 +28,24 @@ def test_a_restore_into_the_live_bucket_brings_back_no_setting_that_its_owner_ha
     assert refusal(lambda: s3.get_bucket_lifecycle_configuration(Bucket=name))[0] == 404
 
 
+def test_a_bucket_that_was_deleted_here_comes_back_only_if_it_is_named(new_cluster, tmp_path):
+    cluster, folder = new_cluster(partitions=16).form(), tmp_path / "export"
+    (node, *_), s3 = cluster.nodes, cluster.s3()
+    for name in ("abuse", "reused"):
+        s3.create_bucket(Bucket=name)
+        s3.put_object(Bucket=name, Key="old", Body=b"old", ACL="public-read")
+    cli(node, "export", "--to", folder)
+    for name in ("abuse", "reused"):
+        node.cli("bucket", "delete", name, "--yes")
+    s3.create_bucket(Bucket="reused")
+
+    refused = cli(node, "import", "buckets", "--from", folder, check=False)
+    assert refused.returncode and (refused.stdout + refused.stderr).count("has been deleted here") == 2
+    assert http(f"{cluster.endpoint()}/abuse/old")[0] == 404 and listing(s3, "reused") == {}
+    cli(node, "import", "buckets", "--from", folder, "abuse")
+    assert listing(s3, "abuse") == {"old": 3}
+
+
 def test_a_second_restore_names_what_has_been_closed_since_and_copies_nothing_into_it(new_cluster, tmp_path):
     old, new, folder = new_cluster(partitions=16).form(), new_cluster(partitions=16), tmp_path / "export"
     for zone in ZONES:

@@ -37,6 +37,7 @@ The delays join the settings' register. The crate `cluster` reads it itself: had
 The cluster's value goes before a file's, since otherwise one forgotten file would still replace a node early. `collection_delay` and the scrubs' intervals stay in the file: the first sizes queues at the start, and the others depend on the node's disk.
 
 The cluster's webhook is called by the first node that is up. The contacts' watchers would send each message exactly once, but there are none without most sites, which is when the webhook matters most.
+At first a node of 0.5 could be that first node, and nobody called (1445, found by a tester). Only nodes that read format 10 count now.
 
 ## Rules and timers
 

@@ -32,6 +32,8 @@ const TASKS_AT_ONCE: usize = 256;
 const NO_ACL: &str = "its ACL: it opens the bucket to others; give it that ACL here, or use `cobble bucket grant`";
 const IS_WIDER: &str = "it is open to more people here than in the export, so nothing was copied; give it the same ACL, \
                         grants and suspension here first";
+const IS_GIVEN_UP: &str =
+    "it has been deleted here, or another bucket has its name; name it to restore it all the same";
 const LIFECYCLE: Setting = Setting::Document(Document::Lifecycle);
 
 /// The work on one bucket.
@@ -198,6 +200,11 @@ impl Survey {
     async fn try_to_take(run: Arc<Run>, name: String) -> Result<Self> {
         let mut settings = run.source.settings(&name).await?;
         let bucket = run.find(&name, settings.former.as_ref()).await?;
+        if let Some(former) = settings.former.as_ref().filter(|_| run.request.buckets.is_empty() && !run.request.again)
+            && run.reporter.patiently(|| async { Ok(run.objects.has_given_up(former).await?) }).await?
+        {
+            return Err(Error::Refused(IS_GIVEN_UP.into()));
+        }
         let mut left_alone = Vec::new();
         match settings.former.as_ref().zip(bucket.as_deref()) {
             Some((former, here)) if former.has_its_copy_in(here) && former.is_narrower_than(here) => {

@@ -4,6 +4,8 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use cobble_cluster::NodeRecord;
+use cobble_model::Format;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -83,8 +85,11 @@ pub(crate) async fn run_for_cluster(admin: Arc<Admin>) {
     let (cluster, names) = (&admin.cluster, &admin.front.names);
     let set = || Some(Webhook::new(names.settings().webhook.clone()?, names.settings().webhook_delay));
     let is_first = || {
+        // A node of 0.5 does not know the setting.
+        let knows = |node: &NodeRecord| node.release.as_ref().is_some_and(|it| it.newest_format >= Format::RELEASE_0_6);
         let layout = cluster.layout().unwrap_or_default();
-        layout.nodes.iter().map(|node| node.id).filter(|&node| cluster.is_up(node)).min() == Some(cluster.id())
+        let calls = |node: &NodeRecord| knows(node) && cluster.is_up(node.id) && layout.node(node.id).is_some();
+        layout.node(cluster.id()).is_some() && !cluster.nodes().iter().any(|node| node.id < cluster.id() && calls(node))
     };
     loop {
         sleep(SETTINGS_READ_EVERY).await;

@@ -61,6 +61,12 @@ impl Former {
 }
 
 impl Objects {
+    /// Whether this cluster has deleted a bucket of that name, or has one that is neither the former bucket nor its copy.
+    pub async fn has_given_up(&self, former: &Former) -> Result<bool> {
+        let is_other = |it: &Bucket| it.id != former.record.id && !former.has_its_copy_in(it);
+        Ok(self.lookup::<Bucket>(&former.record.name).await?.is_some_and(|it| !it.exists() || is_other(&it)))
+    }
+
     /// Leads the former bucket's links and domains to its copy. Returns the domains that belong to other buckets here.
     pub async fn take_the_place_of(
         &self,
