@@ -30,7 +30,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [inline-size.md](decisions/inline-size.md): bodies of up to 16 KiB live in their entries, so that every small request takes one trip
 - [blocks.md](decisions/blocks.md): a block's hash names 16 partitions and the gateway picks one, so an upload crosses lines 2.1 times. It is freed only on proof
 - [homes.md](decisions/homes.md): a bucket's shards lie in and near the site through which it was made, which shortens its members' trips for about a fifth more CPU
-- [one-triple.md](decisions/one-triple.md): an ordinary bucket lies in one triple of sites, taken from patterns that each node works out beforehand, so buckets need not see each other
+- [one-triple.md](decisions/one-triple.md): patterns that keep a bucket in one triple of sites cut what two lost sites stop from 14% to 2%, but lengthened the waits beside a choked site, and were taken out
 - [popular-buckets.md](decisions/popular-buckets.md): a bucket that everybody uses does not leave its home by itself. A trial of that failed 1,539 requests
 - [moving-shards.md](decisions/moving-shards.md): new shards lie over the old ones until those are frozen, so a bucket moves and splits while in use
 - [dead-runs.md](decisions/dead-runs.md): a listing goes on until it has something to show, and replicas skip up to 131,072 deleted keys in a trip

@@ -24,7 +24,7 @@ At a quarter of the peak the lines are no limit. A handover took 6.4 s: 0.6 for 
 | Option | Result |
 |---|---|
 | Send the pages as members' blocks, and change nothing else | [Tried before](copy-first.md#what-each-change-gained): no gain, since the newcomer's own share held them back |
-| Have the pages push back the third copies that are on time, by a rate that follows the congestion level | Built (branch `moves-push-third-copies`), and never run. A fluid model gave it 14 to 21% of a full line. **Wrong guess:** the trace then showed that at the peak there are next to no such copies to push back |
+| Have the pages push back the third copies that are on time, by a rate that follows the congestion level | Built (`b0974198`), and never run. A fluid model gave it 14 to 21% of a full line. **Wrong guess:** the trace then showed that at the peak there are next to no such copies to push back |
 | Let the newcomer take more, and its neighbours notice | A neighbour cannot tell that from an unfair share, which it must undo |
 | **Moves have four fifths of what the whole site has for repair, at both ends** | Chosen. The nodes tell each other what their moves use. The source spaces its pages out too, so they can travel as members' blocks do, and no longer fall to two packets a round trip |
 
@@ -94,6 +94,11 @@ On an idle line it takes a trip or two longer. In seed 44 of `--moves`, on a bui
 
 `wait` took the pace of all planned moves together, of which those within a site end first. It now takes the slowest site's too. At a quarter of the peak it said 114, 102, 74, 49 and 27 s when about 106, 86, 65, 44 and 24 were left.
 At the peak it said too little, 209 s when over 230 were left, since the lab's partitions keep growing.
+
+## The last run at the peak
+
+One run of the finished change on a crowded machine moved the entries of 234 of the 458 partitions in 95 s, where the build before moved 112. No request failed, at most 20 partitions needed both quorums, and the small p99 was 1.06 (GET) and 1.11 (PUT) times the healthy one.
+**Only six moved in its last 20 s.** That was not traced. A pass that takes longer than `FRESH` may have to begin again.
 
 ## What was not done
 

@@ -1,5 +1,7 @@
 # One triple of sites for each bucket
 
+**It was built, and [taken out again](#why-it-was-taken-out).** Shards are still chosen one by one. The patterns' code is at `3c592933`.
+
 ## The problems
 
 **Two sites away.** A listing needs a quorum of every shard. [Shards were chosen one by one](homes.md), so a bucket's 16 lay in about six triples of sites, and any of six pairs could stop it.
@@ -59,6 +61,22 @@ Runs of `cobblenet` on a machine that others crowded, with time slowed by 2 and 
 
 **So the p99 may have grown.** The patterns' run met the more crowded machine, as its CPU time shows, and this needs runs in turn on an idle one. In the cut, a quarter of its slowest requests came through Lyon, and waited for lines.
 One guess is that some of Lyon's buckets lie in Gdansk and Porto, and so need Porto's thin line without Gdansk. A greater `SIZE_POWER` would test that.
+
+## Why it was taken out
+
+The small p99 with a site choked is the main job's number, and it was worse in every run that had the patterns. None of these comparisons is clean.
+
+| Runs | Choked GET / PUT p99, ms: one by one | Patterns | The busiest disk, healthy: one by one | Patterns |
+|---|---|---|---|---|
+| Those above | 390 / 593 | 533 / 699 | 142 | 148 |
+| [Idle machine](../runs/cobblenet-after-the-new-admission.md), `916cc127` against `fdaa2c58`, which has other changes too and ran two labs at once | 337 to 363 / 454 to 500 | 402 to 536 / 543 to 729 | 132 to 149 | 147 to 149 |
+| `27b7ddb8` against `3c592933`, which differ only in this. One run each on 16 cores of a busy machine, and the patterns' build was less optimised | 341 / 469 | 388 / 556 | 137 | 147 |
+
+In the last pair a cut gave 365 / 459 and 372 / 455, and neither failed a request. At 1.25 times the peak the patterns failed 8,214 requests in one run. Without them, and with [shorter queues](short-queues.md), three runs failed none.
+The arithmetic had warned of the disk: the busiest home node has 1.15 times its share and not 1.08, and a cold disk has less than that to spare.
+
+For 120 nodes the same arithmetic favours the patterns, 1.33 against 1.50, so they may be right at full size. The next try should raise `NODE_PRICE` until the home's nodes are even, and run both in turn on an idle machine.
+Until then known issue 1260 is open again, and two lost sites stop as many buckets as before. [The floods](floods.md) were measured with the patterns, and not again since.
 
 ## What each price does
 
