@@ -96,7 +96,37 @@ The one instruction with over 0.5% is the allocator's load of the next free bloc
 
 ## What it gained
 
-These changes have yet to be timed on an idle machine. `testing/checks/costs.py` measures each kind of request.
+0.5 is `cc920b02`, and 0.6 is `4243b592`, which has all other changes of 0.6 so far too. Both were built by `cargo build --release`, without the tuning of `./run build`.
+They took turns on a virtual machine with 32 cores of AMD EPYC, with their data in `/dev/shm`. The three loads below ran at the same time, each on cores of its own.
+No request failed, and no answer was wrong. Figures are µs, in the order of the runs.
+
+| | 0.5 | 0.6 | Ratio of medians | Bar |
+|---|---|---|---|---|
+| `testing/checks/costs.py`: three nodes on the loopback | | | | |
+| PUT 5 kB | 1,551, 1,922, 1,865 | 1,363, 1,167, 1,177 | 0.63 | 0.7 |
+| GET 5 kB | 497, 565, 466 | 513, 466, 439 | 0.94 | |
+| A listing of 1,000 | 28,151, 24,985, 23,676 | 13,096, 11,647, 11,342 | **0.47** | 0.36 |
+| PUT 450 kB | 21,667, 22,964, 18,892 | 11,223, 9,568, 9,189 | 0.44 | 0.5 |
+| GET 450 kB | 1,669, 1,681, 1,429 | 1,214, 1,143, 982 | 0.68 | |
+| PUT 64 MiB, a MB | 39,771, 38,907, 32,802 | 16,038, 15,620, 14,290 | 0.40 | 0.4 |
+| GET 64 MiB, a MB | 2,400, 2,290, 2,338 | 1,454, 1,523, 1,387 | **0.62** | 0.38 |
+| The most memory of a node, MiB | 146, 146, 145 | 182, 181, 178 | | |
+| `run homes --nodes 12 --scale 0.1 --seconds 25 --until healthy --load-only` | | | | |
+| A request | 893, 919, 735 | 773, 802, 689 | **0.87** | 0.75 |
+| Small GET p99, ms | 247, 248, 245 | 245, 247, 245 | | |
+| Small PUT p99, ms | 250, 253, 248 | 253, 255, 251 | | |
+| The same with `threads = 2`, as `cobblenet` has it | | | | |
+| A request | 1,021, 1,052, 867 | 782, 782, 684 | 0.77 | |
+| Small PUT p99, ms | 254, 254, 250 | 258, 256, 260 | | |
+
+- **The peers were not run.** Three bars are shares of theirs, and are turned here into shares of 0.5's by the ratios at the top of this page.
+- **The small PUT met its bar in two pairs of three.** Its figure includes the nodes' periodic work, of which three nodes with 4,096 partitions each have much. Part of the gain is there, and a larger cluster will see less.
+- **`threads = 2` cost 0.5 14 to 18%, and now costs nothing.** That is this change's own gain.
+- The p99 of a PUT is 2 to 10 ms longer in every pair. Buckets are also placed differently in 0.6, and we did not separate the two.
+- No processor without AES was timed. By the shares above it keeps about seven eighths of a large PUT's gain.
+
+What is left of a large GET is half system calls and BLAKE3. The rest is two changes of thread for each block, threads that live for only 50 ms, and periodic work.
+
 
 ## Wrong guesses
 
