@@ -40,7 +40,7 @@ def test_a_bucket_that_was_deleted_here_comes_back_only_if_it_is_named(new_clust
     s3.create_bucket(Bucket="reused")
 
     refused = cli(node, "import", "buckets", "--from", folder, check=False)
-    assert refused.returncode and (refused.stdout + refused.stderr).count("has been deleted here") == 2
+    assert refused.returncode and refused.stdout.count("has been deleted here") == 2
     assert http(f"{cluster.endpoint()}/abuse/old")[0] == 404 and listing(s3, "reused") == {}
     cli(node, "import", "buckets", "--from", folder, "abuse")
     assert listing(s3, "abuse") == {"old": 3}
@@ -71,7 +71,7 @@ def test_a_second_restore_names_what_has_been_closed_since_and_copies_nothing_in
     said = accounts.stdout + accounts.stderr
     assert accounts.returncode and f"{leaked} works here" in said and "suspended in the export" in said
     buckets = cli(new.nodes[0], "import", "buckets", "--from", folder, check=False)
-    assert buckets.returncode and (buckets.stdout + buckets.stderr).count("open to more people") == len(names)
+    assert buckets.returncode and buckets.stdout.count("open to more people") == len(names)
     assert [listing(new.s3(key=old.key), name) for name in names] == [{}] * len(names)
 
 
