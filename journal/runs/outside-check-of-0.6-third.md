@@ -1,6 +1,6 @@
 # The third outside check of 0.6
 
-**31 runs and 1,018,752 requests lost no acknowledged write, and no read or listing was found wrong.** Only 5 of those runs had all the changes to admission, lines, moves and compaction: those on 27b7ddb8 and 3bb8f3d5.
+**35 runs and 1,234,559 requests lost no acknowledged write, and no read or listing was found wrong.** Only 9 of those runs had all the changes to admission, lines, moves and compaction: those on 27b7ddb8 and 3bb8f3d5.
 The breaches were refusals, silences and one slow move. [Two findings are not traced](#not-traced).
 
 A model that wrote none of the store ran [the outside checker](../../testing/outside/README.md), with no rule or limit changed. One seed was repeated, on 916cc127, as a control.
@@ -18,7 +18,7 @@ The checker's clusters hold too few entries for a move to copy first. So runs wi
 | 27b7ddb8 | The new admission, limits in acks, earlier hedges, faster moves, and the changes to compaction and to listings behind deletions |
 | 3bb8f3d5 | Two fixes, of restores and of the webhook |
 
-**Not checked:** 52 of the 74 scenarios were played on no build. The checker has none for `accept-loss`, exports, restores or restarts in turn, and its lines are never full for long.
+**Not checked:** 50 of the 74 scenarios were played on no build. The checker has none for `accept-loss`, exports, restores or restarts in turn, and its lines are never full for long.
 
 ## The runs
 
@@ -56,7 +56,11 @@ The checker's clusters hold too few entries for a move to copy first. So runs wi
 | 27b7ddb8 | `layout` | 7400029 | 106,249 | 84 |  |
 | 27b7ddb8 | `stand_ins+` | 7400030 | 86,428 | 71 | `serves` 3 |
 | 3bb8f3d5 | `mayhem` | 7400031 | 50,273 | 86 |  |
+| 3bb8f3d5 | `chokes+` | 7400032 | 43,151 | 77 | `serves` 1 |
 | 3bb8f3d5 | `restarts` | 7400033 | 16,630 | 81 |  |
+| 3bb8f3d5 | `disks+` | 7400034 | 80,006 | 54 | `serves` 3 |
+| 3bb8f3d5 | `roll` | 7400035 | 31,970 | 65 |  |
+| 3bb8f3d5 | `cuts+` | 7400036 | 60,680 | 50 |  |
 
 The control was `feature_moves` 7400013 on 916cc127, with 67,330 requests, on a calmer machine. It had a move of over 240 s too, and three uploads whose right ended.
 
@@ -78,7 +82,7 @@ The control was `feature_moves` 7400013 on 916cc127, with 67,330 requests, on a 
 
 ## A second reading of the changed tests
 
-The same model read the changed and deleted lines of existing tests, from 916cc127 to 3a7973c4. It ran none of them.
+The same model read the changed and deleted lines of existing tests, from 916cc127 to c5be035d. It ran none of them.
 `cobblenet.toml` is byte for byte as it was, and so is what the lab counts as a failure. No named rule has gone.
 
 | Test | What changed | Judgment |
