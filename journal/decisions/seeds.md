@@ -110,3 +110,8 @@ No limit has changed. One failure was the system's: [bug 901](../bugs/bug-900-90
 - `test_a_failing_disk_gives_no_wrong_answer_and_is_mended[2]` failed once in the gate, on a crowded machine, and passed 12 runs of 12 afterwards. It is **untraced**. After faults on all three disks, one folder counted as a copy,
   all three nodes were recovering, and `doctor` asked for an operator. The logs did not show two nodes that had lost rows, which alone would excuse that. No wrong answer was given.
 - In the same gate, a PUT of `test_a_request_that_was_given_up_undoes_no_write_that_is_under_way_when_it_wakes` got no answer in time. That too passed 12 of 12, and is untraced.
+
+## A planted bug that few seeds show
+
+After the changes to lines, moves and gossip, the remembered seed 1189 no longer showed the lack of `stamp_above_what_was_heard`, and none of the 2,000 that the test then tries did. The stamp clock makes that rule matter very seldom.
+Among about 720 further odd seeds, 3443 gives a stale read without the rule, and passes with it. The next change of messages may lose it again. Search with `cobble-sim run --without RULE --first N`, or give the random runs a fault that needs the rule more often.

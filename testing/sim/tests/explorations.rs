@@ -173,8 +173,8 @@ const A_WRONG_ANSWER: &str = "violations";
 fn random_runs_find_planted_bugs_in_versions() {
     let rules = [
         ("current_version_is_archived_first", 0),
-        ("promotion_removes_a_stray_copy", 2),
-        ("reader_follows_a_promotion", 376),
+        ("promotion_removes_a_stray_copy", 0),
+        ("reader_follows_a_promotion", 23),
     ];
     find_planted_bugs(&explore::Mix::VERSIONS, ANY_FAILURE, &rules);
 }
@@ -183,16 +183,16 @@ fn random_runs_find_planted_bugs_in_versions() {
 fn random_runs_find_planted_bugs_in_conditional_writes() {
     let rules = [
         ("swap_tests_its_base", 0),
-        ("swap_heeds_promises", 62),
+        ("swap_heeds_promises", 82),
         ("swap_looks_for_itself", 250),
-        ("swap_supersedes_nothing", 1000),
+        ("swap_supersedes_nothing", 15),
     ];
     find_planted_bugs(&explore::Mix::BROAD.with_swaps(), A_WRONG_ANSWER, &rules);
 }
 
 #[test]
 fn random_runs_find_a_planted_bug_in_the_verdict_on_safety() {
-    find_planted_bugs(&explore::Mix::BROAD, "called safe", &[("survey_counts_on_no_silent_node", 1)]);
+    find_planted_bugs(&explore::Mix::BROAD, "called safe", &[("survey_counts_on_no_silent_node", 31)]);
 }
 
 #[test]
@@ -204,11 +204,11 @@ fn a_seed_replays_message_for_message() {
 fn random_runs_find_planted_bugs_without_being_told_where() {
     let rules = [
         ("two_copies", 0),
-        ("stamp_above_what_was_heard", 1189),
+        ("stamp_above_what_was_heard", 3443),
         ("write_back", 1250),
         ("list_merges_tombstones", 62),
         ("joining_does_not_count", 188),
-        ("release_waits_for_resolved_watermarks", 1756),
+        ("release_waits_for_resolved_watermarks", 38),
     ];
     find_planted_bugs(&explore::Mix::BROAD, ANY_FAILURE, &rules);
 }
