@@ -177,6 +177,16 @@ impl Peers {
         peer: NodeId,
         call: &C,
     ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + 'static + use<C> {
+        self.call_as(C::CLASS, peer, call)
+    }
+
+    /// For a long call whose class depends on who waits for it. The reply comes in the same class.
+    pub fn call_as<C: Call>(
+        self: &Arc<Self>,
+        class: Class,
+        peer: NodeId,
+        call: &C,
+    ) -> impl Future<Output = Result<C::Reply, Failure>> + Send + 'static + use<C> {
         let is_bulk = crate::bulk::is_bulk();
         let urgency = if is_bulk { Urgency::new(Priority::BACKGROUND) } else { Urgency::current() };
         let urgency = Some(urgency).filter(|urgency| urgency.priority != Priority::VITAL);
@@ -198,7 +208,7 @@ impl Peers {
                 }
                 let meter = peers.lines.meter(peer, C::ID);
                 meter.count(Direction::Out, request.len());
-                let reply = peers.net.call(peer, C::CLASS, request).await;
+                let reply = peers.net.call(peer, class, request).await;
                 reply.inspect(|reply| meter.count(Direction::In, reply.len())).map_err(|error| match error {
                     NetError::Congested => {
                         // Unlike the peer's own refusal, this may well come of its silence.

@@ -15,6 +15,7 @@ pub mod lone_desktop;
 pub mod report;
 pub mod rig;
 pub mod run;
+pub mod sample_node;
 pub mod sandbox;
 pub mod scenario;
 pub mod script;

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::desktop::Desktops;
 use crate::fault::{Fault, LinkFault, NodeFault};
 use crate::load::{Micros, SECOND, Stream, Workload};
+use crate::sample_node::SampleNode;
 use crate::variants::{self, Run};
 use crate::wan::{Links, Topology};
 
@@ -39,6 +40,7 @@ const BUILT_IN: &[(&str, &str)] = &[
     ("refill", include_str!("../scenarios/refill.toml")),
     ("refill-site", include_str!("../scenarios/refill-site.toml")),
     ("dead-node", include_str!("../scenarios/dead-node.toml")),
+    ("stand-ins", include_str!("../scenarios/stand-ins.toml")),
     ("drain", include_str!("../scenarios/drain.toml")),
     ("old-desktops", include_str!("../scenarios/old-desktops.toml")),
     ("cobblenet", include_str!("../scenarios/cobblenet.toml")),
@@ -76,6 +78,7 @@ pub struct Scenario {
     #[serde(default)]
     pub more_settle: u64,
     pub desktops: Option<Desktops>,
+    pub sample: Option<SampleNode>,
     #[serde(default)]
     pub links: Links,
     #[serde(default)]
@@ -144,7 +147,8 @@ pub struct Absence {
 pub struct Choice {
     /// A file, or one of: peak, lines, homes, surge, photos, overhead, idle, short-faults, all-faults, swaps, grow,
     /// grow-faults, grow-homes, grow-lines, reshape, operators, relocate, long-cuts, clocks-back, slow-disks, dead-node,
-    /// stale-site, full-line, refill, refill-site, drain, old-desktops, cobblenet, hostile, versions, training, evening.
+    /// stale-site, full-line, refill, refill-site, drain, old-desktops, cobblenet, hostile, versions, training, evening,
+    /// stand-ins.
     pub scenario: PathBuf,
     /// Multiplies the rates of small requests, and the number of keys.
     #[arg(long)]

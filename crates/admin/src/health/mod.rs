@@ -317,11 +317,18 @@ fn backlogs(layout: &Layout, status: &Status, vitals: &BTreeMap<String, Vitals>)
         amount: number as u64,
         in_words: counted(number, "partition"),
         slowest_node,
+        ..Backlog::default()
     };
+    let mut parts = BTreeMap::<String, u64>::new();
+    let awaiting = layout.placements.iter().flat_map(|it| layout.awaiting_sites(it));
+    awaiting.for_each(|site| *parts.entry(site.to_string()).or_default() += 1);
     let moving = format!("Moving to layout version {}", status.layout_version);
-    let mut backlogs =
-        vec![partitions(moving, status.moving_partitions, status.nodes.iter().filter_map(seconds_left).max())];
-    backlogs.push(partitions("Copying entries to their new nodes".into(), layout.planned_moves(), None));
+    let mut backlogs = [
+        partitions(moving, status.moving_partitions, status.nodes.iter().filter_map(seconds_left).max()),
+        partitions("Copying entries to their new nodes".into(), layout.planned_moves(), None),
+    ]
+    .map(|it| Backlog { parts: parts.clone(), ..it })
+    .to_vec();
     for SiteStatus { site, .. } in &status.sites {
         let nodes = || status.nodes.iter().filter(|node| node.site == *site).filter_map(|node| vitals.get(&node.id));
         let slowest_node = status.nodes.iter().filter(|node| node.site == *site).filter_map(seconds_left).max();
@@ -335,12 +342,18 @@ fn backlogs(layout: &Layout, status: &Status, vitals: &BTreeMap<String, Vitals>)
             title: format!("Catching up in {site}"),
             amount: entries,
             in_words: counted(entries, "change"),
-            slowest_node: None,
+            ..Backlog::default()
         });
         let (blocks, bytes) =
             nodes().fold((0, 0), |(blocks, bytes), node| (blocks + node.blocks_missing, bytes + node.bytes_missing));
         let in_words = format!("{} ({})", size(bytes), counted(blocks, "block"));
-        backlogs.push(Backlog { title: format!("Fetching blocks in {site}"), amount: bytes, in_words, slowest_node });
+        backlogs.push(Backlog {
+            title: format!("Fetching blocks in {site}"),
+            amount: bytes,
+            in_words,
+            slowest_node,
+            ..Backlog::default()
+        });
     }
     backlogs
 }

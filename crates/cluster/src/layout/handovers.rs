@@ -117,14 +117,16 @@ impl Cluster {
         (scale(all), scale(recent))
     }
 
-    /// The planned moves whose newcomers are all ready.
+    /// The planned moves whose newcomers are all ready. Those that cross a line come first, since it idles while they wait.
     pub(super) async fn moves_that_may_begin(self: &Arc<Self>, layout: &Layout) -> Vec<PartitionId> {
         let newcomers = BTreeSet::from_iter(layout.placements.iter().flat_map(Placement::newcomers));
         let ready = BTreeMap::from_iter(self.poll(newcomers, &AskReady(layout.epoch)).await);
         let is_ready = |(partition, it): &(PartitionId, &Placement)| {
             it.planned.is_some() && it.newcomers().all(|node| ready.get(&node).is_some_and(|it| it.contains(partition)))
         };
-        layout.partitions().filter(is_ready).map(|(partition, _)| partition).collect()
+        let mut ready = Vec::from_iter(layout.partitions().filter(is_ready));
+        ready.sort_by_cached_key(|(_, it)| layout.awaiting_sites(it).next().is_none());
+        ready.into_iter().map(|(partition, _)| partition).collect()
     }
 
     /// As many of those that are `ready` as there is room for, beside the moves that have not `finished`.

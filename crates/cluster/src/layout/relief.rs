@@ -11,7 +11,7 @@ use std::{
 };
 
 use cobble_model::{
-    Layout, NodeId, PartitionId,
+    Format, Layout, NodeId, PartitionId,
     layout::Offer,
     mutation::{reached, rule},
 };
@@ -22,8 +22,10 @@ use tokio::time::{Instant, sleep, timeout};
 use super::{POLL_LIMIT, hangs, replace};
 use crate::{Cluster, Result};
 
-/// In bytes a second: 20 Mbit/s, unless a line has been seen to carry more. Members are taken to need half.
+/// In bytes a second: 20 Mbit/s, unless a line has been seen to carry more.
 const THINNEST_LINE: f64 = 2.5e6;
+/// What stand-ins get of a line at the peak, at the least.
+const SHARE_OF_A_LINE: f64 = 0.2;
 /// A node asks for its places once it has been well for this part of the delay, so that one that keeps crashing does not.
 const PROBATION_DIVISOR: u32 = 3;
 /// It catches up again and again until a pass is this short, since it has to prune what changes after the last.
@@ -45,7 +47,17 @@ impl Call for AskRoom {
     type Reply = EntryRoom;
 }
 
+/// The reply has what the site's downlink carries, in bytes a second, if it has been full. Since [`Format::RELEASE_0_6`].
+#[derive(Serialize, Deserialize)]
+struct AskLine;
+
+impl Call for AskLine {
+    const ID: u8 = 91;
+    type Reply = Option<u64>;
+}
+
 pub(super) fn routes(router: &mut Router<Cluster>) {
+    router.on(|cluster, _, AskLine| async move { Ok(cluster.peers.lines.capacity_of_downlink().map(|it| it as u64)) });
     router.on(|cluster, _, AskRoom| async move {
         let room = cluster.room();
         let is_well = room.takes_objects()
@@ -89,13 +101,18 @@ impl Cluster {
     /// What the nodes offer to stand in for the `silent` ones, and how many bytes a partition's entries take.
     pub(super) async fn offers(self: &Arc<Self>, layout: &Layout, silent: &[NodeId]) -> (BTreeMap<NodeId, Offer>, u64) {
         let is_asked = |node: &NodeId| self.is_up(*node) && !silent.contains(node);
-        let rooms =
-            BTreeMap::from_iter(self.poll(layout.nodes.iter().map(|it| it.id).filter(is_asked), &AskRoom).await);
+        let asked = || layout.nodes.iter().map(|it| it.id).filter(is_asked);
+        let knows_its_line = self.format() >= Format::RELEASE_0_6;
+        let (rooms, lines) =
+            futures::join!(self.poll(asked(), &AskRoom), self.poll(asked().filter(|_| knows_its_line), &AskLine));
+        let (rooms, lines) = (BTreeMap::from_iter(rooms), BTreeMap::from_iter(lines));
         let keepers =
             layout.placements.iter().flat_map(|it| it.owners().into_iter().chain(it.draining.iter().copied()));
         let held = keepers.filter(|node| rooms.contains_key(node)).count();
         let entry_bytes = rooms.values().map(|room| room.used).fold(0, u64::saturating_add) / held.max(1) as u64;
-        let line = |node| self.peers.rate_to(node).map_or(0.0, |(rate, _)| rate).max(THINNEST_LINE) as u64 / 2;
+        let seen = |node| self.peers.rate_to(node).map_or(0.0, |(rate, _)| rate).max(THINNEST_LINE);
+        let carries = |node| lines.get(&node).copied().flatten().map_or_else(|| seen(node), |rate| rate as f64);
+        let line = |node| (carries(node) * SHARE_OF_A_LINE) as u64;
         let offers = rooms.iter().map(|(&node, room)| (node, Offer { room: room.free, line: line(node) })).collect();
         (offers, entry_bytes)
     }

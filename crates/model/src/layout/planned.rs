@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use super::{Epoch, Layout, Placement};
-use crate::{NodeId, PartitionId, mutation::Limit};
+use crate::{NodeId, PartitionId, Site, mutation::Limit};
 
 /// One partition in this many may need both quorums at a time, unless there are few.
 const PARTITIONS_PER_HANDOVER: usize = 50;
@@ -61,6 +61,17 @@ impl Layout {
                 *now = Placement { planned: Some(now.replicas), ..was.clone() };
             }
         }
+    }
+
+    /// The sites over whose lines a planned move's entries come: those of its newcomers in which it has no owner.
+    pub fn awaiting_sites<'a>(&'a self, placement: &'a Placement) -> impl Iterator<Item = &'a Site> {
+        let site = |node| {
+            self.node(node)
+                .or_else(|| self.retired.iter().map(|it| &it.node).find(|it| it.id == node))
+                .map(|it| &it.site)
+        };
+        let sites = placement.newcomers().filter_map(site);
+        sites.filter(move |&it| placement.owners().into_iter().all(|owner| site(owner) != Some(it)))
     }
 
     pub fn planned_moves(&self) -> usize {

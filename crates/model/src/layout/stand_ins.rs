@@ -16,7 +16,7 @@ use super::{Epoch, Layout, LayoutNode, Placement, site_pair};
 use crate::{NodeId, PartitionId, Site, mutation::rule};
 
 /// The absent node's own site takes as many partitions as its line can bring in this time. Others share the rest.
-const LONGEST_FILL: Duration = Duration::from_secs(20 * 60);
+const LONGEST_FILL: Duration = Duration::from_secs(5 * 60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StandIn {
@@ -29,7 +29,7 @@ pub struct StandIn {
 pub struct Offer {
     /// In bytes, for entries.
     pub room: u64,
-    /// The bytes a second that members leave of its site's line.
+    /// The bytes a second that stand-ins can count on at the peak, of its site's line.
     pub line: u64,
 }
 
@@ -239,10 +239,28 @@ mod tests {
 
     #[test]
     fn entries_stay_in_their_site_as_far_as_its_line_and_its_disks_allow() {
-        assert_eq!(spread(10 * GB, 100, 100 * GB)[0], 103);
-        assert_eq!(spread(10 * GB, 100, GB / 4)[0], 18);
+        assert_eq!(spread(10 * GB, 400, 100 * GB)[0], 103);
+        assert_eq!(spread(10 * GB, 100, 100 * GB)[0], 38);
+        assert_eq!(spread(10 * GB, 400, GB / 4)[0], 18);
         let thin = spread(20 * GB, 10, 100 * GB);
         assert!(thin.iter().all(|taken| (8..=9).contains(taken)), "{thin:?}");
+    }
+
+    #[test]
+    fn at_the_peak_no_line_needs_over_five_minutes_for_a_full_nodes_entries() {
+        const MBIT: [u64; 12] = [200, 100, 150, 20, 50, 200, 80, 100, 40, 60, 20, 100];
+        let (nodes, entry_bytes) = (nodes(120, 12), 4 * GB / 103);
+        let (layout, fifth) = (plan(None, &nodes, 4120, 0).unwrap().layout, |site: usize| MBIT[site % 12] * 25_000);
+        let offer = |node: &LayoutNode| (node.id, Offer { room: 100 * GB, line: fifth(node.id.0[0].into()) });
+        for dead in &nodes[..12] {
+            let next = layout.relieve(&[dead.id], &nodes.iter().map(offer).collect(), entry_bytes).unwrap();
+            let mut bytes = [0; 12];
+            next.placements
+                .iter()
+                .flat_map(|it| &it.stand_ins)
+                .for_each(|it| bytes[usize::from(it.node.0[0] % 12)] += entry_bytes);
+            assert!((0..12).all(|site| bytes[site] <= 300 * fifth(site)), "{bytes:?}");
+        }
     }
 
     #[test]

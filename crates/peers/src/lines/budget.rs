@@ -49,6 +49,7 @@ impl Load {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Budget {
+    pub capacity: f64,
     /// This node's rates: for members' blocks and repair together, and for repair alone.
     pub long: f64,
     pub repair: f64,
@@ -69,6 +70,7 @@ impl Budget {
         // Members wait for their blocks, so those may use most of the room.
         let for_long = (capacity - room / 4.0 - small).max(capacity * LEAST_LONG_SHARE).max(LEAST_LONG);
         (small > LEAST_SMALL.max(capacity * LEAST_SMALL_SHARE)).then(|| Self {
+            capacity,
             long: own_part(for_long, loads.iter().map(|load| load.blocks + load.repair).collect()),
             repair: own_part(for_repair.max(least), loads.iter().map(|load| load.repair).collect()),
             members: members / capacity,
@@ -79,7 +81,7 @@ impl Budget {
 
 /// How much of `rate` the first of the nodes may take, given what each uses. It has an equal part, and more of what the
 /// others leave. It grows into that by steps, since others may be growing into it too.
-fn own_part(rate: f64, mut used: Vec<f64>) -> f64 {
+pub(super) fn own_part(rate: f64, mut used: Vec<f64>) -> f64 {
     let (nodes, unused) = (used.len() as f64, rate - used.iter().sum::<f64>());
     let next_step = used.swap_remove(0) + unused / nodes.sqrt();
     used.sort_by(|a, b| b.total_cmp(a));

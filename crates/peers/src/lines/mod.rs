@@ -9,7 +9,7 @@
 //! As the congestion level on a line rises, things give way in this order:
 //!
 //! 1. What costs nobody anything: bodies are sent by other sites, and the site fetches a small body once for all nodes.
-//! 2. Third copies, and repair, whose `pages` and blocks pass one `throttle`.
+//! 2. Third copies, and repair, whose `pages` and blocks pass one `throttle`. Whole partitions have a rate of their own, for `moves`.
 //! 3. Members' `transfers` of blocks, which take turns.
 //! 4. Members' small requests: `admission` holds them briefly, and refuses the rest.
 //! 5. If the line overflows even so it is **saturated**, and other sites ask this one only what they must.
@@ -23,6 +23,7 @@ mod congestion;
 mod gauge;
 mod loads;
 mod meter;
+mod moves;
 mod pages;
 #[cfg(test)]
 mod tests;
@@ -92,6 +93,8 @@ pub struct Lines {
     crowd: Crowd,
     /// By [`Direction`].
     throttles: [Throttle; 2],
+    /// For whole partitions, inwards.
+    moves: Throttle,
     pacer: Pacer,
     meter: Arc<Meter>,
 }
@@ -120,11 +123,16 @@ impl LinesState {
         Congestion { up, down, is_saturated: self.is_saturated }
     }
 
+    /// This node's first.
+    fn loads_of_site(&self, direction: Direction) -> Vec<Load> {
+        let others = self.loads.of_neighbours(direction).map(|report| report.load.map(f64::from));
+        [self.loads.own(direction)].into_iter().chain(others).collect()
+    }
+
     /// Works out the budget from what this node and its neighbours have measured.
     fn plan(&mut self, direction: Direction, elapsed: Duration) -> Option<Budget> {
         let (reports, reading) = (self.loads.of_neighbours(direction), self.readings[direction as usize]);
-        let others = reports.clone().map(|report| report.load.map(f64::from));
-        let loads: Vec<_> = [self.loads.own(direction)].into_iter().chain(others).collect();
+        let loads = self.loads_of_site(direction);
         let capacity = &mut self.capacities[direction as usize];
         if capacity.follow(direction, reading, Load::sum(&loads).total(), elapsed) && rule("widened_line_starts_afresh")
         {
@@ -165,6 +173,7 @@ impl Lines {
             admission: Admission::default(),
             crowd: Crowd::default(),
             throttles: Default::default(),
+            moves: Throttle::default(),
             pacer: Pacer::default(),
             meter: Arc::default(),
         }
@@ -225,6 +234,10 @@ impl Lines {
                 carried,
                 budget.map(|it| it.repair),
             );
+            if direction == Direction::In {
+                let rate = budget.map(|budget| self.rate_of_moves(state, budget, elapsed));
+                self.moves.tick(elapsed, is_short_of_room || reading.is_long(), carried, rate);
+            }
         }
         if state.own_congestion().down >= THIN_LEVEL {
             state.thin_until = Some(now + THIN_FOR);
@@ -256,6 +269,13 @@ impl Lines {
     /// Whether this site's downlink is worth saving bytes on, at some cost in CPU.
     pub fn is_thin(&self) -> bool {
         self.state.lock().thin_until.is_some_and(|until| Instant::now() < until)
+    }
+
+    /// What this site's downlink carries, in bytes a second, once a queue has shown that.
+    pub fn capacity_of_downlink(&self) -> Option<f64> {
+        let state = self.state.lock();
+        let told = state.loads.of_neighbours(Direction::In).filter_map(|report| report.capacity.map(f64::from));
+        mean(told.chain(state.capacities[Direction::In as usize].rate()))
     }
 
     /// The congestion on the line of the site of `node`, which may be this one.

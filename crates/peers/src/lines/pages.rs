@@ -7,6 +7,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use cobble_host::Class;
 use cobble_model::{
     NodeId,
     mutation::{Limit, rule},
@@ -93,6 +94,8 @@ impl Default for Pacer {
 /// Leave to fetch a page. Keep it until the page is on disk.
 pub struct Page<'a> {
     pub bytes: usize,
+    /// In which to ask for it.
+    pub class: Class,
     began: Instant,
     /// Until the page has arrived.
     line: Option<Arc<Source>>,
@@ -130,7 +133,7 @@ impl Lines {
     pub async fn admit_page(&self, source: NodeId, wanted: usize, need: Need) -> Page<'_> {
         let whole = if self.is_in_site(source) { MAX_PAGE } else { MIN_COPIED_PAGE.get() };
         let (need, kind, least_page) = match need {
-            Need::Join(_) => (need, 0, whole),
+            Need::Join { .. } => (need, 0, whole),
             Need::Copy(_) => (need, 1, whole),
             Need::Late(_) if rule("oldest_copy_comes_first") => (need, 2, MIN_PAGE),
             Need::Late(_) => (Need::Late(Instant::now()), 2, MIN_PAGE),
@@ -138,8 +141,13 @@ impl Lines {
         let line = self.pacer.line_to((source, kind), least_page);
         let mut page = self.pacer.turn(line, wanted, need).await;
         if self.is_rationed() && !self.is_in_site(source) {
-            self.admit_repair_from(source, page.bytes as u32, need).await;
-            (page.began, page.throttle) = (Instant::now(), Some(&self.throttles[Direction::In as usize]));
+            let is_move = !matches!(need, Need::Late(_));
+            let throttle = if is_move { &self.moves } else { &self.throttles[Direction::In as usize] };
+            throttle.turn(need, || self.cost_of_repair(page.bytes as u32)).await;
+            (page.began, page.throttle) = (Instant::now(), Some(throttle));
+            if is_move {
+                page.class = self.class_of_moves(source);
+            }
         }
         page
     }
@@ -152,7 +160,8 @@ impl Pacer {
             Some(wanted.min(window.page())).filter(|&bytes| window.try_ask(bytes))
         };
         let bytes = line.fetches.until(need, ask).await;
-        let mut turn = Page { bytes, began: Instant::now(), line: Some(line.clone()), memory: None, throttle: None };
+        let (began, line) = (Instant::now(), Some(line.clone()));
+        let mut turn = Page { bytes, class: Class::Repair, began, line, memory: None, throttle: None };
         turn.memory = self.unapplied.acquire_many(bytes as u32).await.ok();
         turn.began = Instant::now();
         turn

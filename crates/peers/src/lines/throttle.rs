@@ -26,24 +26,16 @@ const GROWTH: f64 = 2.0;
 const BURST: Duration = Duration::from_millis(250);
 const USE_TIME: Duration = Duration::from_secs(2);
 
-/// While both wait, whole partitions get this many bytes for each byte of late copies.
-const MOVES_PER_LATE: f64 = 3.0;
-
-/// Why something is fetched, and since when it has been missing. The least goes first, but late copies keep a quarter of the rate.
+/// Why something is fetched, and since when it has been missing. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
     /// The entries of a partition whose quorums include this node already: a stand-in, a learner, or one that refills.
-    Join(Instant),
+    /// The partition that lacks the fewest goes first, so that they end one after another.
+    Join { lacking: u64, since: Instant },
     /// Those of a partition in which it does not vote yet.
     Copy(Instant),
     /// A block, or entries that this replica has missed.
     Late(Instant),
-}
-
-impl Need {
-    fn is_move(self) -> bool {
-        !matches!(self, Self::Late(_))
-    }
 }
 
 impl From<Instant> for Need {
@@ -54,10 +46,7 @@ impl From<Instant> for Need {
 
 pub(super) struct Throttle {
     bucket: Mutex<Bucket>,
-    /// Of late copies, and of whole partitions.
-    fetches: [Waiting<Need>; 2],
-    /// The bytes that whole partitions have had beyond their share, while both were waiting.
-    lead_of_moves: Mutex<f64>,
+    fetches: Waiting<Need>,
 }
 
 struct Bucket {
@@ -74,7 +63,7 @@ struct Bucket {
 impl Default for Throttle {
     fn default() -> Self {
         let bucket = Bucket { rate: MOST, credit: MOST * BURST.as_secs_f64(), used: 0.0, traffic: 0.0, carried: 0 };
-        Self { bucket: Mutex::new(bucket), fetches: Default::default(), lead_of_moves: Mutex::default() }
+        Self { bucket: Mutex::new(bucket), fetches: Default::default() }
     }
 }
 
@@ -97,7 +86,7 @@ impl Throttle {
         let burst = if budget.is_some() { elapsed } else { BURST.max(elapsed) };
         *credit = (*credit + *rate * seconds).min(*rate * burst.as_secs_f64());
         *used *= kept;
-        self.fetches.iter().for_each(Waiting::wake_first);
+        self.fetches.wake_first();
     }
 
     fn admits(&self, len: u32) -> bool {
@@ -108,21 +97,19 @@ impl Throttle {
         is_due
     }
 
-    /// Waits until it is the turn of these `len` bytes, and they `may_begin`.
-    async fn turn(&self, need: Need, len: u32, may_begin: impl Fn() -> bool) {
-        let is_move = need.is_move();
-        let [own, rivals] = [is_move, !is_move].map(|it| &self.fetches[usize::from(it)]);
-        let begin = || {
-            let (is_contested, mut lead) = (!rivals.is_empty(), self.lead_of_moves.lock());
-            if (is_contested && is_move == (*lead > 0.0)) || !may_begin() {
-                return None;
-            }
-            let weight = if is_move { 1.0 } else { -MOVES_PER_LATE };
-            *lead += if is_contested { weight * f64::from(len) } else { 0.0 };
-            rivals.wake_first();
-            Some(())
-        };
-        own.until(need, begin).await;
+    /// Waits until it is the turn of these `len` bytes.
+    pub(super) async fn turn(&self, need: Need, len: impl Fn() -> u32) {
+        self.fetches.until(need, || self.admits(len()).then_some(())).await;
+    }
+
+    pub(super) fn first(&self) -> Option<Need> {
+        self.fetches.first()
+    }
+
+    /// In bytes a second.
+    pub(super) fn rate_and_use(&self) -> (f64, f64) {
+        let bucket = self.bucket.lock();
+        (bucket.rate, bucket.used)
     }
 
     /// A negative amount is given back.
@@ -131,15 +118,15 @@ impl Throttle {
         bucket.credit -= bytes;
         bucket.used = (bucket.used + bytes / USE_TIME.as_secs_f64()).max(0.0);
         if bytes < 0.0 {
-            self.fetches.iter().for_each(Waiting::wake_first);
+            self.fetches.wake_first();
         }
     }
 }
 
 impl Lines {
-    fn repair_may_begin(&self, direction: Direction, len: u32) -> bool {
-        let weight = if self.admission.is_saturated() { COST_WHEN_SATURATED } else { 1 };
-        self.throttles[direction as usize].admits(len.saturating_mul(weight))
+    /// What `len` bytes count as.
+    pub(super) fn cost_of_repair(&self, len: u32) -> u32 {
+        len.saturating_mul(if self.admission.is_saturated() { COST_WHEN_SATURATED } else { 1 })
     }
 
     /// Whether to send `peer` a block for repair. One that has a choice of holders is spared even a busy line.
@@ -148,20 +135,13 @@ impl Lines {
             return true;
         }
         let is_spared = has_choice && self.reading(Direction::Out).is_busy();
-        !is_spared && self.repair_may_begin(Direction::Out, len)
-    }
-
-    /// Whether pages of whole partitions are waiting for this site's own line.
-    pub fn holds_back_moves(&self) -> bool {
-        let [_, moves] = &self.throttles[Direction::In as usize].fetches;
-        !moves.is_empty()
+        !is_spared && self.throttles[Direction::Out as usize].admits(self.cost_of_repair(len))
     }
 
     /// Waits until `len` bytes may be fetched from `source` for repair.
     pub async fn admit_repair_from(&self, source: NodeId, len: u32, need: impl Into<Need>) {
         if !self.is_in_site(source) {
-            let may_begin = || self.repair_may_begin(Direction::In, len);
-            self.throttles[Direction::In as usize].turn(need.into(), len, may_begin).await;
+            self.throttles[Direction::In as usize].turn(need.into(), || self.cost_of_repair(len)).await;
         }
     }
 }
@@ -180,13 +160,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_join_goes_before_a_copy_and_late_copies_keep_a_quarter() {
-        let (throttle, order, late) = (&Throttle::default(), &Mutex::new(Vec::new()), Need::Late(Instant::now()));
+    async fn the_join_that_lacks_the_least_goes_first_and_a_copy_last() {
+        let (throttle, order, since) = (&Throttle::default(), &Mutex::new(Vec::new()), Instant::now());
         let tick = || throttle.tick(Duration::from_secs(1), false, 0, Some(1000.0));
         tick();
         throttle.pay(1000.0);
         let fetch = async |need| {
-            throttle.turn(need, 1000, || throttle.admits(1000)).await;
+            throttle.turn(need, || 1000).await;
             order.lock().push(need);
         };
         let ticks = async {
@@ -195,9 +175,9 @@ mod tests {
                 tick();
             }
         };
-        let (copy, join) = (Need::Copy(Instant::now()), Need::Join(Instant::now()));
-        tokio::join!(futures::future::join_all([late, late, copy, copy, copy, copy, join, join].map(fetch)), ticks);
-        assert_eq!(*order.lock(), [join, late, join, copy, copy, late, copy, copy]);
+        let (copy, [short, long]) = (Need::Copy(since), [9, 900].map(|lacking| Need::Join { lacking, since }));
+        tokio::join!(futures::future::join_all([copy, long, short, copy, long, short].map(fetch)), ticks);
+        assert_eq!(*order.lock(), [short, short, long, long, copy, copy]);
     }
 
     #[test]

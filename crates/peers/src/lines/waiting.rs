@@ -54,6 +54,10 @@ impl<R: Ord + Copy> Waiting<R> {
         self.0.lock().wakers.is_empty()
     }
 
+    pub(super) fn first(&self) -> Option<R> {
+        self.0.lock().wakers.keys().next().map(|&(rank, _)| rank)
+    }
+
     pub(super) fn wake_first(&self) {
         self.0.lock().wakers.values().take(1).for_each(Waker::wake_by_ref);
     }

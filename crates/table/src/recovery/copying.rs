@@ -19,11 +19,11 @@ use tokio::time::{Instant, sleep};
 use crate::Table;
 
 const TICK: Duration = Duration::from_millis(250);
-/// Passes that run at once from this site, and from others. They share a disk or the line, so more would only all end later.
-const MAX_RUNNING: Limit = Limit::new(4, 1);
+/// Passes that run at once from this site, and from others. One source on a busy line delivers little over 100 kB a second.
+const MAX_RUNNING: Limit = Limit::new(8, 1);
 /// A copy is brought up to date until its move begins, which costs a fourth copy of each write. So a node keeps only a few.
 const LEAST_KEPT: usize = 2;
-/// A copy whose last pass began longer ago gets another. Twice this, and it is pruned like that of a returning node.
+/// A copy whose last pass began longer ago gets another.
 const FRESH: Duration = Duration::from_secs(20);
 /// After this many passes a move may begin however they went. A join can do with damaged sources, and a mirror cannot.
 const MAX_PASSES: usize = 4;
@@ -39,12 +39,12 @@ struct Progress {
 }
 
 impl Progress {
-    fn is_younger_than(&self, age: Duration) -> bool {
-        self.taken_at.is_some_and(|at| at.elapsed() < age)
+    fn is_fresh(&self) -> bool {
+        self.taken_at.is_some_and(|at| at.elapsed() < FRESH)
     }
 
     fn is_ready(&self) -> bool {
-        self.is_younger_than(FRESH) || self.passes >= MAX_PASSES
+        self.is_fresh() || self.passes >= MAX_PASSES
     }
 }
 
@@ -54,10 +54,6 @@ pub(crate) struct Copies(Mutex<BTreeMap<PartitionId, Progress>>);
 impl Copies {
     pub(super) fn has_begun(&self, partition: PartitionId) -> bool {
         self.0.lock().contains_key(&partition)
-    }
-
-    pub(super) fn is_fresh(&self, partition: PartitionId) -> bool {
-        self.0.lock().get(&partition).is_some_and(|copy| copy.is_younger_than(FRESH * 2))
     }
 }
 
@@ -123,8 +119,7 @@ fn start_passes(table: &Arc<Table>, layout: &Layout) {
         let begun = || wanted.iter().filter_map(|it| copies.get(it));
         let needs_more = begun().filter(|it| it.taken_at.is_some() || it.is_ready()).count() < kept;
         let free = MAX_RUNNING.get().saturating_sub(begun().filter(|it| it.is_running).count());
-        let is_due =
-            |it: &PartitionId| copies.get(it).map_or(needs_more, |it| !it.is_running && !it.is_younger_than(FRESH));
+        let is_due = |it: &PartitionId| copies.get(it).map_or(needs_more, |it| !it.is_running && !it.is_fresh());
         for partition in Vec::from_iter(wanted.iter().copied().filter(is_due).take(free)) {
             copies.entry(partition).or_default().is_running = true;
             table.peers.spawn(pass(table.clone(), partition));

@@ -8,8 +8,7 @@
 //! place, when no quorum waits for it. Before it votes it only **prunes**: it drops what has changed since, and fetches
 //! nothing, so that takes a few trips however busy its line is. Should a quorum wait all the same, it starts from nothing.
 //!
-//! A newcomer that has been [copying](super::copying) enters in the same way. Its copy is only seconds old, so it mirrors once
-//! more in place of pruning, which would also drop the neighbours of each entry that has changed.
+//! A newcomer that has been [copying](super::copying) enters in the same way.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -65,8 +64,8 @@ pub(super) fn routes(router: &mut Router<Table>) {
 enum Pass {
     /// A mirror before the move.
     Early,
-    /// Under the move's own placement, just before the node votes.
-    Last(Mode),
+    /// A prune under the move's own placement, just before the node votes.
+    Last,
 }
 
 impl State {
@@ -170,14 +169,9 @@ impl Table {
                 }
             }
         };
-        let is_fresh = |(it, _): &Sourced| self.copies.is_fresh(it.partition) && rule("newcomer_keeps_its_copy");
-        let (fresh, stale) = partitions.into_iter().partition(is_fresh);
-        let mode = if rule("returning_node_fetches_after_it_votes") { Mode::Prune } else { Mode::Mirror };
-        let passes = join(self.mirror(fresh, Pass::Last(Mode::Mirror)), self.mirror(stale, Pass::Last(mode)));
         let (pruned, awaited) = tokio::select! {
             biased;
-            (fresh, stale) = passes => {
-                let pruned = &fresh | &stale;
+            pruned = self.mirror(partitions, Pass::Last) => {
                 (pruned.clone(), self.awaiting_this_node(&(&all - &pruned)).await)
             }
             awaited = until_awaited => (BTreeSet::new(), awaited),
@@ -242,7 +236,8 @@ impl Table {
             some
         };
         let some = self.replica.update(Vec::new(), begin).await.ok()?;
-        let mode = if let Pass::Last(mode) = pass { mode } else { Mode::Mirror };
+        let prunes = matches!(pass, Pass::Last) && rule("returning_node_fetches_after_it_votes");
+        let mode = if prunes { Mode::Prune } else { Mode::Mirror };
         let mode = if rule("returning_node_mirrors_an_owner") { mode } else { Mode::Merge };
         let orders =
             Vec::from_iter(some.into_iter().map(|it| PullOrder { partition_epoch: it, mode, announces: false }));
@@ -256,7 +251,7 @@ impl Table {
         };
         for pull in &pulls {
             self.drop_uncompared(pull).await.ok()?;
-            if matches!(pass, Pass::Last(_)) {
+            if matches!(pass, Pass::Last) {
                 self.drop_displaced(pull.terms.partition_epoch.partition, Ranges::default()).await.ok()?;
             }
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use cobble_model::{
     Entry, Key, Kind, Stamp,
     mutation::rule,
-    tree::{Item, Span},
+    tree::{Fingerprint, Item, Span},
     versions::archived_key,
     watermarks::join_drops,
 };
@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     pull::{Mode, Pull, PullError},
-    span_queue::MAX_STEPS,
+    span_queue::{ComparedSpan, MAX_STEPS},
 };
 use crate::replica::{
     State,
@@ -53,6 +53,18 @@ impl Pull {
         let heads = rows::heads(&*replica.unguarded_snapshot().await.1, &keys).await?;
         self.leftovers.lock().kept.extend(keys.into_iter().zip(heads).filter_map(|(key, held)| held.map(|_| key)));
         Ok(())
+    }
+
+    /// Returns the parts of a span that differ, until it is down to one of the source's items. Then it drops all others.
+    pub(super) async fn prune(&self, span: Span, theirs: Fingerprint) -> Result<Vec<ComparedSpan>, PullError> {
+        let descends = theirs.count > 1 && rule("newcomer_keeps_its_copy");
+        let parts = if descends { self.descend(span).await? } else { Vec::new() };
+        if parts.len() > 1 {
+            return self.compare(&parts).await;
+        }
+        let mut extras = BTreeSet::new();
+        self.view()?.visit(span, 0, |item| extras.extend((item.fingerprint() != theirs).then_some(item))).await?;
+        self.drop_extras(Extras { span, items: Some(extras) }).await.map(|()| Vec::new())
     }
 
     /// A head that the source lacks may only have a successor that is yet to come, and no version is found without one.

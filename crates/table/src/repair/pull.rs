@@ -80,7 +80,7 @@ pub(crate) enum Mode {
     Join { earlier_resolved_watermark: Watermark },
     /// Takes whatever differs, and drops whatever the source lacks. It is for a node that does not vote.
     Mirror,
-    /// Drops whatever the source lacks, with a few of its neighbours, and takes nothing. It is for such a node too.
+    /// Drops whatever the source lacks, and takes nothing. It is for such a node too.
     Prune,
 }
 
@@ -136,6 +136,8 @@ pub(crate) struct Pull {
     /// The source's weight, and the first level of its tree. Empty if nothing differs.
     weight: u128,
     pub(super) outline: Vec<(Span, Fingerprint)>,
+    /// How many more entries the source had when the pull began.
+    lacking: u64,
 }
 
 /// What a joiner turned out to have beyond its source.
@@ -179,9 +181,12 @@ impl Pull {
             cleared: 0,
             weight: 0,
             outline: Vec::new(),
+            lacking: 0,
         };
         if let Some(Outline { cleared, weight, parts }) = outline {
             (pull.cleared, pull.weight, pull.outline) = (cleared, weight, parts.within(Span::ALL)?);
+            let own = pull.table.replica.tree(terms.partition_epoch.partition).map_or(0, |tree| tree.root().count);
+            pull.lacking = pull.outline.iter().map(|(_, it)| it.count).fold(0, u64::saturating_add).saturating_sub(own);
         }
         Some(pull)
     }
@@ -198,7 +203,7 @@ impl Pull {
         SnapshotSpan { snapshot: self.snapshot, partition: self.terms.partition_epoch.partition, span }
     }
 
-    async fn compare(&self, parts: &[(Span, Fingerprint)]) -> Result<Vec<ComparedSpan>, PullError> {
+    pub(super) async fn compare(&self, parts: &[(Span, Fingerprint)]) -> Result<Vec<ComparedSpan>, PullError> {
         self.compare_with(&self.view()?, parts).await
     }
 
@@ -211,8 +216,11 @@ impl Pull {
         let spans: Vec<Span> = parts.iter().map(|&(span, _)| span).collect();
         for (&(span, theirs), mine) in parts.iter().zip(own.fingerprints(&spans, self.cleared).await?) {
             let part = ComparedSpan { span, theirs, mine };
-            let is_one_fetch =
-                |both: &ComparedSpan| both.mine.count <= FEW_ITEMS.count() && both.theirs.count <= MAX_STREAM.count();
+            let is_one_fetch = |both: &ComparedSpan| {
+                !matches!(self.mode, Mode::Prune)
+                    && both.mine.count <= FEW_ITEMS.count()
+                    && both.theirs.count <= MAX_STREAM.count()
+            };
             match differing.last_mut().and_then(|older| Some((older.joined_to(part).filter(is_one_fetch)?, older))) {
                 Some((both, older)) => *older = both,
                 None => differing.extend((mine != theirs).then_some(part)),
@@ -253,7 +261,7 @@ impl Pull {
     }
 
     async fn walk(&self, claim: Option<&Claim>) -> Result<(), PullError> {
-        let (mut span_queue, mut steps) = (SpanQueue::default(), FuturesUnordered::new());
+        let (mut span_queue, mut steps) = (SpanQueue::new(self.mode), FuturesUnordered::new());
         let mut found = self.compare(&self.outline).await?;
         loop {
             found.retain(|part| part.mine.count > 0 || !matches!(self.mode, Mode::Prune));
@@ -286,11 +294,7 @@ impl Pull {
             return Ok(Vec::new());
         }
         if matches!(self.mode, Mode::Prune) {
-            let parts = if mine.count > FEW_ITEMS.count() { self.descend(span).await? } else { Vec::new() };
-            if parts.len() > 1 {
-                return self.compare(&parts).await;
-            }
-            return self.drop_extras(Extras { span, items: None }).await.map(|()| Vec::new());
+            return self.prune(span, theirs).await;
         }
         let worth_naming = (theirs.count.saturating_sub(mine.count) / 2).clamp(FEW_ITEMS.count(), MANY_ITEMS.count());
         if mine.count > worth_naming || theirs.count > MAX_STREAM.count() {
@@ -319,7 +323,7 @@ impl Pull {
         } else if table.replica.state().has_joined(partition) {
             Need::Copy(since)
         } else {
-            Need::Join(since)
+            Need::Join { lacking: self.lacking, since }
         }
     }
 
@@ -337,7 +341,7 @@ impl Pull {
             }
             let have = unmatched.iter().take(MAX_NAMED.get()).map(|item| item.id).collect();
             let call = Fetch { place: self.place(span), bookmark, have, max_bytes: turn.bytes as u32 };
-            let fetched = table.peers.call(source, &call).await?;
+            let fetched = table.peers.call_as(turn.class, source, &call).await?;
             turn.arrived(fetched.page.len());
             table.repair.paces.arrived(source, fetched.page.len());
 

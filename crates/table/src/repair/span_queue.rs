@@ -10,6 +10,8 @@ use cobble_model::{
     tree::{Fingerprint, Span},
 };
 
+use super::pull::Mode;
+
 /// Spans of one partition that are worked on at once. With the largest pages, four partitions fill
 /// 200 Mbit/s at 300 ms.
 pub(super) const MAX_STEPS: Limit = Limit::new(16, 12);
@@ -51,11 +53,17 @@ pub(super) struct SpanQueue {
     running: usize,
     running_first: usize,
     later_begun: usize,
+    /// Then no span changes another, and none need wait.
+    fetches_nothing: bool,
     /// In all the spans that have not ended.
     pub missing: u64,
 }
 
 impl SpanQueue {
+    pub(super) fn new(mode: Mode) -> Self {
+        Self { fetches_nothing: matches!(mode, Mode::Prune), ..Self::default() }
+    }
+
     pub(super) fn add(&mut self, part: ComparedSpan) {
         self.missing = self.missing.saturating_add(part.missing());
         (if part.goes_first() { &mut self.first } else { &mut self.later }).insert(part.span, part);
@@ -63,8 +71,8 @@ impl SpanQueue {
 
     /// The next span to work on, unless it must wait for one to end.
     pub(super) fn begin_next(&mut self) -> Option<ComparedSpan> {
-        let is_time_for_later =
-            self.running_first == 0 && (self.running == 0 || self.later_begun >= CAUTIOUS_STEPS.get());
+        let is_time_for_later = self.fetches_nothing
+            || (self.running_first == 0 && (self.running == 0 || self.later_begun >= CAUTIOUS_STEPS.get()));
         let (list, count) = match self.first.is_empty() {
             _ if self.running >= MAX_STEPS.get() => return None,
             false => (&mut self.first, &mut self.running_first),

@@ -10,7 +10,7 @@ mod desktops;
 mod figure;
 mod full_node;
 mod hostile;
-mod import;
+pub(crate) mod import;
 mod large_bucket;
 mod lines;
 mod loads;

@@ -98,7 +98,8 @@ impl<'a> Cluster<'a> {
             nodes: RwLock::default(),
             has_slow_disks: false.into(),
         };
-        let nodes = sites.iter().map(|&site| cluster.new_node(site)).collect::<Result<Vec<_>>>()?;
+        let sample = scenario.sample.iter().map(|_| &0);
+        let nodes = sites.iter().chain(sample).map(|&site| cluster.new_node(site)).collect::<Result<Vec<_>>>()?;
         cluster.prepare_for_faults(scenario)?;
         let key = match &cluster.store {
             Store::Cobble(_) => {
@@ -314,7 +315,9 @@ impl<'a> Cluster<'a> {
 
     fn init(&self, node: &Node, more: &[&str]) -> Result<()> {
         let (site, listen, s3, admin) = (&self.rig.topology.names[node.site], node.listen, node.s3(), node.admin());
-        let size = self.capacities[node.site].round();
+        let is_sample = self.nodes.read().get(self.scenario.nodes).is_some_and(|it| it.name == node.name);
+        let share = self.scenario.sample.as_ref().filter(|_| is_sample).map_or(1.0, |it| it.size);
+        let size = (self.capacities[node.site] * share).round();
         let init = format!("init --zone {site} --capacity {size}GB --listen {listen} --s3 {s3} --admin {admin}");
         self.cobble(node, &init.split(' ').chain(more.iter().copied()).collect::<Vec<_>>())?;
         let mut settings = std::fs::File::options().append(true).open(node.dir().join("cobble.toml"))?;

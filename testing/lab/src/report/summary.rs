@@ -51,7 +51,8 @@ impl Report {
             }));
             lines.extend(phase.moves.as_ref().and_then(|moves| {
                 let most = moves.handovers.iter().map(|[_, both]| *both).reduce(f64::max)?;
-                let last = moves.handovers.iter().rposition(|it| *it != [0.0; 2])?;
+                let first = moves.handovers.iter().position(|it| *it != [0.0; 2])?;
+                let last = moves.handovers.iter().rposition(|it| *it != [0.0; 2])? - first;
                 let ([planned, both], name) = (moves.handovers.last()?, &phase.name);
                 Some(format!(
                     "{name}: at most {most} needed both quorums; entries moved for {last} s, {} left",

@@ -65,7 +65,11 @@ impl<'a> Director<'a> {
             let files = scope.spawn(|| self.count_by_file());
             let links = scope.spawn(|| self.strike_links(&events).inspect_err(give_up));
             let attacks = scope.spawn(|| attackers.map_or(Ok(()), |them| self.attack(them)).inspect_err(give_up));
-            if let Some(first) = events.iter().find(|event| matches!(event.fault, Fault::Node(NodeFault::Apply))) {
+            let starts_moves = |event: &&Event| match event.fault {
+                Fault::Node(NodeFault::Kill { .. }) => self.plan.scenario.sample.is_some(),
+                _ => matches!(event.fault, Fault::Node(NodeFault::Apply)),
+            };
+            if let Some(first) = events.iter().find(starts_moves) {
                 scope.spawn(|| self.sleep_until(first.at).then(|| self.watch_moves()));
             }
             let nodes = self.strike_nodes(&events, &absences, scope).inspect_err(give_up);

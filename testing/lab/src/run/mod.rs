@@ -112,6 +112,9 @@ impl Lab {
     }
 
     fn gather(&self, cluster: &Cluster, mut plan: Plan, folder: &Path) -> Result<Evidence> {
+        if let Some(sample) = &plan.scenario.sample {
+            sample.fill(cluster, &plan)?;
+        }
         let wide = cluster.rig.wan.as_ref().filter(|_| plan.scenario.thin_only_in_phases);
         if plan.scenario.load.prefilled {
             wide.into_iter().for_each(Wan::widen_lines);

@@ -74,6 +74,8 @@ pub enum Limit {
     Lines,
     /// Each site's line has 20 to 200 Mbit/s, and a site on a thin line has fewer nodes and clients.
     Homes,
+    /// Each site's line is one node's share of all those, 9.3 Mbit/s, and the sites have the same number of clients.
+    Shares,
 }
 
 /// Where the sites are.
@@ -161,10 +163,18 @@ impl Topology {
                 loss_percent: if site == LOSSY_SITE && links.loss_percent.is_none() { 1.0 } else { 0.0 },
                 ..Conditions::default()
             },
+            Limit::Shares => {
+                let (mbit, nodes) = HOMES.iter().fold((0.0, 0.0), |sum, home| (sum.0 + home.0, sum.1 + home.1));
+                Conditions { mbit: Some(rate(mbit / nodes)), ..Conditions::default() }
+            }
             Limit::Homes => Conditions { mbit: Some(rate(HOMES[site].0)), ..Conditions::default() },
         };
         let shares = |otherwise: fn(f64) -> f64| {
-            let weight = |site: usize| if links.limit == Limit::Homes { HOMES[site].1 } else { otherwise(site as f64) };
+            let weight = |site: usize| match links.limit {
+                Limit::Homes => HOMES[site].1,
+                Limit::Shares => 1.0,
+                Limit::Pairs | Limit::Lines => otherwise(site as f64),
+            };
             (0..sites).map(|site| weight(site) / (0..sites).map(weight).sum::<f64>()).collect()
         };
         Ok(Self {

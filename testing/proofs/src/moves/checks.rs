@@ -192,30 +192,30 @@ fn an_absent_node_that_only_merges_brings_back_a_dead_put() {
 
 #[test]
 fn a_newcomer_copies_first() {
-    assert_safe(Moves::new(&[[A, B, D]], None).copying_first(&[D]).collecting());
+    assert_safe(Moves::new(&[[A, B, D]], None).returning(&[D]).collecting());
 }
 
 #[test]
 #[ignore = "millions of states"]
 fn a_newcomer_copies_first_while_tombstones_are_collected_and_a_disk_is_lost() {
-    assert_safe(Moves::new(&[[A, B, D]], None).copying_first(&[D]).collecting().losing_a_disk());
+    assert_safe(Moves::new(&[[A, B, D]], None).returning(&[D]).collecting().losing_a_disk());
 }
 
 #[test]
 #[ignore = "millions of states"]
 fn a_newcomer_copies_first_and_a_second_change_redirects_its_move() {
-    assert_safe(Moves::new(&[[A, B, D], [A, C, D]], None).copying_first(&[D]).collecting());
+    assert_safe(Moves::new(&[[A, B, D], [A, C, D]], None).returning(&[D]).collecting());
 }
 
 #[test]
 #[ignore = "millions of states"]
 fn a_newcomer_copies_first_while_an_owner_dies_and_returns() {
-    assert_safe(Moves::new(&[[A, E, C], [A, E, D], [A, B, D]], None).copying_first(&[B, D]).in_turn());
+    assert_safe(Moves::new(&[[A, E, C], [A, E, D], [A, B, D]], None).returning(&[B, D]).in_turn());
 }
 
 #[test]
 #[ignore = "millions of states"]
 fn a_copy_that_is_not_checked_brings_back_a_put_that_a_lost_disk_had() {
     let model = Moves::new(&[[A, B, D]], Some(Rule::CopyIsChecked));
-    assert_broken(model.copying_first(&[D]).collecting().losing_a_disk());
+    assert_broken(model.returning(&[D]).collecting().losing_a_disk());
 }

@@ -177,11 +177,6 @@ enum Action {
         source: usize,
         keeps: bool,
     },
-    /// A newcomer's last pass, in place of pruning.
-    MirrorAndEnter {
-        node: usize,
-        source: usize,
-    },
     Purge {
         node: usize,
     },
@@ -207,21 +202,12 @@ struct Moves {
     loses_disk: bool,
     /// The nodes that catch up while others stand in for them.
     returning: Set,
-    /// Whether those may enter as newcomers do.
-    copies_first: bool,
     without: Option<Rule>,
 }
 
 impl Moves {
     fn new(targets: &[[usize; 3]], without: Option<Rule>) -> Self {
-        let mut model = Self {
-            views: Vec::new(),
-            collects: false,
-            loses_disk: false,
-            returning: Set(0),
-            copies_first: false,
-            without,
-        };
+        let mut model = Self { views: Vec::new(), collects: false, loses_disk: false, returning: Set(0), without };
         model.add_view(Placement::settled(Epoch(0), ids([A, B, C])), Vec::new(), targets);
         model
     }
@@ -236,10 +222,6 @@ impl Moves {
 
     fn returning(self, nodes: &[usize]) -> Self {
         Self { returning: nodes.iter().fold(Set(0), |set, &node| set.with(node)), ..self }
-    }
-
-    fn copying_first(self, nodes: &[usize]) -> Self {
-        Self { copies_first: true, ..self.returning(nodes) }
     }
 
     /// No change comes before the move under way has finished, which keeps three of them within reach.
@@ -426,7 +408,6 @@ impl Moves {
             if self.serves(state, source, me.view) {
                 let is_returning = is_known_node(&me.view) && me.status == FastWriteState::Returning;
                 actions.extend(is_returning.then_some(Action::Prune { node, source, keeps: false }));
-                actions.extend((is_returning && self.copies_first).then_some(Action::MirrorAndEnter { node, source }));
                 actions.extend(match me.status {
                     _ if !is_known_node(&me.view) => {
                         self.returning.has(node).then_some(Action::Mirror { node, source })
@@ -500,15 +481,10 @@ impl Model for Moves {
             }
             Action::Prune { node, source, keeps } => {
                 let (from, node) = (state.nodes[source], &mut state.nodes[node]);
-                if !keeps || (node.holds != from.holds && self.obeys(Rule::MirrorDrops)) {
+                if !keeps
+                    || (node.holds != from.holds && self.obeys(Rule::MirrorDrops) && self.obeys(Rule::CopyIsChecked))
+                {
                     node.holds = Version::Nothing;
-                }
-                (node.status, node.closed) = (FastWriteState::Catching, from.closed);
-            }
-            Action::MirrorAndEnter { node, source } => {
-                let (from, node) = (state.nodes[source], &mut state.nodes[node]);
-                if self.obeys(Rule::CopyIsChecked) {
-                    node.holds = from.holds;
                 }
                 (node.status, node.closed) = (FastWriteState::Catching, from.closed);
             }
