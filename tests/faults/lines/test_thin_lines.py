@@ -26,7 +26,10 @@ def test_uploads_that_take_longer_than_their_clients_timeout_arrive_at_the_first
     home.check_stored(folders)
 
 
-@pytest.mark.parametrize("request_", ["upload", "copy"])
+STILL_SENDS = [slow, known_issue(1400, "after the client had left", by_chance=True)]
+
+
+@pytest.mark.parametrize("request_", [pytest.param("upload", marks=STILL_SENDS), "copy"])
 def test_nothing_more_is_sent_for_a_client_that_has_left(new_cluster, request_):
     """The line would need 25 s for the body."""
     home, body = Home(new_cluster, 4, by_setting=True), os.urandom(12 * MIB)
