@@ -137,6 +137,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 
 - [simulator.md](decisions/simulator.md): the code that ships runs on a fake network and disks, so that a seed replays any failure
 - [test-gate.md](decisions/test-gate.md): stages run side by side on their own cores, which shortened a gate of 38 minutes
+- [length-of-the-manuals.md](decisions/length-of-the-manuals.md): the manuals keep every limit and step, and so stay twice as long as their aim
 - [seeds.md](decisions/seeds.md): scenarios must pass with any seed, which showed five small bugs
 - [random-streams.md](decisions/random-streams.md): a random stream for each link, disk and node, so that a new message redraws little else
 - [small-limits.md](decisions/small-limits.md): random runs make pages, batches and caps small, and so reach the code beyond each
