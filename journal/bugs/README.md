@@ -313,4 +313,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-1250-1300-1302-what-a-loss-passed-over.md](bug-1250-1300-1302-what-a-loss-passed-over.md): `accept-loss` passed over a newcomer's copy and a set that its bucket had left, and a move took a promotion for a third copy
 - [bug-1284-1285-starved-listings-and-filler.md](bug-1284-1285-starved-listings-and-filler.md): promotions starved a listing of versions, and a body could nearly pass for an unused log
 - [bug-1440-1442-restoring-again.md](bug-1440-1442-restoring-again.md): a restore put back removed settings or left a closed bucket open, and an export left out a key whose version was replaced
-- [bug-1400-sent-after-the-client-left.md](bug-1400-sent-after-the-client-left.md): open. A thin line sometimes still carries 3 MiB of an abandoned upload
+- [bug-1400-sent-after-the-client-left.md](bug-1400-sent-after-the-client-left.md): the end of a connection waited behind an abandoned upload's unsent bytes

@@ -230,6 +230,7 @@ impl Intake<'_> {
             }
             waiting.on(draft.write(&piece)).await??;
         }
+        waiting.note_end_of_body();
         require!(size == room, IncompleteBody, "The body is shorter than the request says.");
 
         let trailer = call.trailer.as_ref().and_then(Trailer::take);

@@ -17,11 +17,17 @@ pub(crate) struct Waiting<'a> {
     last_look: Instant,
     /// Until the first look or the end of the first step, since only the wait for `100 Continue` needs a sign at once.
     is_new: bool,
+    /// The client's unsent bytes may be ahead of the end of its connection.
+    may_hide_a_hang_up: bool,
 }
 
 impl<'a> Waiting<'a> {
     pub(crate) fn new(outflow: &'a Outflow) -> Self {
-        Self { outflow, last_look: Instant::now(), is_new: true }
+        Self { outflow, last_look: Instant::now(), is_new: true, may_hide_a_hang_up: true }
+    }
+
+    pub(crate) fn note_end_of_body(&mut self) {
+        self.may_hide_a_hang_up = false;
     }
 
     /// Waits for a step that may be dropped at any point. A commit is no such step.
@@ -46,6 +52,7 @@ impl<'a> Waiting<'a> {
         self.last_look = Instant::now();
         let Some(presence) = Pending::presence() else { return Ok(()) };
         presence.check_connected().map_err(|left| Error::Cluster(left.into()))?;
+        self.may_hide_a_hang_up = self.may_hide_a_hang_up && !presence.expose_a_hang_up();
         presence.keep_waiting(mem::take(&mut self.is_new));
         Ok(())
     }

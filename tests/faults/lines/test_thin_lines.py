@@ -26,10 +26,7 @@ def test_uploads_that_take_longer_than_their_clients_timeout_arrive_at_the_first
     home.check_stored(folders)
 
 
-STILL_SENDS = [slow, known_issue(1400, "after the client had left", by_chance=True)]
-
-
-@pytest.mark.parametrize("request_", [pytest.param("upload", marks=STILL_SENDS), "copy"])
+@pytest.mark.parametrize("request_", ["upload", "copy"])
 def test_nothing_more_is_sent_for_a_client_that_has_left(new_cluster, request_):
     """The line would need 25 s for the body."""
     home, body = Home(new_cluster, 4, by_setting=True), os.urandom(12 * MIB)
@@ -47,6 +44,18 @@ def test_nothing_more_is_sent_for_a_client_that_has_left(new_cluster, request_):
     time.sleep(5)
     assert (sent := home.sent_in(10)) < 2, f"{sent:.1f} MiB were sent from 5 to 15 s after the client had left"
     assert home.other.s3("GET", "/photos/film").status == 404
+
+
+def test_a_client_that_leaves_with_its_buffers_full_is_missed_at_once(new_cluster):
+    """The end of its connection waits behind bytes that the node has no room to read."""
+    home, body = Home(new_cluster, 2, by_setting=True), os.urandom(64 * MIB)
+    connection = home.node.begin("PUT", "/photos/film", len(body))
+    connection.sock.settimeout(3)
+    with pytest.raises(TimeoutError):
+        connection.send(body)
+    connection.close()
+    time.sleep(3)
+    assert (sent := home.sent_in(8)) < 1, f"{sent:.1f} MiB were sent from 3 to 11 s after the client had left"
 
 
 # How many run at once, how many files each has, their size in MiB, and the command.

@@ -42,6 +42,8 @@ const ENDING: usize = "\r\n\r\n".len();
 const SIGN_EVERY: Duration = Duration::from_secs(2);
 /// For a client that has not asked for an interim response. Most wait for 60 s, and the common bytes last for 7 minutes.
 const UNASKED_SIGN_EVERY: Duration = Duration::from_secs(45);
+/// A body that has been left unread for this long waits for a line, and not just for a disk.
+const HELD_AFTER: Duration = Duration::from_secs(1);
 
 /// What a client can be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +112,21 @@ impl Presence {
             self.line.probes.ask(|state| state.sign = Some(self.sender.manner));
             *last_sign = Instant::now();
         }
+    }
+
+    /// For a request whose body is being left unread. The end of a connection waits behind the client's unsent bytes, but
+    /// a machine resets one that is closed with a byte unread, or that gets a byte afterwards. So a client that is due no
+    /// early sign of life is sent one probe. Returns whether that is settled.
+    pub(crate) fn expose_a_hang_up(&self) -> bool {
+        let manner = self.sender.manner;
+        if !matches!(manner, Manner::CommonBytes(_)) || self.sender.is_proxy {
+            return true;
+        }
+        let is_held = self.last_piece.lock().elapsed() >= HELD_AFTER;
+        if is_held {
+            self.line.probes.ask(|state| state.wanted = Some((manner, oneshot::channel().0)));
+        }
+        is_held
     }
 }
 
