@@ -185,6 +185,11 @@ impl Objects {
         self.cluster.times()
     }
 
+    /// Whether this node may judge rights by its own copies, with no trip.
+    pub fn judges_by_gossip(&self) -> bool {
+        self.cluster.judges_by_gossip()
+    }
+
     /// Whether this node has been stopped, paused or cut off since then, and so may have missed a change of rights.
     pub fn was_away_since(&self, time: tokio::time::Instant) -> bool {
         self.cluster.was_away_since(time)

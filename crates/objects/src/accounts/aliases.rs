@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cobble_model::{Format, mutation::rule};
 use serde::{Deserialize, Serialize};
 
-use super::{Account, Permits, origins::suffix_of};
+use super::{Account, Permits, Signer, origins::suffix_of};
 use crate::{Error, Objects, Result, record::Registered};
 
 /// As long as Amazon's may be.
@@ -82,6 +82,11 @@ impl Objects {
         }
         let _turn = self.account_lookups.acquire().await;
         Box::pin(self.current_alias(id)).await
+    }
+
+    /// This node's copy of the key with this id or alias. It never takes a trip.
+    pub fn known_key_called(&self, id: &str) -> Option<Signer> {
+        self.known_key(self.cached(id).as_ref().map_or(id, |KeyAlias(own)| own))
     }
 
     pub(super) async fn current_alias(&self, alias: &str) -> Result<Option<String>> {

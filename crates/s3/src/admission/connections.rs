@@ -141,6 +141,10 @@ impl Slot {
         self.place.lock().payer.clone()
     }
 
+    pub(crate) fn is_a_strangers(&self) -> bool {
+        self.place.lock().payer.member().is_none()
+    }
+
     /// Does nothing if it is among these connections already.
     pub(super) fn move_to(&self, connections: &Arc<Connections>, payer: &Payer) {
         let mut place = self.place.lock();

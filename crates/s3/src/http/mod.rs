@@ -26,7 +26,7 @@ use std::{pin::pin, sync::Arc};
 use cobble_certificates::Certificates;
 use cobble_host::{priority::Urgency, uplink::Uplink, waits};
 use cobble_names::Names;
-use cobble_objects::{Bucket, Objects, Signer};
+use cobble_objects::{AccessKey, Bucket, Objects, Signer};
 use hyper::{
     HeaderMap, Method, StatusCode,
     body::{Body as _, Incoming},
@@ -226,13 +226,21 @@ impl Shared {
     async fn call_api(&self, client: &Client, request: Request, exchange: &Arc<Exchange>) -> Result<Response> {
         let (mut head, mut body) = request.into_parts();
         let query = Query::parse(head.uri.query());
-        let keys = Keyring::new(&self.context, &client.address);
+        let is_old_link = query.has(signature::V2_PARAMETER);
+        let is_presigned = query.has("X-Amz-Signature") || is_old_link;
+        let keys = || Keyring::new(&self.context, &client.address);
+        // While a key is looked up, its connection would be among the strangers', and be closed to make room there.
+        if !self.context.objects.judges_by_gossip()
+            && client.slot.is_a_strangers()
+            && let Some(signer) = Box::pin(keys().likely_signer(head.clone(), &query)).await
+        {
+            self.context.admission.note_signer(&client.slot, &payer_for(signer.account, &signer.key, is_presigned));
+        }
+        let keys = keys();
         let signer = signature::authenticate(&keys, &mut head, &query).await.and_then(|id| keys.signer(id));
         if signer.as_ref().is_err_and(|refusal| refusal.status().is_server_error()) {
             self.operation_of(&head, &query).inspect(|operation| exchange.name(operation));
         }
-        let is_old_link = query.has(signature::V2_PARAMETER);
-        let is_presigned = query.has("X-Amz-Signature") || is_old_link;
         let (payer, key) = identify_as(&self.context, client, signer, is_presigned).await?;
         exchange.hold(self.context.admission.enter(&payer, self.bytes_to_charge(&head, &query, &body)).await?);
         names::check_is_understood(&self.context, &head, &query)?;
@@ -330,6 +338,18 @@ impl Shared {
     }
 }
 
+fn payer_for(account: String, key: &AccessKey, is_presigned: bool) -> Payer {
+    if key.is_link() {
+        Payer::Links(account)
+    } else if is_presigned && !key.is_sign_in() {
+        Payer::Presigned(account)
+    } else if is_presigned || !key.may_manage() {
+        Payer::Limited(account)
+    } else {
+        Payer::Member(account)
+    }
+}
+
 /// Who pays for a request, and which key signed it. One whose signature is wrong costs its address as much as one that has none.
 async fn identify(context: &Context, client: &Client, signer: Result<Option<Signer>>) -> Result<(Payer, SigningKey)> {
     identify_as(context, client, signer, false).await
@@ -342,15 +362,7 @@ async fn identify_as(
     is_presigned: bool,
 ) -> Result<(Payer, SigningKey)> {
     if let Ok(Some(Signer { account, key, .. })) = signer {
-        let member = if key.is_link() {
-            Payer::Links(account)
-        } else if is_presigned && !key.is_sign_in() {
-            Payer::Presigned(account)
-        } else if is_presigned || !key.may_manage() {
-            Payer::Limited(account)
-        } else {
-            Payer::Member(account)
-        };
+        let member = payer_for(account, &key, is_presigned);
         context.admission.note_signer(&client.slot, &member);
         return Ok((member, Some(Arc::new(key))));
     }

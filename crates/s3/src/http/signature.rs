@@ -74,11 +74,20 @@ pub(super) struct Keyring<'a> {
     payer: &'a Payer,
     /// The id that the request names, and its key as it was when its secret was asked for.
     named: OnceLock<(String, Signer)>,
+    /// It goes by this node's copies even if they may be out of date.
+    takes_no_trip: bool,
 }
 
 impl<'a> Keyring<'a> {
     pub(super) fn new(context: &'a Context, payer: &'a Payer) -> Self {
-        Self { context, payer, named: OnceLock::new() }
+        Self { context, payer, named: OnceLock::new(), takes_no_trip: false }
+    }
+
+    /// Who has signed the request, by keys that may have been revoked since. That grants no right.
+    pub(super) async fn likely_signer(self, mut request: Parts, query: &Query) -> Option<Signer> {
+        let keys = Self { takes_no_trip: true, ..self };
+        authenticate(&keys, &mut request, query).await.ok()?;
+        keys.named.into_inner().map(|(_, signer)| signer).filter(|it| it.account_state == AccountState::Active)
     }
 
     /// The key of this id, whose signature has proved good.
@@ -110,7 +119,11 @@ impl Keys for Keyring<'_> {
     }
 
     async fn secret(&self, id: &str) -> Result<SecretKey> {
-        let (named, now) = (self.context.key_called(self.payer, id).await?, self.now().await?.later);
+        let named = match self.takes_no_trip {
+            true => self.context.objects.known_key_called(id).ok_or_else(|| refusal!(InvalidAccessKeyId))?,
+            false => self.context.key_called(self.payer, id).await?,
+        };
+        let now = self.now().await?.later;
         if let Some(end) = named.key.expires.filter(|&end| end <= now) {
             self.remember_end(end).await;
         }
