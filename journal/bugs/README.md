@@ -314,3 +314,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-1284-1285-starved-listings-and-filler.md](bug-1284-1285-starved-listings-and-filler.md): promotions starved a listing of versions, and a body could nearly pass for an unused log
 - [bug-1440-1442-restoring-again.md](bug-1440-1442-restoring-again.md): a restore put back removed settings or left a closed bucket open, and an export left out a key whose version was replaced
 - [bug-1400-sent-after-the-client-left.md](bug-1400-sent-after-the-client-left.md): the end of a connection waited behind an abandoned upload's unsent bytes
+- [bug-1520-members-taken-for-strangers.md](bug-1520-members-taken-for-strangers.md): a node without leases closed the connections that had piled up
