@@ -6,6 +6,7 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [lines-measured.md](lines-measured.md): what home lines carry, what that costs, and each heuristic taken out in turn
 - [the-target.md](the-target.md): 120 old desktops behind home lines carry half the peak, and not the whole
 - [where-the-time-goes.md](where-the-time-goes.md): the main job on 120 old desktops, with what requests wait for and how busy each machine is
+- [the-target-of-0.6.md](the-target-of-0.6.md): 120 old desktops behind home lines at the whole peak, for 40,000 members
 - [cobblenet-0.5.md](cobblenet-0.5.md): release 0.5.0 on 24 old desktops behind home lines, which later releases are compared with
 - [cobblenet-after-the-first-changes.md](cobblenet-after-the-first-changes.md): the same before and after the changes of 0.6 to reads, commits and moves
 - [cobblenet-after-the-new-admission.md](cobblenet-after-the-new-admission.md): no failure after a choke. The whole runs were void while nodes restarted, and 1.25 times the peak fails 1%
