@@ -98,7 +98,8 @@ enum Cli {
         endpoints: Vec<String>,
     },
     /// Runs a command of yours on an old desktop, as a plan describes it. Prints what its disk has done, every second.
-    /// The disk is slow while the plan's phases run, and you may change their start.
+    /// The disk is slow while the plan's phases run, and you may change their start. If the plan kills this node, the
+    /// command is killed, and runs again once the phases have ended.
     Desktop(LoneDesktop),
     /// Joins this machine to a WAN that spans several, whose clocks must agree. Machine M of site N, counting from 0,
     /// gets the address 10.N+1.M.1. Inflicts the plan's cuts, chokes and heals, and prints what it has carried, every
@@ -196,6 +197,7 @@ impl Cli {
                 }
                 let report = Report::new(&evidence)?;
                 report.save(&out)?;
+                evidence.save_failures(&out)?;
                 if trace {
                     evidence.save_trace(&out)?;
                 }

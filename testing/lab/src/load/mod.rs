@@ -45,6 +45,8 @@ pub const PATIENCE: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_S: u64 = 100_000;
 /// How long a new access key or bucket may take to reach every node of a store.
 const SETUP_PATIENCE: Duration = Duration::from_secs(60);
+/// The buckets that one site makes at a time. Twelve sites then keep the store as busy as a flood can without refusals.
+const BUCKETS_AT_ONCE: usize = 80;
 
 /// The table of sockets is made this large before the start, as far as the limit on open files allows.
 const MOST_SOCKETS: u64 = 1 << 16;
@@ -114,7 +116,7 @@ impl Plan {
         self.topology.clients.iter().enumerate().flat_map(move |(site, share)| {
             let per_s = (load.puts_per_s + load.gets_per_s) * share;
             let parts = (per_s / SENDER_REQUESTS_PER_S) as usize + 1;
-            (0..parts).map(move |part| Sender { site, part, parts, from: 0 })
+            (0..parts).map(move |part| Sender { site, part, parts, from: 0, first_node: 0 })
         })
     }
 
@@ -143,6 +145,9 @@ pub struct Sender {
     /// Leaves out the traffic that is due before this second, to go on with a plan that has been given more phases.
     #[arg(long, value_name = "SECOND", default_value_t = 0)]
     pub from: u64,
+    /// The number of the first endpoint among its site's nodes, if the endpoints are only some of them.
+    #[arg(long, value_name = "NUMBER", default_value_t = 0)]
+    pub first_node: usize,
 }
 
 impl Sender {
@@ -259,8 +264,7 @@ impl Members {
         let Workload { buckets, made_through, .. } = self.plan.scenario.load;
         let maker = |number: u32| made_through.unwrap_or(number as usize % self.plan.topology.sites());
         let ours = (0..buckets).filter(|&number| maker(number) == self.sender.site);
-        let deadline = Instant::now() + SETUP_PATIENCE;
-        let make = async |number| loop {
+        let make = async |(number, deadline)| loop {
             let made =
                 timeout(PATIENCE, self.owner(0, number).put(&format!("/{}", self.plan.bucket(number)), "".into()))
                     .await;
@@ -276,7 +280,8 @@ impl Members {
                 made => return made.context("cannot make a bucket"),
             }
         };
-        stream::iter(self.sender.turns(ours)).map(Ok).try_for_each_concurrent(None, make).await
+        let ours = self.sender.turns(ours).map(|number| Ok((number, Instant::now() + SETUP_PATIENCE)));
+        stream::iter(ours).try_for_each_concurrent(BUCKETS_AT_ONCE.div_ceil(self.sender.parts), make).await
     }
 
     async fn send_traffic(self: Arc<Self>) {
@@ -411,7 +416,7 @@ impl Members {
         // The writer only stops when it cannot write, and then the process fails.
         let _ = self.records.send(Record {
             site: self.sender.site,
-            node,
+            node: self.sender.first_node + node,
             due,
             start,
             end: self.now(),

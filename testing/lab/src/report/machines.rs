@@ -39,8 +39,9 @@ impl Evidence {
             }
             let latest = || desktops.iter().filter_map(|(_, latest)| *latest);
             let resident = || latest().map(|(usage, _)| usage.resident_bytes);
+            let first = totals.values().next();
             self.samples.push(Sample {
-                handovers: None,
+                handovers: first.map(|first| ["planned_moves", "partitions_changing_hands"].map(|it| first.gauge(it))),
                 wan: self.counts_before(until, routers),
                 flows: 0,
                 calls: totals.clone(),
@@ -52,7 +53,7 @@ impl Evidence {
                 most_resident_bytes: resident().max().unwrap_or(0),
                 disks: latest().map(|(_, reading)| reading).collect(),
                 files,
-                moving_partitions: totals.values().next().map(|first| first.gauge("moving_partitions")),
+                moving_partitions: first.map(|first| first.gauge("moving_partitions")),
             });
         }
     }

@@ -10,17 +10,28 @@ use super::{Class, Evidence};
 use crate::load::{Answer, Record};
 
 impl Evidence {
-    /// Writes `requests.tsv`, `nodes.tsv`, `disks.tsv` and `wan.tsv`. Counters are totals since the start, but the disks'
-    /// are of one second.
-    pub fn save_trace(&self, folder: &Path) -> Result<()> {
-        let (names, seconds) = (&self.plan.topology.names, || self.samples.iter().enumerate());
-        let requests = self.records.iter().map(|record| {
+    /// Writes `failed.tsv`, with the requests that failed at connected sites.
+    pub fn save_failures(&self, folder: &Path) -> Result<()> {
+        let failed = self.records.iter().filter(|record| record.failed() && !self.is_apart(record));
+        self.save_requests(&folder.join("failed.tsv"), failed)
+    }
+
+    fn save_requests<'a>(&self, path: &Path, records: impl Iterator<Item = &'a Record>) -> Result<()> {
+        let names = &self.plan.topology.names;
+        let requests = records.map(|record| {
             let Record { site, node, due, end, key, size, answer, .. } = record;
             let (class, path, is_apart) = (Class::of(record).label(), self.plan.path_of(*key), self.is_apart(record));
             let error = if let Answer::Failed(cause) = answer { cause.replace(['\t', '\n'], " ") } else { "".into() };
             format!("{due}\t{end}\t{}\t{node}\t{class}\t{path}\t{size}\t{is_apart}\t{error}", names[*site])
         });
-        save(&folder.join("requests.tsv"), "due_us end_us site node class path size apart error", requests)?;
+        save(path, "due_us end_us site node class path size apart error", requests)
+    }
+
+    /// Writes `requests.tsv`, `nodes.tsv`, `disks.tsv` and `wan.tsv`. Counters are totals since the start, but the disks'
+    /// are of one second.
+    pub fn save_trace(&self, folder: &Path) -> Result<()> {
+        let (names, seconds) = (&self.plan.topology.names, || self.samples.iter().enumerate());
+        self.save_requests(&folder.join("requests.tsv"), self.records.iter())?;
 
         let nodes = seconds().flat_map(|(second, sample)| sample.calls.iter().map(move |node| (second, node)));
         let gauges = nodes.flat_map(|(second, (&(site, node), metrics))| {

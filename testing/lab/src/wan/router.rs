@@ -269,8 +269,13 @@ pub fn run(options: &Options) -> Result<()> {
     while !serving.is_finished() {
         let time = plan.start.elapsed().map_or(Micros::MAX, |age| age.as_micros() as Micros);
         let line = line_at(&plan, site, time)?;
+        let is_over = plan.scenario.thin_only_in_phases && (plan.scenario.end()..Micros::MAX).contains(&time);
         let mut carried = {
             let mut router = router.lock();
+            // The last checks make a round trip for every few entries.
+            for (pair, _) in router.pairs.iter_mut().filter(|_| is_over) {
+                pair.conditions = Conditions::default();
+            }
             (router.up.conditions, router.down.conditions) = (line, line);
             router.carried()
         };
