@@ -5,13 +5,11 @@ import os
 import socket
 import subprocess
 import sys
-from pathlib import Path
 
 import pytest
+from harness import COBBLE, ROOT
 
-ROOT = Path(__file__).parent.parent
 FLEET = ROOT / "testing/fleet"
-PROGRAMS = Path(os.environ.get("COBBLE", ROOT / "target/release/cobble")).parent
 
 
 def free_host():
@@ -25,8 +23,8 @@ def free_host():
 def test_a_fleet_gives_right_answers_and_converges_after_a_death_and_a_move(tmp_path):
     """Whether requests fail depends on the machine, and is not asserted."""
     hosts = [free_host() for _ in range(4)]
-    command = [sys.executable, FLEET / "fleet.py", "run", *hosts, "--scenario", FLEET / "trial.toml"]
-    command += ["--programs", PROGRAMS, "--scratch", tmp_path]
+    command = [sys.executable, "-B", FLEET / "fleet.py", "run", *hosts, "--scenario", FLEET / "trial.toml"]
+    command += ["--programs", COBBLE.parent, "--scratch", tmp_path]
     machines = [subprocess.Popen([*command, f"--number={at}", f"--out={tmp_path}/{at}"]) for at in range(len(hosts))]
     try:
         assert [machine.wait(900) for machine in machines][1:] == [0, 0, 0]
