@@ -9,7 +9,6 @@
 
 use std::{
     fs,
-    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -93,7 +92,7 @@ impl Generation {
             tracing::warn!("this machine was resumed from a snapshot, and the node starts again");
             let start_again = || -> Result<()> {
                 lineage::end(&meta)?;
-                Err(program::this_command()?.exec().into())
+                Err(program::start_again().into())
             };
             while let Err(error) = start_again() {
                 tracing::error!("cannot start again: {error}; stop this node, and delete meta/lineage");

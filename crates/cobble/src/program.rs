@@ -2,15 +2,22 @@
 
 use std::{
     env, fs, io,
-    os::unix::fs::MetadataExt,
+    os::unix::{fs::MetadataExt, process::CommandExt},
     path::PathBuf,
-    process::Command,
-    sync::{LazyLock, OnceLock},
+    process::{self, Command},
+    sync::{
+        Arc, LazyLock, OnceLock,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     time::Duration,
 };
 
 use cobble_cluster::Program;
 use cobble_model::Format;
+use signal_hook::{
+    consts::{SIGINT, SIGTERM},
+    flag,
+};
 use tokio::{sync::Mutex, time::timeout};
 
 const RELEASE: &str = env!("CARGO_PKG_VERSION");
@@ -20,6 +27,9 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(30);
 /// Each release reads this line of the next, so its form must stay.
 pub static VERSION: LazyLock<String> =
     LazyLock::new(|| format!("{RELEASE} (formats {} to {})", Format::OLDEST, Format::NEWEST));
+
+static IS_TOLD_TO_STOP: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
+static IS_STARTING_AGAIN: LazyLock<Arc<AtomicBool>> = LazyLock::new(Arc::default);
 
 /// As this program would name itself to the one before.
 pub fn release() -> &'static str {
@@ -37,6 +47,24 @@ pub fn this_command() -> io::Result<Command> {
     let mut command = Command::new(path()?);
     command.args(env::args_os().skip(1));
     Ok(command)
+}
+
+/// Makes SIGTERM and Ctrl-C count for [`start_again`], when no runtime may be left to hear of them.
+pub fn note_stops() -> io::Result<()> {
+    [SIGTERM, SIGINT].into_iter().try_for_each(|signal| {
+        flag::register(signal, IS_TOLD_TO_STOP.clone())?;
+        flag::register_conditional_shutdown(signal, 0, IS_STARTING_AGAIN.clone()).map(drop)
+    })
+}
+
+/// Replaces this process with a new one, or ends it if it has been told to stop. The handler and this each set their own
+/// flag before they read the other's, so one of them ends it, whenever the signal comes.
+pub fn start_again() -> io::Error {
+    IS_STARTING_AGAIN.store(true, SeqCst);
+    if IS_TOLD_TO_STOP.load(SeqCst) {
+        process::exit(0);
+    }
+    this_command().map_or_else(|error| error, |mut command| command.exec())
 }
 
 /// The program in this one's place, if it is of another release. Each new file is asked once, unless it cannot be run.

@@ -4,7 +4,7 @@
 //! index from its parity, or else salvages it. Neither needs a peer. A new start is also the only
 //! way to make RocksDB forget an error that has passed.
 
-use std::{os::unix::process::CommandExt, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Error, Result};
 use cobble_cluster::Cluster;
@@ -63,5 +63,5 @@ pub fn start_again_after(error: Error) -> Result<()> {
         return Err(error);
     }
     tracing::error!("{error:#}; starting again to salvage it; check this disk");
-    Err(crate::program::this_command()?.exec()).context("cannot start again")
+    Err(crate::program::start_again()).context("cannot start again")
 }

@@ -1,6 +1,6 @@
 //! `cobble serve`: wires the real disk, network and clock to the cluster, and puts S3 and the admin port in front.
 
-use std::{net::SocketAddr, num::NonZeroUsize, os::unix::process::CommandExt, sync::Arc, time::Duration};
+use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use cobble_admin::{Admin, Front, Webhook};
@@ -52,7 +52,7 @@ impl Restart {
     /// Replaces this process with a new one, and so returns only an error.
     fn carry_out(&self) -> Result<()> {
         tracing::warn!("{self}, and starts again");
-        Err(crate::program::this_command()?.exec()).context("cannot start again")
+        Err(crate::program::start_again()).context("cannot start again")
     }
 }
 
@@ -88,6 +88,7 @@ impl Serve {
 
     async fn serve(&self, folder: &Folder, settings: Settings, nap: Nap) -> Result<()> {
         let stop = stop_requested(self.supervised)?.shared();
+        crate::program::note_stops()?;
         let (key, way_in) = (folder.key()?, settings.way_in());
         meta_disk::require(folder)?;
         let (_claim, labelled_format) = folder.claim(&key, settings.tuning.newest_format())?;

@@ -4,13 +4,12 @@ import os
 import subprocess
 import time
 
-from support.harness import eventually, known_issue, need, slow, with_control
+from support.harness import eventually, need, slow, with_control
 from support.steps import run
 
 
 @slow
 @with_control
-@known_issue(1446, "it goes on running", by_chance=True)
 def test_a_node_heeds_sigterm_while_it_restarts_in_its_turn(new_cluster, tmp_path, monkeypatch, control):
     """The signal comes once the node has logged that it has stopped. In the control it comes after the restart."""
     run("strip", "-o", program := tmp_path / "cobble", os.environ["COBBLE"])
