@@ -86,7 +86,7 @@ pub struct Passphrase {
 fn in_file(path: &Path) -> Result<String> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     let (text, _, is_malformed) = encoding_rs::UTF_8.decode(&bytes);
-    let is_plain = !is_malformed && !text.trim().contains(char::is_control);
+    let is_plain = !is_malformed && !text.trim().is_empty() && !text.trim().contains(char::is_control);
     ensure!(is_plain, "{} must have one line in UTF-8, which is the passphrase", path.display());
     Ok(text.into())
 }

@@ -27,6 +27,11 @@ fn read(variable_name: &str, file: &str) -> Result<Ini> {
         .map_err(|_| anyhow!("{} is not as the AWS CLI writes it; check it with `aws configure list`", path.display()))
 }
 
+/// As for the AWS CLI, capitals count in the name of a profile, and not in that of a field.
+fn get(file: &Ini, profile: &str, field: &str) -> Option<String> {
+    file.get_map_ref().get(profile)?.iter().find(|(name, _)| name.eq_ignore_ascii_case(field))?.1.clone()
+}
+
 /// It has no URL yet. A `named` profile goes before a key in the environment.
 pub fn credentials(named: Option<&str>) -> Result<Store> {
     let name = named.map(Into::into).or_else(|| variable("AWS_PROFILE")).unwrap_or_else(|| "default".into());
@@ -35,8 +40,8 @@ pub fn credentials(named: Option<&str>) -> Result<Store> {
         || anyhow::Ok((read("AWS_SHARED_CREDENTIALS_FILE", "credentials")?, read("AWS_CONFIG_FILE", "config")?));
     let (credentials, config) = if is_in_environment { files().unwrap_or_default() } else { files()? };
     let of_profile = |field: &str| {
-        let of_config = || config.get(&format!("profile {name}"), field).or_else(|| config.get(&name, field));
-        credentials.get(&name, field).or_else(of_config).filter(|value| !value.is_empty())
+        let of_config = || get(&config, &format!("profile {name}"), field).or_else(|| get(&config, &name, field));
+        get(&credentials, &name, field).or_else(of_config).filter(|value| !value.is_empty())
     };
     let of_key = |field: &str| if is_in_environment { variable(&field.to_uppercase()) } else { of_profile(field) };
     let (access_key_id, secret_access_key) = of_key("aws_access_key_id").zip(of_key("aws_secret_access_key")).with_context(|| {
