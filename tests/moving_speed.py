@@ -109,7 +109,9 @@ class Site:
         self.time("many: restore", count, 0, "import", "buckets", "--from", source)
         for pack in source.glob("data/*/*.0"):
             pack.unlink()
-        self.time("many: restore again", count, 0, "import", "buckets", "--from", source)
+        # The first of these also fills the row store's caches.
+        for what in "restore again", "restore once more":
+            self.time(f"many: {what}", count, 0, "import", "buckets", "--from", source)
         for what in "export", "export again":
             self.time(f"many: {what}", count, 0, "export", "--to", folder, "--no-accounts", "many")
 

@@ -9,4 +9,4 @@ A tester who had not written the export found all four before it was released. `
 | 1442 | A key that got a new version and lost its old one between the listing and the read was in no row of the run | A version that had gone was passed over | The present current version takes its row |
 | 1444 | A restore of all buckets into the cluster that they came from revived those that had been deleted, also by operators, and filled a new bucket of the old name | An import skips a deleted bucket only if that had been imported | Such a bucket is restored only if it is named, or with `--again` |
 
-For 1441, narrowing the copy by itself would be wrong as often: a member of the new cluster may have given that grant, and nothing records who did.
+For 1441, narrowing the copy by itself would be wrong as often: a member of the new cluster may have given that grant, and nothing records who did. [It now does so all the same](bug-1441-1443-1446-getting-objects-back.md).

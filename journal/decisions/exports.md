@@ -70,9 +70,9 @@ The method and its caveats are those of [the import's](imports.md#nearer-the-lim
 ## What is open
 
 - An export whose bodies must cross the line has not been timed, nor what it then costs that site's members.
-- The files' parser has no fuzz target, and a restore believes a row whose hashes are right.
+- A restore believes a row whose hashes are right, once its sizes add up.
 - Objects are not encrypted, and hashes are not signed.
 - A shared pack stays whole while any run needs one of its bodies.
 - A large object begins again after a kill.
-- A restore leaves an account that exists as it is, so a later run does not bring its new or revoked keys. It lists it as `kept`.
+- A restore only takes rights from an account that exists, so a later run does not bring its new keys. It lists it as `kept`.
 - Exports have no scenario in the simulator. They only read the cluster.

@@ -8,12 +8,12 @@ The scripts were not kept, except as the tests of the bugs. Each case ran once o
 | | How | Seen | Since |
 |---|---|---|---|
 | 1440 | A member removes her bucket's policy and lifecycle rules after an export. The bucket is then restored in place, to get one object back | A new private object became public, and another was erased within 8 s | [mended](../bugs/bug-1440-1442-restoring-again.md) |
-| 1441 | Between two runs, an ACL is narrowed, a key revoked, and a bucket and an account suspended. Both runs are restored into one cluster | All stayed open there, and both commands exited with 0 | They still stay open, but are named, and the commands exit with 1 |
+| 1441 | Between two runs, an ACL is narrowed, a key revoked, and a bucket and an account suspended. Both runs are restored into one cluster | All stayed open there, and both commands exited with 0 | [mended](../bugs/bug-1441-1443-1446-getting-objects-back.md) |
 | 1442 | A key gets a new version and loses its old one between the export's listing and its read | Three of three such keys were missing from each of three runs, which exited with 0 | mended |
-| 1443 | An object's blocks are lost. The restore leaves it, its owner deletes it, and the next restore takes that for her choice | The export has the object, and a GET gets 404 | open |
+| 1443 | An object's blocks are lost. The restore leaves it, its owner deletes it, and the next restore takes that for her choice | The export has the object, and a GET gets 404 | mended |
 | 1444 | Operators suspend and delete a bucket, and later restore all buckets into the same cluster | It was public again | mended |
 | 1445 | The cluster's webhook is set while the node with the lowest id runs 0.5 | Two of four sites died, and nobody called it in 40 s | mended |
-| 1446 | SIGTERM comes after a node has logged that it has stopped for its turn, and before it has restarted | It ran on in the new program | open |
+| 1446 | SIGTERM comes after a node has logged that it has stopped for its turn, and before it has restarted | It ran on in the new program | mended |
 
 1446 was found by chance on `27b7ddb8`, and the others on `42653299`. The steps of 1440 to 1442 were repeated on `27b7ddb8`, and those of 1444 and 1445 on `3bb8f3d5`.
 

@@ -88,6 +88,9 @@ pub trait Machine: Send + Sync + 'static {
     /// The same for the place of an export.
     fn shelf(&self, address: cobble_import::Address) -> Result<Arc<dyn cobble_export::Shelf>, String>;
 
+    /// Why S3 would make no bucket of this name, if so.
+    fn check_bucket_name(&self, name: &str) -> Result<(), String>;
+
     /// How many reads of small objects have missed the cache since the start.
     fn cache_misses(&self) -> u64;
 

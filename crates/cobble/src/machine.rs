@@ -256,6 +256,10 @@ impl Machine for RealMachine {
         cobble_remote::shelf(address)
     }
 
+    fn check_bucket_name(&self, name: &str) -> Result<(), String> {
+        cobble_s3::foreign::check_bucket_name(name)
+    }
+
     fn release(&self) -> &str {
         crate::program::release()
     }

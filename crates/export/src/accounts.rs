@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use argon2::{Algorithm, Argon2, Params, Version};
 use bytes::Bytes;
 use cobble_import::{Error, Fault, Reporter};
-use cobble_objects::{Account, AccountState, Objects, Quota, Restored};
+use cobble_objects::{Account, AccountState, Date, Objects, Quota, Restored};
 use data_encoding::BASE64;
 use futures::{StreamExt, TryStreamExt, future::BoxFuture, stream};
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
@@ -33,6 +33,9 @@ pub struct Members {
     pub settings: BTreeMap<String, String>,
     default_quota: Quota,
     accounts: Vec<SavedAccount>,
+    /// The ids of accounts that have been deleted.
+    #[serde(default)]
+    deleted: Vec<String>,
 }
 
 /// A restore reads only the record. The rest is for those who move to another kind of store.
@@ -63,6 +66,8 @@ pub struct Restoration {
     pub unchanged: u64,
     /// Each is an account's name and a cause. Here a change in this cluster stands.
     pub kept: Vec<(String, String)>,
+    /// Here something was open that the export has closed.
+    pub closed: Vec<(String, String)>,
     /// Here something is not as it was, and needs an operator.
     pub flawed: Vec<(String, String)>,
 }
@@ -105,16 +110,25 @@ impl Members {
             let (keys, record) = (keys.collect(), BASE64.encode(&account.to_saved()));
             SavedAccount { id: account.id, name: account.name, keys, record }
         };
-        aside(move || Ok(Self { settings, default_quota: quota, accounts: objects.accounts().map(save).collect() }))
-            .await
+        aside(move || {
+            let (accounts, deleted) = (objects.accounts().map(save).collect(), objects.deleted_accounts());
+            Ok(Self { settings, default_quota: quota, accounts, deleted })
+        })
+        .await
     }
 
     pub fn count(&self) -> usize {
         self.accounts.len()
     }
 
-    /// Makes the accounts that this cluster has never had, and sets the default quota if it has none.
-    pub fn restore<'a>(&'a self, objects: &'a Objects, is_dry_run: bool) -> BoxFuture<'a, Result<Restoration, Error>> {
+    /// Makes the accounts that this cluster has never had, and sets the default quota if it has none. For another cluster's run, which
+    /// `began` then, it also closes what is closed there. In the run's own cluster, all that differs is newer.
+    pub fn restore<'a>(
+        &'a self,
+        objects: &'a Objects,
+        began: Option<Date>,
+        is_dry_run: bool,
+    ) -> BoxFuture<'a, Result<Restoration, Error>> {
         Box::pin(async move {
             let (reporter, mut done) = (&Reporter::new(mpsc::channel(1).0), Restoration::default());
             if !is_dry_run
@@ -126,22 +140,35 @@ impl Members {
             let restore = |index: usize| async move {
                 let SavedAccount { name, record, .. } = &self.accounts[index];
                 let record = BASE64.decode(record.as_bytes()).unwrap_or_default();
-                let restore =
-                    || async { Ok(objects.restore_account(&Account::from_saved(&record)?, is_dry_run).await?) };
+                let restore = || async {
+                    let saved = Account::from_saved(&record)?;
+                    let restored = objects.restore_account(&saved, is_dry_run).await?;
+                    let closed = match began.filter(|_| !matches!(restored, Restored::New(_))) {
+                        Some(began) => objects.close_account((&saved.id, Some(&saved)), began, is_dry_run).await?,
+                        None => Vec::new(),
+                    };
+                    Ok((restored, closed))
+                };
                 (name.clone(), Box::pin(reporter.patiently(restore)).await)
             };
             let mut outcomes = stream::iter(0..self.accounts.len()).map(restore).buffered(AT_ONCE);
             while let Some((name, outcome)) = outcomes.next().await {
                 match outcome {
-                    Ok(Restored::New(flaws)) => {
+                    Ok((_, closed)) if !closed.is_empty() => done.closed.extend(closed),
+                    Ok((Restored::New(flaws), _)) => {
                         done.new += 1;
                         done.flawed.extend(flaws.into_iter().map(|flaw| (name.clone(), flaw)));
                     }
-                    Ok(Restored::Wider(flaws)) => done.flawed.extend(flaws.into_iter().map(|it| (name.clone(), it))),
-                    Ok(Restored::Same) => done.unchanged += 1,
-                    Ok(Restored::Kept(cause)) => done.kept.push((name, cause.into())),
+                    Ok((Restored::Same, _)) => done.unchanged += 1,
+                    Ok((Restored::Kept(cause), _)) => done.kept.push((name, cause.into())),
                     Err(error @ Error::Cluster(cobble_objects::Error::Cluster(_))) => return Err(error),
                     Err(error) => done.flawed.push((name, format!("it was not restored: {error}"))),
+                }
+            }
+            if let Some(began) = began {
+                for id in self.deleted.iter().filter(|id| objects.known_account(id).is_some()) {
+                    let close = || async { Ok(objects.close_account((id, None), began, is_dry_run).await?) };
+                    done.closed.extend(Box::pin(reporter.patiently(close)).await?);
                 }
             }
             Ok(done)

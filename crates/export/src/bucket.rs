@@ -121,7 +121,12 @@ impl Exporter {
 
     /// Sends each version's row, in order. It begins to read those that the export lacks.
     async fn compare(&self, job: &Arc<Job>, old: Rows<VersionRow>, rows: mpsc::Sender<Coming>) -> Result<(), Error> {
-        let listed = in_cluster(self.run.objects.clone(), self.run.reporter.clone(), Some(job.bucket.clone()), |it| it);
+        let listed = in_cluster(
+            self.run.objects.clone(),
+            self.run.reporter.clone(),
+            (Some(job.bucket.clone()), String::new()),
+            |it| it,
+        );
         let mut pairs = side_by_side(listed, old);
         while let Some(Pair { key, mut offered, held }) = pairs.try_next().await? {
             self.run.reporter.progress.lock().listed += offered.len() as u64;

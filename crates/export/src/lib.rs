@@ -23,6 +23,10 @@ mod accounts;
 mod bucket;
 mod files;
 mod format;
+#[cfg(feature = "fuzz")]
+pub mod fuzz;
+#[cfg(any(test, feature = "fuzz"))]
+mod memory;
 mod packs;
 mod restore;
 mod run;
@@ -35,7 +39,7 @@ pub use accounts::{Members, Restoration};
 use cobble_import::Fault;
 pub use files::{Export, Shelf};
 pub use format::Manifest;
-pub use restore::restore;
+pub use restore::{Choice, restore};
 pub use run::{Request, run};
 
 /// [`Fault::Unfit`] is damage, and any other a store that has failed.

@@ -3,15 +3,19 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use async_trait::async_trait;
-use cobble_import::{Body, Cursor, Error, Event, Fault, Page, Request, Settings, Source, Subject, Version};
+use cobble_import::{
+    Body, Cursor, Error, Event, Fault, Page, Request, Settings, Source, Subject, Summary, Version, names,
+};
 use cobble_model::id::short_hash;
-use cobble_objects::{Acl, Attributes, Bucket, Document, Etag, Former, Objects, Setting};
+use cobble_objects::{
+    Acl, Attributes, Bucket, Document, Etag, Former, Import, ImportStage, Objects, Setting, Standing,
+};
 use data_encoding::BASE64;
 use futures::{StreamExt, future::BoxFuture, stream};
 use tokio::sync::mpsc;
 
 use crate::{
-    Export, Result,
+    Export, Manifest, Result,
     format::{BucketRow, VersionRow, Whole},
     tree::{Found, Walk, after},
 };
@@ -26,31 +30,113 @@ const DOCUMENTS: [Document; 6] = {
 pub(crate) struct Snapshot {
     pub export: Export,
     pub catalog: BTreeMap<String, BucketRow>,
+    /// It lists only the keys that begin so.
+    pub prefix: String,
+    /// Whether its buckets have other names than they had. All in them is then private and unlocked.
+    pub is_aside: bool,
 }
 
-/// Imports from this run, or else from the last.
-pub fn restore(
-    objects: Arc<Objects>,
-    (export, run): (Export, Option<u32>),
-    request: Request,
-    events: mpsc::Sender<Event>,
-) -> BoxFuture<'static, Result<(), Error>> {
-    Box::pin(async move {
-        let manifest = export.manifest(run).await?;
-        let (mut walk, mut catalog) =
-            (Walk::<BucketRow>::new(&export, manifest.catalog.as_ref(), String::new()), BTreeMap::new());
+/// What to restore from.
+pub struct Choice {
+    pub export: Export,
+    /// Otherwise the last.
+    pub run: Option<u32>,
+    /// Another name for the request's one bucket.
+    pub new_name: Option<String>,
+}
+
+impl Snapshot {
+    /// With what is wrong with each part of the catalog that it has to pass over.
+    pub(crate) async fn open(export: Export, manifest: &Manifest) -> Result<(Self, Vec<String>)> {
+        let mut walk = Walk::<BucketRow>::new(&export, manifest.catalog.as_ref(), String::new());
+        let (mut catalog, mut gaps) = (BTreeMap::new(), Vec::new());
         while let Some(found) = walk.next().await? {
             match found {
                 Found::Row(row) if row.whole.is_none() && row.lack.is_none() => {}
                 Found::Row(row) => drop(catalog.insert(row.name.clone(), row)),
-                Found::Gap { cause, .. } => {
-                    let subject = Subject { bucket: "the list of buckets".into(), cause, ..Subject::default() };
-                    let _ = events.send(Event::Skipped(subject)).await;
-                }
+                Found::Gap { cause, .. } => gaps.push(cause),
             }
         }
-        cobble_import::run(objects, Arc::new(Snapshot { export, catalog }), request, events).await
+        Ok((Self { export, catalog, prefix: String::new(), is_aside: false }, gaps))
+    }
+
+    /// A mistyped key must not pass for one that needs nothing.
+    async fn require(&self, bucket: &str, path: &str) -> Result<()> {
+        let cause = match self.walk(bucket, path.into())?.next().await? {
+            Some(Found::Gap { .. }) => return Ok(()),
+            Some(Found::Row(row)) if names(path, &row.key) => {
+                if self.is_aside || !row.marker || path.ends_with('/') {
+                    return Ok(());
+                }
+                "had been deleted by then; choose an earlier --run, or get its old versions with --as"
+            }
+            _ => "is not in this run; end a folder with a slash, or choose another --run",
+        };
+        Err(Fault::Refused(format!("{path:?} {cause}")))
+    }
+
+    fn attributes_of(&self, row: &VersionRow) -> Attributes {
+        let all = row.attributes();
+        if self.is_aside { Attributes { acl: Acl::Private, lock: Default::default(), ..all } } else { all }
+    }
+}
+
+/// `founder` is this cluster's.
+pub fn restore(
+    (objects, founder): (Arc<Objects>, String),
+    Choice { export, run, new_name }: Choice,
+    mut request: Request,
+    events: mpsc::Sender<Event>,
+) -> BoxFuture<'static, Result<(), Error>> {
+    Box::pin(async move {
+        let manifest = export.manifest(run).await?;
+        let (mut snapshot, gaps) = Snapshot::open(export, &manifest).await?;
+        let is_last = snapshot.export.runs().await?.last() == Some(&manifest.run);
+        if is_last && manifest.cluster != founder && gaps.is_empty() && request.buckets.is_empty() {
+            suspend_the_deleted(&objects, &snapshot, request.is_dry_run, &events).await?;
+        }
+        for cause in gaps {
+            let subject = Subject { bucket: "the list of buckets".into(), cause, ..Subject::default() };
+            let _ = events.send(Event::Skipped(subject)).await;
+        }
+        (snapshot.prefix, snapshot.is_aside) = (request.prefix().into(), new_name.is_some());
+        if let [bucket] = &mut request.buckets[..] {
+            for path in &request.only {
+                snapshot.require(bucket, path).await?;
+            }
+            if let Some(name) = new_name {
+                snapshot.whole(bucket)?;
+                snapshot.catalog = snapshot.catalog.remove(bucket).map(|row| (name.clone(), row)).into_iter().collect();
+                *bucket = name;
+            }
+        }
+        cobble_import::run(objects, Arc::new(snapshot), request, events).await
     })
+}
+
+/// Takes each bucket out of service that has come from this export, and that its cluster has deleted since.
+async fn suspend_the_deleted(
+    objects: &Objects,
+    snapshot: &Snapshot,
+    is_dry_run: bool,
+    events: &mpsc::Sender<Event>,
+) -> Result<(), Error> {
+    let follows = |it: &Import| it.stage == ImportStage::Open && it.source == snapshot.identity();
+    for bucket in objects.buckets() {
+        if bucket.import.as_ref().is_some_and(follows)
+            && bucket.standing == Standing::InService
+            && !snapshot.catalog.contains_key(&bucket.name)
+        {
+            if !is_dry_run {
+                objects.set_standing(&bucket, Standing::Suspended).await?;
+            }
+            let verb = if is_dry_run { "would suspend" } else { "suspended" };
+            let rights = vec![format!("{verb} it, since the export no longer has it")];
+            let _ =
+                events.send(Event::Bucket(Summary { bucket: bucket.name.clone(), rights, ..Summary::default() })).await;
+        }
+    }
+    Ok(())
 }
 
 fn unreadable() -> Fault {
@@ -92,7 +178,8 @@ impl Snapshot {
 #[async_trait]
 impl Source for Snapshot {
     fn identity(&self) -> u64 {
-        short_hash(&[self.export.id.as_bytes()])
+        let id = self.export.id.as_bytes();
+        if self.is_aside { short_hash(&[id, b"aside"]) } else { short_hash(&[id]) }
     }
 
     async fn buckets(&self) -> Result<Vec<String>> {
@@ -103,18 +190,20 @@ impl Source for Snapshot {
         let Whole { record, domains, run, .. } = self.whole(bucket)?;
         let record =
             BASE64.decode(record.as_bytes()).ok().and_then(|it| Bucket::from_saved(&it).ok()).ok_or_else(unreadable)?;
-        let wanted = record.settings.clone();
+        let former = Former { record, domains: domains.clone(), run: *run, is_aside: false };
+        let former = if self.is_aside { former.set_aside(bucket) } else { former };
+        let wanted = former.record.settings.clone();
         let lasting = [wanted.versioning.map(|_| Setting::Versioning), wanted.lock.map(|_| Setting::Lock)];
         let known = lasting.into_iter().flatten().chain([Setting::Quota]).chain(DOCUMENTS.map(Setting::Document));
-        let former = Some(Former { record, domains: domains.clone(), run: *run });
-        Ok(Settings { wanted, known: known.collect(), skipped: Vec::new(), has_grants: false, former })
+        Ok(Settings { wanted, known: known.collect(), skipped: Vec::new(), has_grants: false, former: Some(former) })
     }
 
     async fn list(&self, bucket: &str, has_versions: bool, cursor: Cursor) -> Result<Page> {
-        let mut walk = self.walk(bucket, cursor.first().map(|(_, key)| after(key)).unwrap_or_default())?;
+        let mut walk = self.walk(bucket, cursor.first().map_or(self.prefix.clone(), |(_, key)| after(key)))?;
         let (mut page, mut last) = (Page { versions: Vec::new(), next: None, gaps: Vec::new() }, String::new());
         while let Some(found) = walk.next().await? {
             match found {
+                Found::Row(row) if !row.key.starts_with(&self.prefix) => break,
                 Found::Row(row) if page.versions.len() >= ROWS_IN_PAGE && row.key != last => {
                     page.next = Some(vec![("after", last)]);
                     break;
@@ -144,15 +233,18 @@ impl Source for Snapshot {
     }
 
     async fn attributes(&self, _: &str, _: &str, version: &Version) -> Result<Attributes> {
-        Ok(row_of(version)?.attributes())
+        Ok(self.attributes_of(&row_of(version)?))
     }
 
     async fn read(&self, _: &str, _: &str, version: &Version) -> Result<Body> {
         let row = row_of(version)?;
-        let etag = Etag::parse(&row.etag).filter(|_| row.body.as_ref().map_or(0, |it| it.size) == row.size);
+        let in_parts = row.parts.iter().try_fold(0, |sum, part| part.size.checked_add(sum));
+        let adds_up = row.body.as_ref().map_or(0, |it| it.size) == row.size
+            && (row.parts.is_empty() || in_parts == Some(row.size));
+        let etag = Etag::parse(&row.etag).filter(|_| adds_up);
         let pieces = row.body.as_ref().map_or_else(|| stream::empty().boxed(), |stored| self.export.read(stored));
         Ok(Body {
-            attributes: row.attributes(),
+            attributes: self.attributes_of(&row),
             etag: etag.ok_or_else(unreadable)?,
             loss: None,
             began: row.began,

@@ -1,55 +1,19 @@
 //! Trees, packs and manifests on a shelf in memory. `tests/test_export.py` has whole runs.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
 use cobble_objects::Date;
 use futures::{TryStreamExt, stream};
-use parking_lot::Mutex;
 
 use crate::{
-    Export, Manifest, Result, Shelf,
+    Export, Manifest, Result,
     files::Namer,
     format::{BucketRow, Link, Stored},
+    memory::Memory,
     packs::Packer,
     tree::{Found, Walk, Writer},
 };
-
-#[derive(Default)]
-struct Memory(Mutex<BTreeMap<String, Bytes>>);
-
-#[async_trait]
-impl Shelf for Memory {
-    async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>> {
-        let Range { start, end } = range.unwrap_or(0..u64::MAX);
-        Ok(self.0.lock().get(name).map(|it| it.slice(it.len().min(start as usize)..it.len().min(end as usize))))
-    }
-
-    async fn put(&self, name: &str, bytes: Bytes, must_be_new: bool) -> Result<()> {
-        let mut files = self.0.lock();
-        if !(must_be_new && files.contains_key(name)) {
-            files.insert(name.into(), bytes);
-        }
-        Ok(())
-    }
-
-    async fn list(&self, folder: &str) -> Result<Vec<String>> {
-        let name = |path: &String| Some(path.strip_prefix(folder)?.trim_start_matches('/').split('/').next()?.into());
-        let mut names = Vec::from_iter(self.0.lock().keys().filter_map(name));
-        names.dedup();
-        Ok(names)
-    }
-
-    async fn delete(&self, name: &str) -> Result<()> {
-        self.0.lock().remove(name);
-        Ok(())
-    }
-
-    async fn make(&self) -> Result<()> {
-        Ok(())
-    }
-}
 
 fn new_export() -> (Arc<Memory>, Export) {
     let shelf = Arc::new(Memory::default());

@@ -11,7 +11,9 @@ use std::{
 };
 
 use cobble_cluster::bulk::in_bulk;
-use cobble_objects::{Acl, Bucket, BucketSettings, Document, Former, Import, ImportStage, Setting, VersionId};
+use cobble_objects::{
+    Acl, Bucket, BucketSettings, Document, Former, Import, ImportStage, Setting, VersionId, Versioning,
+};
 use futures::{
     StreamExt, TryStreamExt,
     stream::{self, BoxStream},
@@ -30,8 +32,6 @@ use crate::{
 const REVIEWS_AT_ONCE: usize = 1024;
 const TASKS_AT_ONCE: usize = 256;
 const NO_ACL: &str = "its ACL: it opens the bucket to others; give it that ACL here, or use `cobble bucket grant`";
-const IS_WIDER: &str = "it is open to more people here than in the export, so nothing was copied; give it the same ACL, \
-                        grants and suspension here first";
 const IS_GIVEN_UP: &str =
     "it has been deleted here, or another bucket has its name; name it to restore it all the same";
 const LIFECYCLE: Setting = Setting::Document(Document::Lifecycle);
@@ -100,7 +100,7 @@ impl Job {
 
     pub(crate) fn subject_of(&self, key: &str, step: &Step, cause: &str) -> Subject {
         let version = match step {
-            Step::Add { version, .. } | Step::Amend(version, _) => version.id.clone(),
+            Step::Add { version, .. } | Step::Amend(version, _) | Step::PutBack { version, .. } => version.id.clone(),
             Step::Remove(copy) => self.has_versions().then(|| copy.id().to_string()),
         };
         self.subject(key, version, cause)
@@ -127,7 +127,9 @@ impl Job {
     }
 
     async fn tell_of_deletion(&self, key: &str, step: &Step) {
-        self.run.reporter.tell(Event::WouldDelete(self.subject_of(key, step, "it is gone from the source"))).await;
+        let cause =
+            if self.terms.replaces { "the export's would take its place" } else { "it is gone from the source" };
+        self.run.reporter.tell(Event::WouldDelete(self.subject_of(key, step, cause))).await;
     }
 
     /// A task for each key of this part that differs. `note` is shown every key.
@@ -199,32 +201,46 @@ impl Survey {
 
     async fn try_to_take(run: Arc<Run>, name: String) -> Result<Self> {
         let mut settings = run.source.settings(&name).await?;
-        let bucket = run.find(&name, settings.former.as_ref()).await?;
+        let mut bucket = run.find(&name, settings.former.as_ref()).await?;
         if let Some(former) = settings.former.as_ref().filter(|_| run.request.buckets.is_empty() && !run.request.again)
             && run.reporter.patiently(|| async { Ok(run.objects.has_given_up(former).await?) }).await?
         {
             return Err(Error::Refused(IS_GIVEN_UP.into()));
         }
-        let mut left_alone = Vec::new();
-        match settings.former.as_ref().zip(bucket.as_deref()) {
-            Some((former, here)) if former.has_its_copy_in(here) && former.is_narrower_than(here) => {
-                return Err(Error::Refused(IS_WIDER.into()));
+        let (mut left_alone, mut rights) = (Vec::new(), Vec::new());
+        match settings.former.as_ref().zip(bucket.clone()) {
+            _ if run.request.replaces => settings.known.clear(),
+            // It comes first, since the rest may take days, or fail.
+            Some((former, here)) if former.has_its_copy_in(&here) => {
+                let close =
+                    || async { Ok(run.objects.close_like(former, here.clone(), run.request.is_dry_run).await?) };
+                let (closed, wider) = Box::pin(run.reporter.patiently(close)).await?;
+                let verb = if run.request.is_dry_run { "would close" } else { "closed" };
+                rights.extend((!wider.is_empty()).then(|| format!("{verb} it as in the export: {}", wider.join(", "))));
+                bucket = Some(closed);
             }
             // Its owner may have removed a policy or a rule since the export, which nothing here would show.
-            Some((former, here)) if !former.has_its_copy_in(here) => {
+            Some(_) => {
                 let holds_versions = |it: &Setting| [Setting::Versioning, Setting::Lock].contains(it);
                 (settings.known, left_alone) = settings.known.iter().partition(|it| holds_versions(it));
             }
-            _ => {}
+            None => {}
         }
         let followed = bucket.as_ref().and_then(|it| it.import.as_ref()).map_or(0, |it| it.source);
         let has_other_source = ![0, run.source.identity()].contains(&followed);
-        let rights =
-            if bucket.is_none() { run.birth_of(&name, settings.former.as_ref()).await?.words } else { Vec::new() };
+        if bucket.is_none() {
+            rights = run.birth_of(&name, settings.former.as_ref()).await?.words;
+        }
         let summary =
             Summary { bucket: name.clone(), is_new: bucket.is_none(), has_other_source, rights, ..Summary::default() };
-        let terms = Terms { has_locks: settings.wanted.lock.is_some(), has_other_source };
-        let (is_incomplete, has_met_traces, deletions_left) = Default::default();
+        let terms = Terms {
+            has_locks: settings.wanted.lock.is_some(),
+            has_other_source,
+            replaces: run.request.replaces,
+            keeps_versions: bucket.as_ref().is_some_and(|it| it.versioning() == Some(Versioning::Enabled)),
+        };
+        let (is_incomplete, (has_met_traces, deletions_left)) =
+            ((!run.request.only.is_empty()).into(), Default::default());
         let job = Arc::new(Job {
             run,
             name,
@@ -288,7 +304,8 @@ impl Survey {
     /// Once it has been needed, the bucket's growth does not make it needless.
     fn lacks_consent(&self) -> bool {
         let (request, deletions) = (&self.job.run.request, self.due.deleted);
-        let is_needed = self.job.terms.has_other_source
+        let is_needed = request.replaces
+            || self.job.terms.has_other_source
             || self.import().is_some_and(|it| it.awaits_consent)
             || is_much(deletions, self.job.summary.lock().held);
         is_needed
@@ -314,10 +331,14 @@ impl Survey {
 
     async fn copy(&self) -> Result<()> {
         let (job, run, lacks_consent) = (&self.job, &self.job.run, self.lacks_consent());
+        if let Some(bucket) = self.bucket.as_ref().filter(|_| run.request.replaces) {
+            return Box::pin(self.settle_all(bucket)).await;
+        }
+        let is_partial = run.request.part.is_some() || !run.request.only.is_empty();
         let note = |import: &mut Import| {
             import.has_ambiguous_ids |= self.has_ambiguous_ids;
             // A part cannot tell what the others lack.
-            import.awaits_consent = lacks_consent || (import.awaits_consent && run.request.part.is_some());
+            import.awaits_consent = lacks_consent || (import.awaits_consent && is_partial);
             if !job.terms.has_other_source || !(self.is_behind || lacks_consent) {
                 import.source = run.source.identity();
             }

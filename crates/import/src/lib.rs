@@ -73,6 +73,10 @@ pub struct Request {
     pub again: bool,
     /// Take only the keys of this part, counted from 0, of so many.
     pub part: Option<(u32, u32)>,
+    /// Take only these keys, and all under those that end in a slash. None means all.
+    pub only: Vec<String>,
+    /// Put back each object that differs from an export's or is missing, whatever members have done, and change nothing else.
+    pub replaces: bool,
     pub deletes_freely: bool,
     /// The deletions that an operator has agreed to, by bucket.
     pub agreed_deletions: BTreeMap<String, u64>,
@@ -144,8 +148,26 @@ async fn import(
     }
 }
 
+/// Whether one of [`Request::only`] stands for this key.
+pub fn names(path: &str, key: &str) -> bool {
+    key == path || (path.ends_with('/') && key.starts_with(path))
+}
+
+impl Request {
+    /// What all the keys that are meant begin with.
+    pub fn prefix(&self) -> &str {
+        let mut prefix = self.only.first().map_or("", |it| it);
+        while !self.only.iter().all(|it| it.starts_with(prefix)) {
+            prefix = &prefix[..prefix.floor_char_boundary(prefix.len() - 1)];
+        }
+        prefix
+    }
+}
+
 impl Run {
     fn is_in_part(&self, key: &str) -> bool {
-        self.request.part.is_none_or(|(part, of)| short_hash(&[key.as_bytes()]) % u64::from(of) == u64::from(part))
+        let Request { part, only, .. } = &self.request;
+        part.is_none_or(|(part, of)| short_hash(&[key.as_bytes()]) % u64::from(of) == u64::from(part))
+            && (only.is_empty() || only.iter().any(|path| names(path, key)))
     }
 }

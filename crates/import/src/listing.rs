@@ -59,14 +59,14 @@ fn offered(run: Arc<Run>, bucket: String, has_versions: bool) -> Rows<Version> {
 pub fn in_cluster<T: Send + 'static>(
     objects: Arc<Objects>,
     reporter: Arc<Reporter>,
-    bucket: Option<Arc<Bucket>>,
+    (bucket, prefix): (Option<Arc<Bucket>>, String),
     keep: fn(ListedVersion) -> T,
 ) -> Rows<T> {
     rows(stream::try_unfold(bucket.map(|bucket| (bucket, String::new(), None)), move |place| {
-        let (objects, reporter) = (objects.clone(), reporter.clone());
+        let (objects, reporter, prefix) = (objects.clone(), reporter.clone(), prefix.clone());
         async move {
             let Some((bucket, after, version)) = place else { return Ok(None) };
-            let request = ListRequest { after, limit: PAGE.get(), ..ListRequest::default() };
+            let request = ListRequest { prefix, after, limit: PAGE.get(), ..ListRequest::default() };
             let list = || async { Ok(objects.list_versions(&bucket, request.clone(), version).await?) };
             let listed = in_bulk(Box::pin(reporter.patiently(list))).await?;
             let versions = listed.page.items.into_iter().map(|(key, version)| (key, keep(version))).collect();
@@ -112,6 +112,7 @@ pub(crate) fn pairs(
     (name, has_versions): (&str, bool),
     bucket: Option<Arc<Bucket>>,
 ) -> BoxStream<'static, Result<Pair>> {
-    let here = in_cluster(run.objects.clone(), run.reporter.clone(), bucket, |it| it.summary);
+    let here =
+        in_cluster(run.objects.clone(), run.reporter.clone(), (bucket, run.request.prefix().into()), |it| it.summary);
     side_by_side(offered(run.clone(), name.into(), has_versions), here)
 }

@@ -159,8 +159,17 @@ pub(crate) struct Birth {
 impl Run {
     /// The bucket to fill, or `None` if it has to be made.
     pub(crate) async fn find(&self, name: &str, former: Option<&Former>) -> Result<Option<Arc<Bucket>>> {
-        let find = || async { Ok(self.objects.bucket_to_import(name, self.request.again).await?) };
-        let (found, former) = (self.reporter.patiently(find).await?, former.map(|it| &it.record));
+        let find = || async {
+            Ok(match self.request.replaces {
+                true => Some(self.objects.current_bucket(name).await?),
+                false => self.objects.bucket_to_import(name, self.request.again).await?,
+            })
+        };
+        let found = self.reporter.patiently(find).await?;
+        if former.zip(found.as_ref()).is_some_and(|(former, found)| former.is_aside && !former.has_its_copy_in(found)) {
+            return Err(Error::Refused("there is such a bucket here already; give --as a new name".into()));
+        }
+        let former = former.map(|it| &it.record);
         let was_suspended = former.is_some_and(|it| it.standing != Standing::InService);
         let cause = match (&found, self.request.owner.as_ref().or(former.map(|it| &it.owner))) {
             (Some(bucket), None) if self.may_be_squatted(bucket) => {

@@ -1,11 +1,11 @@
 //! The steps that make one key as it is in the source, from what the two stores have listed.
 //!
-//! Invariant: a key that has a member's version gets no step. New versions come before removals, so a key that has an object
+//! Invariant: a key that has a member's version gets no step, except to put an export's object back. New versions come before removals, so a key that has an object
 //! in the source is never without one here.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cobble_objects::{Acl, Origin, SourceId, Summary};
+use cobble_objects::{Acl, INLINE_LIMIT, Origin, SourceId, Summary, VersionId};
 
 use crate::{Counts, Version};
 
@@ -19,12 +19,18 @@ pub(crate) enum Step {
     /// Its tags or its lock may have changed.
     Amend(Version, Box<Summary>),
     Remove(Box<Summary>),
+    /// As a member would write it, `over` the key's object. Where that has the same bytes, it is due only if they are lost.
+    PutBack {
+        version: Version,
+        over: Option<Box<Summary>>,
+        deletes: bool,
+    },
 }
 
 impl Step {
     pub(crate) fn counts(&self) -> Counts {
         match self {
-            Self::Add { version, deletes } => {
+            Self::Add { version, deletes } | Self::PutBack { version, deletes, .. } => {
                 Counts { copied: 1, bytes: version.size, deleted: (*deletes).into(), ..Counts::default() }
             }
             Self::Amend(..) => Counts { updated: 1, ..Counts::default() },
@@ -48,16 +54,44 @@ pub(crate) struct Terms {
     pub has_locks: bool,
     /// It may be an old copy of the store, such as a disk that was carried here.
     pub has_other_source: bool,
+    pub replaces: bool,
+    /// Whether versioning is enabled here.
+    pub keeps_versions: bool,
+}
+
+impl Version {
+    /// Whether it is an export's, and that has its bytes.
+    pub(crate) fn is_backup_of(&self, held: &Summary) -> bool {
+        self.row.is_some()
+            && (self.size, self.is_marker) == (held.size, held.is_marker)
+            && self.etag == held.etag.to_string()
+    }
+}
+
+fn put_back(offered: &[Version], held: &[Summary], terms: Terms) -> Option<Step> {
+    let (version, over) = (offered.first().filter(|it| !it.is_marker)?, held.first().filter(|it| !it.is_marker));
+    let is_same = over.is_some_and(|it| version.is_backup_of(it));
+    let is_wanted = if is_same { version.size > INLINE_LIMIT as u64 || over?.etag.parts > 0 } else { terms.replaces };
+    let deletes = !is_same && !terms.keeps_versions && over.is_some_and(|it| it.version == VersionId::Null);
+    is_wanted.then(|| Step::PutBack { version: version.clone(), over: over.map(|&it| it.into()), deletes })
 }
 
 /// Both lists are newest first.
 pub(crate) fn plan(offered: &[Version], held: &[Summary], terms: Terms) -> Plan {
+    if terms.replaces {
+        return Plan { steps: Vec::from_iter(put_back(offered, held, terms)), ..Plan::default() };
+    }
     let origins: Vec<Origin> = offered.iter().map(Version::origin).collect();
     let copies = || held.iter().filter_map(|it| Some((it.origin.filter(Origin::is_a_copy)?, it)));
     let by_fingerprint: BTreeMap<_, _> = copies().map(|(origin, it)| (origin.fingerprint, (origin, it))).collect();
     let copy_of = |origin: &Origin| by_fingerprint.get(&origin.fingerprint);
     if held.iter().any(|it| it.origin.is_none()) {
-        return Plan { is_members: origins.iter().any(|it| copy_of(it).is_none()), ..Plan::default() };
+        // In the bucket that an export was made of, no version has an origin.
+        let by_id = BTreeMap::from_iter(held.iter().map(|it| (it.id().to_string(), it)));
+        let is_here =
+            |it: &Version| by_id.get(it.id.as_deref().unwrap_or("null")).is_some_and(|held| it.is_backup_of(held));
+        let is_members = offered.iter().zip(&origins).any(|(it, origin)| copy_of(origin).is_none() && !is_here(it));
+        return Plan { steps: Vec::from_iter(put_back(offered, held, terms)), is_members, ..Plan::default() };
     }
     let new = origins.iter().take_while(|it| copy_of(it).is_none()).count();
     let null = copies().find(|(origin, _)| origin.id == SourceId::Null).map(|(_, it)| it);
@@ -124,6 +158,7 @@ mod tests {
             Step::Add { version, .. } => format!("+{}", name(version.modified)),
             Step::Amend(version, _) => format!("~{}", name(version.modified)),
             Step::Remove(it) => format!("-{}", name(it.modified)),
+            Step::PutBack { version, .. } => format!("^{}", name(version.modified)),
         });
         let late = plan.too_late.iter().map(|it| format!("!{}", name(it.modified)));
         steps.chain(late).chain(plan.is_members.then(|| "kept".into())).collect()

@@ -78,8 +78,14 @@ impl Job {
         let plan = plan(offered, held, self.terms);
         if !is_fit_key(key) {
             task.events.push(Event::Skipped(about(None, UNFIT_KEY)));
-        } else if plan.is_members {
-            task.events.push(Event::Kept(about(None, MEMBERS)));
+        } else if plan.is_members || matches!(plan.steps[..], [Step::PutBack { .. }]) {
+            task.events.extend(plan.is_members.then(|| Event::Kept(about(None, MEMBERS))));
+            if let (Some(bucket), [Step::PutBack { version, over, .. }]) = (bucket, &plan.steps[..])
+                && (over.as_ref().is_none_or(|it| !version.is_backup_of(it))
+                    || self.is_lost(bucket, key, version).await?)
+            {
+                task.steps = plan.steps;
+            }
         } else if offered.len().max(held.len()) > MAX_VERSIONS {
             let cause = format!("it has over {MAX_VERSIONS} versions; delete some old ones in the source");
             task.events.push(Event::Skipped(about(None, &cause)));
@@ -89,6 +95,7 @@ impl Job {
                     Step::Add { version, .. } => Ok(!is_traced(Some(version.origin())).await?),
                     Step::Amend(version, copy) => self.has_changed(key, version, copy).await,
                     Step::Remove(copy) => self.is_gone(key, copy).await,
+                    Step::PutBack { .. } => Ok(false),
                 };
                 match is_due {
                     Ok(is_due) => task.steps.extend(is_due.then_some(step)),
@@ -109,6 +116,11 @@ impl Job {
         }
         task.offered = if task.steps.is_empty() { Vec::new() } else { offered.into() };
         Ok(task)
+    }
+
+    async fn is_lost(&self, bucket: &Bucket, key: &str, version: &Version) -> Result<bool> {
+        let _memory = self.run.memory_for(version).await;
+        Ok(Box::pin(self.run.objects.has_lost_body(bucket, key)).await?)
     }
 
     async fn has_changed(&self, key: &str, version: &Version, copy: &Summary) -> Result<bool, Fault> {

@@ -6,11 +6,12 @@ use std::sync::{
 };
 
 use cobble_model::mutation::reached;
-use cobble_objects::{Arrival, Bucket, Error as Refusal, Etag, Origin, SourceId};
+use cobble_objects::{Arrival, Bucket, Draft, Error as Refusal, Etag, Origin, SourceId};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use tokio::sync::SemaphorePermit;
 
-use crate::{Counts, Error, Event, Fault, Result, Version, bucket::Job, plan::Step, review::Task};
+use crate::{Body, Counts, Error, Event, Fault, Result, Run, Version, bucket::Job, plan::Step, review::Task};
 
 /// The most that one body takes of the run's memory for them, in KiB. Two pieces from the source fit in it.
 const LARGEST_SHARE: u64 = 8 << 10;
@@ -26,6 +27,12 @@ struct Work<'a> {
     uncounted: Mutex<Counts>,
     /// The versions that have been told of as unfit.
     unfit: Mutex<Vec<Origin>>,
+}
+
+impl Run {
+    pub(crate) async fn memory_for(&self, version: &Version) -> Option<SemaphorePermit<'_>> {
+        self.body_memory.acquire_many(version.size.div_ceil(1024).min(LARGEST_SHARE) as u32).await.ok()
+    }
 }
 
 impl Job {
@@ -111,7 +118,10 @@ impl Work<'_> {
                 let arrival =
                     Arrival { origin: version.origin(), modified, began: None, etag: Etag::default(), follows };
                 if !is_marker {
-                    return self.copy(version, arrival).await;
+                    let (draft, body, _memory) = self.fetch(version).await?;
+                    let arrival = Arrival { etag: body.etag, began: body.began, ..arrival };
+                    draft.commit_import(key, arrival, &body.attributes, body.parts).await?;
+                    return Ok(body.loss);
                 } else if version.row.is_none() && !run.source.has(&job.name, key, version.id.as_deref()).await? {
                     return Err(Fault::Gone.into());
                 }
@@ -122,13 +132,19 @@ impl Work<'_> {
                 run.objects.amend_imported(bucket, key, **copy, &wanted).await?;
             }
             Step::Remove(copy) => run.objects.remove_imported(bucket, key, **copy).await?,
+            Step::PutBack { version, over, .. } => {
+                let (draft, body, _memory) = Box::pin(self.fetch(version)).await?;
+                Box::pin(draft.put_back((key, over.as_deref().copied()), body.etag, body.attributes, body.parts))
+                    .await?;
+            }
         }
         Ok(None)
     }
 
-    async fn copy(&self, version: &Version, arrival: Arrival) -> Result<Option<&'static str>> {
+    /// A draft that has the version's whole body, with the rest of what the source has told, and the memory that it takes.
+    async fn fetch(&self, version: &Version) -> Result<(Draft, Body, Option<SemaphorePermit<'_>>)> {
         let run = &self.job.run;
-        let _memory = run.body_memory.acquire_many(version.size.div_ceil(1024).min(LARGEST_SHARE) as u32).await;
+        let memory = run.memory_for(version).await;
         let mut draft = run.objects.draft(self.bucket, self.key);
         if self.job.former().is_some() {
             draft.exempt_from_quotas();
@@ -142,8 +158,6 @@ impl Work<'_> {
             uncounted.bytes -= bytes;
             run.reporter.progress.lock().done.bytes += bytes;
         }
-        let arrival = Arrival { etag: body.etag, began: body.began, ..arrival };
-        draft.commit_import(self.key, arrival, &body.attributes, body.parts).await?;
-        Ok(body.loss)
+        Ok((draft, body, memory))
     }
 }

@@ -87,7 +87,7 @@ pub enum Error {
         "this needs a newer release on every node; an operator can see with `cobble status` how far the upgrade is"
     )]
     NeedsUpgrade,
-    #[error("its import has been finished, so nothing more can be imported into it")]
+    #[error("its import has been finished, so nothing more can be imported into it; restore with --replace or --as")]
     ImportFinished,
     #[error("it was imported before, and has been deleted here since; to import it anew, name it with --again")]
     ImportWasDeleted,

@@ -120,7 +120,7 @@ impl Objects {
         names.entry(id).or_insert_with(|| format!("#{}", HEXLOWER.encode(&id.0))).clone()
     }
 
-    async fn blocks_missing(&self, manifest: &Manifest) -> usize {
+    pub(crate) async fn blocks_missing(&self, manifest: &Manifest) -> usize {
         let segment_pages = manifest.assembly.iter().flat_map(|(_, segments)| segments.pages());
         let mut blocks: Vec<_> = manifest.blocks.pages().iter().chain(segment_pages).map(|page| page.block).collect();
         let mut unreadable_lists = 0;

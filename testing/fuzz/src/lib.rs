@@ -5,9 +5,10 @@
 
 pub type Target = fn(&[u8]);
 
-pub const TARGETS: [(&str, Target); 11] = [
+pub const TARGETS: [(&str, Target); 12] = [
     ("calls", cobble_cluster::fuzz::calls),
     ("dns", cobble_names::fuzz::query),
+    ("export", cobble_export::fuzz::export),
     ("form", cobble_s3::fuzz::form),
     ("handshake", cobble_net::fuzz::handshake),
     ("key-list", cobble_rosters::fuzz::key_list),

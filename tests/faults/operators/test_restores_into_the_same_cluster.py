@@ -2,7 +2,7 @@
 
 import shutil
 
-from support.harness import Node, eventually, known_issue, need, slow, with_control
+from support.harness import Node, eventually, need, slow, with_control
 from support.steps import done
 
 
@@ -14,9 +14,8 @@ def export(node: Node) -> str:
 
 @slow
 @with_control
-@known_issue(1443, "the export has it, and a GET gets 404")
 def test_a_restore_brings_back_an_object_whose_blocks_are_lost(lyon, control):
-    """The restore leaves the object as it is, so its owner deletes it, as `doctor` advises, and it is restored again.
+    """If the restore leaves the object as it is, its owner deletes it, as `doctor` advises, and it is restored again.
     In the control she deletes it before the first restore."""
     nodes, objects = lyon.cluster.nodes, lyon.store("film", 1, 3_000_000)
     folder = export(lyon)

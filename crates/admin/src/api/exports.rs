@@ -73,6 +73,9 @@ pub struct RestoredAccounts {
     pub settings: Vec<String>,
     /// A line for each account or setting that differs from the export, and is left as it is here.
     pub kept: Vec<String>,
+    /// A line for each way in that the export has closed, and that is now closed here too.
+    #[serde(default)]
+    pub closed: Vec<String>,
     /// A line for each thing that is not as it was.
     pub skipped: Vec<String>,
 }

@@ -34,6 +34,14 @@ pub struct BucketImport {
     pub again: bool,
     /// Such as `2/5`: only the second fifth of each bucket's keys.
     pub part: Option<String>,
+    /// Restore only these keys of the one bucket, and all under those that end in a slash.
+    #[serde(default)]
+    pub only: Vec<String>,
+    /// Restore the one bucket under this name, as a private one with no settings but versioning.
+    pub new_name: Option<String>,
+    /// Put the one bucket's objects back, whatever members have done since. To overwrite one counts as a deletion.
+    #[serde(default)]
+    pub replace: bool,
     /// Consent to any number of deletions.
     #[serde(default)]
     pub delete_freely: bool,

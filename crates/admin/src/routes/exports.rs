@@ -59,10 +59,12 @@ async fn restore_accounts(
     Json(asked): Json<AccountsRestore>,
 ) -> Answer<RestoredAccounts> {
     let export = open(&admin, asked.secret_store.into()).await?;
-    let members = export.members(&export.manifest(asked.run).await?, &asked.passphrase).await?;
+    let manifest = export.manifest(asked.run).await?;
+    let members = export.members(&manifest, &asked.passphrase).await?;
+    let began = manifest.began.filter(|_| manifest.cluster != admin.cluster.founder().to_string());
     admin.objects.require_format(cobble_objects::Format::RELEASE_0_6)?;
     admin.cluster.catch_up().boxed().await?;
-    let done = members.restore(&admin.objects, asked.dry_run).await.map_err(|error| match error {
+    let done = members.restore(&admin.objects, began, asked.dry_run).await.map_err(|error| match error {
         Error::Cluster(error) => error.into(),
         error => Refusal::bad_request(error.to_string()),
     })?;
@@ -85,5 +87,12 @@ async fn restore_accounts(
             Err(cobble_names::ChangeError::Invalid(error)) => skipped.push(format!("setting {key}: {error}")),
         }
     }
-    Ok(Json(RestoredAccounts { new: done.new, unchanged: done.unchanged, settings, kept, skipped }))
+    Ok(Json(RestoredAccounts {
+        new: done.new,
+        unchanged: done.unchanged,
+        settings,
+        kept,
+        closed: lines(done.closed),
+        skipped,
+    }))
 }

@@ -9,6 +9,7 @@ use axum::{
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
+use cobble_export::Choice;
 use cobble_host::runtime::expendable;
 use cobble_import::{Address, Event, Request};
 use cobble_objects::{AccountState, Date, Fate, Format, ImportStage, IntakeTerms, OldAccount, OldKey, Permits, Scope};
@@ -102,7 +103,19 @@ async fn import_buckets(State(admin): State<Arc<Admin>>, Json(asked): Json<Bucke
             owner.name
         )));
     }
+    let is_choosy = asked.replace || asked.new_name.is_some() || !asked.only.is_empty();
+    if is_choosy && (asked.run.is_none() || asked.buckets.len() != 1 || (asked.replace && asked.new_name.is_some())) {
+        return Err(Refusal::bad_request(
+            "--only, and either --as or --replace, need an export and exactly one bucket",
+        ));
+    }
+    if asked.new_name.as_ref().is_some_and(|name| asked.buckets.contains(name)) {
+        return Err(Refusal::bad_request("give --as a new name, or leave it out"));
+    }
+    asked.new_name.iter().try_for_each(|name| admin.machine.check_bucket_name(name)).map_err(Refusal::bad_request)?;
     let request = Request {
+        only: asked.only,
+        replaces: asked.replace,
         owner: owner.map(|account| account.id),
         buckets: asked.buckets,
         is_dry_run: asked.dry_run,
@@ -115,7 +128,10 @@ async fn import_buckets(State(admin): State<Arc<Admin>>, Json(asked): Json<Bucke
     let objects = admin.objects.clone();
     if asked.run.is_some() {
         let export = super::exports::open(&admin, address).await?;
-        return run_while_read(&admin, |events| cobble_export::restore(objects, (export, asked.run), request, events));
+        let (choice, founder) = (Choice { export, run: asked.run, new_name: asked.new_name }, admin.cluster.founder());
+        return run_while_read(&admin, |events| {
+            cobble_export::restore((objects, founder.to_string()), choice, request, events)
+        });
     }
     let source = admin.machine.connect(address).map_err(Refusal::bad_request)?;
     run_while_read(&admin, |events| cobble_import::run(objects, source, request, events))

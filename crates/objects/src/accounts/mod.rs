@@ -4,6 +4,7 @@
 //! record of the gossip map. An account's id is the id of its first key, and the id of each later key begins with it.
 
 mod aliases;
+mod closing;
 mod ends;
 mod intake;
 mod invitations;

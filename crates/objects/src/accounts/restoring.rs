@@ -6,7 +6,7 @@
 //! The claims come first and the record last, so a restore that dies at any step is completed by the next.
 
 use bytes::Bytes;
-use cobble_model::{BucketId, Date, Format, mutation::rule};
+use cobble_model::{BucketId, Format, mutation::rule};
 use futures::future::try_join_all;
 
 use super::{Account, AccountState, ID_LENGTH, StoredAccount};
@@ -20,8 +20,6 @@ pub enum Restored {
     Same,
     /// What is here stands.
     Kept(&'static str),
-    /// It stands too, although it lets in what the export does not. With a line for each such thing.
-    Wider(Vec<String>),
 }
 
 impl Account {
@@ -36,17 +34,9 @@ impl Account {
         is_sound.then_some(account).ok_or(Error::Unreadable)
     }
 
-    fn beside(&self, saved: &Self, now: Date) -> Restored {
-        let worked = |id: &String| saved.keys.iter().any(|key| key.id == *id && key.works_at(now));
-        let more = self.keys.iter().filter(|key| key.works_at(now) && !worked(&key.id));
-        let mut wider = Vec::from_iter(more.map(|key| format!("its key {} works here, and not in the export", key.id)));
-        if self.state == AccountState::Active && saved.state != AccountState::Active {
-            wider.push("it is suspended in the export, and not here".into());
-        }
+    fn beside(&self, saved: &Self) -> Restored {
         if !self.exists() {
             Restored::Kept("it has been deleted here")
-        } else if !wider.is_empty() {
-            Restored::Wider(wider)
         } else if (&self.keys, self.state) != (&saved.keys, saved.state) {
             Restored::Kept("it is here already, with other keys or in another state")
         } else {
@@ -78,9 +68,9 @@ impl Objects {
         if let AccountState::BeingCounted(_) = account.state {
             account.state = AccountState::Suspended;
         }
-        let (replaces, now) = (!rule("restore_replaces_no_account"), self.cluster.times().later());
+        let replaces = !rule("restore_replaces_no_account");
         if let Some(held) = self.lookup::<StoredAccount>(id).await?.filter(|_| !replaces) {
-            return Ok(Account::from(held).beside(&account, now));
+            return Ok(Account::from(held).beside(&account));
         }
         let _turn = self.spreading.turn_of_a_new_account(if is_dry_run { 0 } else { saved.record_bytes() }).await?;
         account.name = self.name_for(saved, is_dry_run).await?;
@@ -109,7 +99,7 @@ impl Objects {
         }
         let make = |held: Option<StoredAccount>| (held.is_none() || replaces).then(|| account.clone().into());
         let made = Account::from(self.change_rights(id, make).await?.ok_or(Error::Contended)?);
-        Ok(Some(made.beside(&account, now)).filter(|it| *it != Restored::Same).unwrap_or(Restored::New(flaws)))
+        Ok(Some(made.beside(&account)).filter(|it| *it != Restored::Same).unwrap_or(Restored::New(flaws)))
     }
 
     /// Has the account's links to one bucket open another, which is its restored copy.

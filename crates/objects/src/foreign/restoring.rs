@@ -1,5 +1,7 @@
 //! What a bucket of another Cobble brings that no other S3 store tells: its owner, grants, home, standing and domains.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 
 use crate::{Bucket, BucketSettings, NewBucket, Objects, Quota, Result, Rights, Standing, record::Registered};
@@ -11,6 +13,8 @@ pub struct Former {
     pub domains: Vec<String>,
     /// The run that saw it last, if that is not the one which is restored.
     pub run: Option<u32>,
+    /// Whether it is restored under another name.
+    pub is_aside: bool,
 }
 
 impl Bucket {
@@ -30,15 +34,24 @@ impl Former {
         bucket.id != self.record.id && bucket.created == self.record.created
     }
 
-    /// Whether that bucket lets in anybody whom this did not, by what only a first restore sets.
-    pub fn is_narrower_than(&self, bucket: &Bucket) -> bool {
-        let (had, has) = (&self.record.settings, &bucket.settings);
-        let is_new = |(account, now): (&String, &Rights)| {
-            let was = had.grants.get(account).copied().unwrap_or_default();
-            !was.owner && (now.owner || now.read && !was.read || now.write && !was.write)
-        };
-        let is_served = |it: &Bucket| it.standing == Standing::InService;
-        has.acl > had.acl || has.grants.iter().any(is_new) || is_served(bucket) && !is_served(&self.record)
+    /// Takes from the settings what this did not allow, of all that only a first restore sets.
+    fn narrow(&self, settings: &mut BucketSettings) {
+        let had = &self.record.settings;
+        settings.acl = settings.acl.min(had.acl);
+        for (account, now) in settings.grants.clone() {
+            let was = had.grants.get(&account).copied().unwrap_or_default();
+            let (read, write) = (was.read && (now.read || now.owner), was.write && (now.write || now.owner));
+            if !was.owner {
+                settings.grant(&account, Rights { read, write, owner: false });
+            }
+        }
+    }
+
+    /// For a copy under another name. Nothing opens it to others, and no rule or lock acts in it.
+    pub fn set_aside(mut self, name: &str) -> Self {
+        let settings = BucketSettings { versioning: self.record.settings.versioning, ..BucketSettings::default() };
+        (self.record.name, self.record.settings) = (name.into(), settings);
+        Self { domains: Vec::new(), is_aside: true, ..self }
     }
 
     /// It has only the settings that no import brings later. One that was suspended is never in service.
@@ -67,14 +80,35 @@ impl Objects {
         Ok(self.lookup::<Bucket>(&former.record.name).await?.is_some_and(|it| !it.exists() || is_other(&it)))
     }
 
+    /// Closes a copy to all whom the former bucket did not let in. Returns it, and the names of what has been wider.
+    pub async fn close_like(
+        &self,
+        former: &Former,
+        mut copy: Arc<Bucket>,
+        is_dry_run: bool,
+    ) -> Result<(Arc<Bucket>, Vec<&'static str>)> {
+        let mut narrow = copy.settings.clone();
+        former.narrow(&mut narrow);
+        let (acl, grants) = (narrow.acl != copy.settings.acl, narrow.grants != copy.settings.grants);
+        let is_due = copy.standing == Standing::InService && former.record.standing != Standing::InService;
+        if (acl || grants) && !is_dry_run {
+            copy = self.configure(&copy, |settings| former.narrow(settings)).await?;
+        }
+        if is_due && !is_dry_run {
+            copy = self.set_standing(&copy, Standing::Suspended).await?;
+        }
+        let wider = [(acl, "ACL"), (grants, "grants"), (is_due, "suspension")];
+        Ok((copy, wider.into_iter().filter_map(|(is_wider, name)| is_wider.then_some(name)).collect()))
+    }
+
     /// Leads the former bucket's links and domains to its copy. Returns the domains that belong to other buckets here.
     pub async fn take_the_place_of(
         &self,
-        Former { record, domains, .. }: &Former,
+        Former { record, domains, is_aside, .. }: &Former,
         copy: &Bucket,
     ) -> Result<Vec<String>> {
         let mut taken = Vec::new();
-        if record.id == copy.id || record.owner != copy.owner {
+        if *is_aside || record.id == copy.id || record.owner != copy.owner {
             return Ok(taken);
         }
         for account in record.settings.grants.keys().chain([&record.owner]) {

@@ -47,6 +47,15 @@ pub struct Buckets {
     /// Import a bucket anew that was imported before, and has been deleted here since
     #[arg(long, requires = "buckets")]
     again: bool,
+    /// Restore only this key, or all under it if it ends in a slash. It may be repeated
+    #[arg(long, value_name = "KEY", requires = "buckets")]
+    only: Vec<String>,
+    /// Restore the bucket under this name, as a private one with no settings but versioning
+    #[arg(long = "as", value_name = "NAME", requires = "buckets")]
+    new_name: Option<String>,
+    /// Put the export's objects back, even those that members have deleted or overwritten since
+    #[arg(long, requires = "buckets", conflicts_with_all = ["new_name", "again"])]
+    replace: bool,
     /// Print a line of JSON for each event, and nothing else
     #[arg(long)]
     json: bool,
@@ -57,14 +66,15 @@ pub struct Buckets {
     buckets: Vec<String>,
 }
 
-fn line_of(summary: &Summary, is_dry_run: bool) -> String {
+fn line_of(summary: &Summary, is_dry_run: bool, replaces: bool) -> String {
     let Summary { bucket, is_new, settings, counts, withheld, lifecycle_waits, rights, .. } = summary;
     let verb = |done: &str, due: &str| if is_dry_run { format!("would {due}") } else { done.to_owned() };
+    let (deleted, delete) = if replaces { ("overwrote", "overwrite") } else { ("deleted", "delete") };
     let parts = [
         is_new.then(|| "new".to_owned()),
         (counts.copied > 0).then(|| format!("{} {} ({})", verb("copied", "copy"), counts.copied, size(counts.bytes))),
         (counts.updated > 0).then(|| format!("{} the tags or locks of {}", verb("updated", "update"), counts.updated)),
-        (counts.deleted > 0).then(|| format!("{} {}", verb("deleted", "delete"), counts.deleted)),
+        (counts.deleted > 0).then(|| format!("{} {}", verb(deleted, delete), counts.deleted)),
         (!settings.is_empty()).then(|| format!("{} its {}", verb("set", "set"), listed(settings))),
         (*withheld > 0).then(|| format!("consent is needed for {}", counted(withheld, "deletion"))),
         lifecycle_waits.then(|| "its lifecycle rules wait for a run that finds all else here".to_owned()),
@@ -73,7 +83,14 @@ fn line_of(summary: &Summary, is_dry_run: bool) -> String {
     format!("{bucket}: {}", if parts.is_empty() { "nothing changed".into() } else { parts.join("; ") })
 }
 
-fn question(withheld: &[Summary]) -> String {
+fn question(withheld: &[Summary], replaces: bool) -> String {
+    if let ([it], true) = (withheld, replaces) {
+        return format!(
+            "{} in {} would be lost, which the export does not have",
+            counted(it.withheld, "object"),
+            it.bucket
+        );
+    }
     let about = |it: &Summary| {
         let source = if it.has_other_source { ", which last came from another address" } else { "" };
         format!("{} of the {} imported into {}{source}", it.withheld, it.held, it.bucket)
@@ -107,17 +124,22 @@ impl Buckets {
             dry_run: self.dry_run,
             again: self.again,
             part: self.part.clone(),
+            only: self.only.clone(),
+            new_name: self.new_name.clone(),
+            replace: self.replace,
             delete_freely: self.consent.yes,
             grants: (self.grants || self.no_grants).then_some(self.grants),
             agreed_deletions: Default::default(),
         };
         let mut undone = self.follow(client, &request)?;
         while !undone.withheld.is_empty() && !self.dry_run {
-            let question = question(&undone.withheld);
+            let question = question(&undone.withheld, self.replace);
             let may_ask = io::stdin().is_terminal() && !self.consent.yes;
             ensure!(may_ask, "{question}, and they were not deleted here: check that, and run it again with --yes");
             self.consent.ask(&format!("All else is done, but {question}. Delete them here too?"))?;
-            request.buckets = undone.withheld.iter().map(|it| it.bucket.clone()).collect();
+            if self.new_name.is_none() {
+                request.buckets = undone.withheld.iter().map(|it| it.bucket.clone()).collect();
+            }
             request.agreed_deletions = undone.withheld.iter().map(|it| (it.bucket.clone(), it.withheld)).collect();
             let later = self.follow(client, &request)?;
             // It has told of these buckets' skips once more.
@@ -130,6 +152,8 @@ impl Buckets {
 
     fn follow(&self, client: &Client, request: &BucketImport) -> Result<Undone> {
         let events = client.follow("imports/buckets", request)?;
-        follow(events, ("import", Meter::new(), self.json), |summary| Some(line_of(summary, self.dry_run)))
+        follow(events, ("import", Meter::new(), self.json), |summary| {
+            Some(line_of(summary, self.dry_run, self.replace))
+        })
     }
 }

@@ -49,14 +49,22 @@ impl Restore {
             client.post::<RestoredAccounts>("imports/exported-accounts", request)
         };
         let extent = |it: &RestoredAccounts| {
-            format!("{} and {}", counted(it.new, "account"), counted(it.settings.len(), "setting"))
+            let closed =
+                (!it.closed.is_empty()).then(|| format!(", with {} closed", counted(it.closed.len(), "thing")));
+            format!(
+                "{} and {}{}",
+                counted(it.new, "account"),
+                counted(it.settings.len(), "setting"),
+                closed.unwrap_or_default()
+            )
         };
         let plan = send(&request)?;
         plan.settings.iter().try_for_each(|key| show(&format!("setting {key}: new")))?;
         plan.kept.iter().try_for_each(|line| show(&format!("kept {line}")))?;
+        plan.closed.iter().try_for_each(|line| show(&format!("close {line}")))?;
         plan.skipped.iter().try_for_each(|line| show(line))?;
         let mut skipped = plan.skipped.clone();
-        if plan.new == 0 && plan.settings.is_empty() {
+        if plan.new == 0 && plan.settings.is_empty() && plan.closed.is_empty() {
             show("Nothing changes.")?;
         } else if dry_run {
             show(&format!("A real run restores {}.", extent(&plan)))?;
