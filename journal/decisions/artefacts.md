@@ -35,6 +35,34 @@ An `async fn` is compiled again in each crate and each unit of code generation t
 
 So it costs nothing that these loads show. What the training never sends, such as SHA-1 checksums and customers' keys, was not timed again. [cpu.md](cpu.md) had chosen `--sparse` for their sake.
 
+### What fills it now
+
+These are of the plain release build of 15418f02, by `size` and `nm`. It is neither tuned nor static, and loads 108 MB, where the tuned program has 85.8.
+
+| Part | MB |
+|---|---|
+| Code | 84.5 |
+| - functions of `core`, `alloc`, `futures` and `tokio`, nearly all instances of generics, apart from the next | 27.2 |
+| - drop glue, mostly of futures | 10.6 |
+| - our crates. `table` has 7.1, `objects` 4.2, and `cluster`, `peers` and `s3` 2 each | 23 |
+| - RocksDB, and all C | 9 |
+| Tables for unwinding | 14.6 |
+| Constants | 6.6 |
+| Relocations | 2.3 |
+
+**It is copies, and no library.** Of 127,600 functions, 67,500 have the name and the size of another, which is 32 MB. `Table::write_either_way` is there 32 times, `Scan::take` 35, `run_rounds` 70 and `QuorumRound::plan` 120.
+
+| Option | Gain | Cost on the main path |
+|---|---|---|
+| One unit of code generation for each crate, and fat LTO | Not measured with counts. On arm64 fat LTO took 24% off | None is expected, but the build takes 20 minutes of one core |
+| The linker folds identical code | 3.9 MB, measured with `--icf=all` on the plain build. I had hoped for most of the 32 | None. Backtraces may name a function's twin |
+| Return a boxed future from the entrances of `table`, `peers` and `objects` that no request waits in, as `import::run` does | Up to 13 MB of their own, and the futures' glue around them | None where they are cold, and one allocation elsewhere |
+| `-z pack-relative-relocs` | About 2.2 MB | None. It needs glibc 2.36 |
+| `opt-level = "s"` for `admin`, `import`, `export`, `remote`, `identity` and `certificates` | Little, since the counts already have cold code compiled for size | None |
+| `panic = "abort"` | Most of the 5.6 MB of landing tables, and their code | It is ruled out: a node survives a panic in one request |
+
+None of them reaches 50 MB alone, and none is built. Fat LTO, folding and packed relocations would give about 60 MB, if the first gains as on arm64. The rest has to come from fewer copies.
+
 ## arm64
 
 Counts from x86-64 do not fit, since a function's mangled name depends on the target. We tried to train the arm64 program under `qemu-aarch64`

@@ -71,6 +71,7 @@ The method and its caveats are those of [the import's](imports.md#nearer-the-lim
 
 - An export whose bodies must cross the line has not been timed, nor what it then costs that site's members.
 - A restore believes a row whose hashes are right, once its sizes add up.
+- The fuzz target `export` has had only 42,000 blind mutations of its seed, which found nothing. libFuzzer has not run it yet.
 - Objects are not encrypted, and hashes are not signed.
 - A shared pack stays whole while any run needs one of its bodies.
 - A large object begins again after a kill.

@@ -117,6 +117,32 @@ Each object is a prepare, two reads of traces and an accept.
 | Not built: one trace that says that a bucket has any, which a batch of swaps reads once | It would save two more rounds. But every deletion would write one hot key, and it needs a new model |
 
 300,000 objects of a few bytes were restored at 2,908 a second. A second run took 11 s, with every body deleted from the export, so it read none. The node grew from 261 to 315 MiB in it, caches included.
-A million has not been measured: without priority the restore got 180 a second, and I stopped it.
 
 A survey's memory was bounded in versions, of which each could have a key of 1 kB and ten long tags. The bound is now 32 MiB.
+
+## On free cores
+
+The figures above missed two bars: 2,000 small objects a second, and 85% of the line for backups. **Both misses were the crowded machine's.** The same script and loads ran three times on 14 cores of their own, once with 15418f02 and twice with the fix of bug 1443, which leaves this path as it was.
+
+| | Import from MinIO | Restore | The uplink in an import's middle half | Of the line's limit |
+|---|---|---|---|---|
+| 30,000 objects of 1 kB, a second | 2,476, 2,611, 2,530 | 2,942, 3,058, 2,942 | 56 to 61% | 46 to 48% |
+| 16 of 20 MiB, in MB/s | 10.9, 10.7, 10.8 | 10.9, 10.9, 11.0 | 97 to 98% | 90 to 92% |
+
+Backups fill the line, and the rest is under 3 s at the start and the end. Small objects take 0.7 to 0.8 ms of the gateway each, and 3 of the 12 s are MinIO's listing. Nothing was changed for either.
+
+**A million objects** (`--many 1000000`) ran twice on the crowded machine. Their bodies were deleted from the export after the first restore, and each later one exited with 0, so it read none.
+
+| | Seconds | The node's memory, from the start to its peak, in MiB |
+|---|---|---|
+| The first restore | 324, 557 | 27 to 572, 26 to 594 |
+| The second | 28, 48 | 474 to 644, 486 to 644 |
+| A third | 55 | 640 to 647 |
+| An export, and a second one | 328, 41 | 640 to 871, 859 to 865 |
+
+The second restore's 170 bytes for each object looked like a leak, so I added the third. It does the same work in 7 MiB. So the growth is a cache that the first listing fills, presumably the row store's, which may take half of the machine's memory. The source was an export, and no MinIO.
+
+## Files as people save them
+
+105 variants of a list of keys, a passphrase's file and the AWS CLI's credentials had other encodings, ends of lines, separators, dates and the like. None was misread in silence.
+Fields in capitals were refused though the AWS CLI takes them, and an empty file passed for a wrong passphrase. Both are mended. Dates such as `31/12/2030` are refused with their line, on purpose.
