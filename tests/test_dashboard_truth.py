@@ -44,6 +44,13 @@ def test_the_audit_log_opens_at_its_newest_acts(cluster, dashboard):  # noqa: F8
     dashboard.wait_for("#act-list", "newest")
 
 
+def test_the_audit_log_puts_the_fields_of_an_act_into_words(cluster, dashboard, bucket):  # noqa: F811
+    cluster.nodes[0].cli("bucket", "quota", bucket, "--size", "50GB", "--objects", "none")
+    cluster.nodes[0].cli("key", "create", "a b=1", "--account", "tests", "--only", bucket)
+    dashboard.press("Audit log")
+    dashboard.wait_for("#act-list", f"{bucket} (size: 50 GB) (objects: none)", "(name: a b=1)", f"only: {bucket}")
+
+
 def test_a_key_shows_its_end_and_a_rotation_says_whom_it_signs_out(cluster, dashboard):  # noqa: F811
     iam = iam_client(cluster.nodes[0].s3_url, cluster.new_key("grace"))
     iam.create_access_key(UserName="name=trial,until=2999-01-01")

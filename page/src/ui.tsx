@@ -131,6 +131,23 @@ export function Dialog({ title, onClose, children }: DialogProps) {
   );
 }
 
+/** Gives a view that covers the page an entry in the browser's history, so that Back closes it and stays in the folder. */
+export function useClosingOnBack(onClose: () => void) {
+  const latestRef = useRef(onClose);
+  useLayoutEffect(() => {
+    latestRef.current = onClose;
+  });
+  useLayoutEffect(() => {
+    const [stop, mark] = [new AbortController(), Math.random()];
+    history.pushState({ ...history.state, mark }, "");
+    addEventListener("popstate", () => history.state?.mark === mark || latestRef.current(), { signal: stop.signal });
+    return () => {
+      stop.abort();
+      if (history.state?.mark === mark) history.back();
+    };
+  }, []);
+}
+
 /** A dialog that is one form, and closes when that has succeeded. */
 export function Ask({ title, onClose, action, ...form }: DialogProps & FormProps) {
   const actAndClose: FormProps["action"] = async (field, signal) => {

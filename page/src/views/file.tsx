@@ -4,7 +4,7 @@ import { changed, copy, deleteEntries, planRestoration, type Restoration } from 
 import { type Client, Refusal } from "../api/http";
 import { downloadUrl, type Entry, head, versionsOf } from "../api/s3";
 import { baseName, date, exactDate, messageOf, size } from "../format";
-import { Ask, Dialog, Pending, useClosed, useLoad } from "../ui";
+import { Ask, Dialog, Pending, useClosed, useClosingOnBack, useLoad } from "../ui";
 import { Preview } from "./picture";
 
 interface Props {
@@ -141,6 +141,7 @@ interface DialogProps extends Props {
 
 export function FileDialog({ hasVersions, onShare, onClose, ...props }: DialogProps) {
   const { client, bucket, entry: listed } = props;
+  useClosingOnBack(onClose);
   const versions = useLoad(async () => (hasVersions ? versionsOf(client, bucket, listed.key) : []), listed.key);
   const entry = versions.value?.find((it) => it.isLatest) ?? listed;
   return (

@@ -1,8 +1,9 @@
 // One folder, a page at a time, so that its size makes no difference.
 import type { ComponentChildren } from "preact";
 import { useEffect, useRef, useState } from "preact/hooks";
+import { deletedAmong, pageOfFolders, pageOfNames } from "../api/finding";
 import { isFolder } from "../api/links";
-import { createFolder, type Cursor, deleteBucket, deletedFolders, keepVersions, onePage, versioning } from "../api/s3";
+import { createFolder, type Cursor, deleteBucket, keepVersions, onePage, versioning } from "../api/s3";
 import { baseName, foldersAbove, messageOf } from "../format";
 import { link } from "../route";
 import type { Member } from "../session";
@@ -84,27 +85,34 @@ interface Props {
 export function Folder({ member, queue, bucket, folder, withDeleted, onShowDeleted }: Props) {
   const { client } = member;
   // It is kept in the browser's history, so that Back leads to the same page. A cursor fits only its kind of listing.
-  const [where, setWhere] = useState<{ start: string; cursors: Cursor[] }>(
+  const [where, setWhere] = useState<{ start: string; cursors: Cursor[]; onlyFolders?: boolean }>(
     history.state?.withDeleted === withDeleted ? history.state.where : { start: "", cursors: [] },
   );
-  const { start, cursors } = where;
+  const { start, cursors, onlyFolders } = where;
   const [wantsGrid, setWantsGrid] = useState<boolean>();
   const [selected, setSelected] = useState<string[]>([]);
   const [dialog, setDialog] = useState<ComponentChildren>();
   const [isDeleting, setDeleting] = useState(false);
   // How often a dialog has closed, which may have changed what a folder holds.
   const [rounds, setRounds] = useState(0);
-  const listing = { bucket, prefix: folder + start, shallow: true, versions: withDeleted, size: PAGE_SIZE };
+  const listing = { bucket, prefix: folder, shallow: true, versions: withDeleted, size: PAGE_SIZE };
   // A row is a file, so the next page begins after the last file's older versions.
   const { "version-id-marker": _version, ...from } = cursors.at(-1) ?? {};
-  const page = useLoad((signal) => onePage(client, { ...listing, signal }, from), [where, withDeleted], queue.rounds);
+  const page = useLoad(
+    (signal) =>
+      onlyFolders
+        ? pageOfFolders(client, { ...listing, signal }, from)
+        : pageOfNames(client, { ...listing, signal }, start, from),
+    [where, withDeleted],
+    queue.rounds,
+  );
   const setting = useLoad(() => versioning(client, bucket), bucket);
 
   const hasVersions = setting.value !== undefined && setting.value !== "never";
   const { folders = [], entries = [], next } = page.value ?? {};
   const gone = useLoad(
     async (signal) =>
-      withDeleted && folders.length ? deletedFolders(client, { ...listing, signal }, folders, from["key-marker"]) : [],
+      withDeleted && folders.length ? deletedAmong(client, { ...listing, signal }, start, from, folders) : [],
     [withDeleted, folders],
     queue.rounds + rounds,
   );
@@ -115,7 +123,7 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
     folders: folders.filter((it) => selected.includes(it)),
     files: files.filter((it) => selected.includes(it.key)),
   };
-  const isWhole = !start && cursors.length === 0;
+  const isWhole = !start && !onlyFolders && cursors.length === 0;
 
   const mayHideVersions = Boolean(isEmpty && isWhole && hasVersions && !withDeleted);
   const hidden = useLoad(
@@ -128,7 +136,7 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
   );
 
   function go(change: Partial<typeof where>) {
-    const to = { ...where, cursors: [], ...change };
+    const to = { ...where, cursors: [], onlyFolders: false, ...change };
     setWhere(to);
     history.replaceState({ where: to, withDeleted }, "");
     setSelected([]);
@@ -237,6 +245,11 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
             Go back to a date
           </button>
         )}
+        {(onlyFolders || (!start && !withDeleted && (next || cursors.length > 0))) && (
+          <button onClick={() => go({ onlyFolders: !onlyFolders })}>
+            {onlyFolders ? "Show files too" : "Show only folders"}
+          </button>
+        )}
         <button onClick={() => setWantsGrid(!isGrid)}>{isGrid ? "Show as list" : "Show as grid"}</button>
         <button disabled={selected.length === 0 || (isDeleting && page.isStale)} onClick={() => setDeleting(true)}>
           Delete
@@ -245,7 +258,9 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
       <Pending of={page} />
       {isEmpty && (
         <p class="empty">
-          {isWhole ? "Nothing here yet. Drop files or folders on this page." : "No such files. Capital letters matter."}
+          {isWhole
+            ? "Nothing here yet. Drop files or folders on this page."
+            : `No such ${onlyFolders ? "folders" : "files"}.`}
         </p>
       )}
       {hidden.value && (
@@ -260,7 +275,7 @@ export function Folder({ member, queue, bucket, folder, withDeleted, onShowDelet
           onOpen={open}
         />
       )}
-      <Pages cursors={cursors} next={next} onTurn={(to) => go({ cursors: to })} />
+      <Pages cursors={cursors} next={next} onTurn={(to) => go({ cursors: to, onlyFolders })} />
       {!folder && (
         <footer class="bar">
           {setting.value === "Enabled" && <span class="quiet">This bucket keeps older versions.</span>}
