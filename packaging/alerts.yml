@@ -1,4 +1,4 @@
-# Prometheus alert rules. Scrape /metrics on the admin port of every node, as the job `cobble`.
+# Prometheus alert rules. Scrape /metrics/cluster of one node as docs/operators/watching.md says, or /metrics of every node.
 # Some site is away most weeks and Cobble copes, so `critical` is kept for what needs a person today.
 groups:
   - name: cobble

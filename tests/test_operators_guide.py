@@ -11,7 +11,7 @@ import tomllib
 from harness import COBBLE, ROOT, run, wait_for
 from members import Members
 
-PAGES = ("guide", "accounts", "failures", "lines-and-machines")
+PAGES = ("guide", "accounts", "watching", "failures", "lines-and-machines")
 GUIDE = "".join((ROOT / f"docs/operators/{page}.md").read_text() for page in PAGES)
 # A word that the guide cuts short, such as a token or an id. It stands for the real one from where it is printed.
 STAND_IN = re.compile(r"\w{6,}…")

@@ -59,7 +59,7 @@ def environment(package, layers, host):
 
 def test_it_holds_the_binary_the_unit_completions_and_alert_rules(package):
     names = {line.rsplit("/", 1)[-1] for line in run("dpkg-deb", "--contents", package).stdout.splitlines()}
-    assert names >= {"cobble", "cobble.service", "cobble.fish", "_cobble", "alerts.yml", "guide.md"}
+    assert names >= {"cobble", "cobble.service", "cobble.fish", "_cobble", "alerts.yml", "grafana.json", "guide.md"}
     assert "docs/operators/guide.md" in run("dpkg-deb", "--contents", package).stdout
     assert "libc6" in run("dpkg-deb", "--field", package, "Depends").stdout
 

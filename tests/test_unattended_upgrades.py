@@ -86,6 +86,7 @@ def test_nodes_restart_in_turn_and_no_request_fails_at_a_running_one(new_cluster
     assert len(times) == len(cluster.nodes)
     assert all((later - earlier).total_seconds() >= WELL_AFTER for earlier, later in pairwise(times))
     members.check(cluster.nodes)
+    wait_for("the log", lambda: cluster.nodes[0].cli("audit").stdout.count("restart into release 9") >= len(times))
 
 
 def test_a_release_that_does_not_start_takes_one_node_and_doctor_says_so(new_cluster, releases):

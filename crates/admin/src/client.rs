@@ -57,6 +57,10 @@ impl Client {
         format!("http://{}/#token={}&operator={}", self.address, self.token, self.operator)
     }
 
+    pub fn metrics_token(&self) -> String {
+        metrics_token(&self.token)
+    }
+
     pub fn is_healthy(&self) -> bool {
         self.agent.get(format!("http://{}/health", self.address)).call().is_ok_and(|reply| reply.status().is_success())
     }
@@ -119,6 +123,11 @@ impl Client {
             Err(_) => ClientError::Garbled { address, reason: reply.status.to_string() },
         })
     }
+}
+
+/// It opens `/metrics/cluster` and nothing else. It needs no file, and changes with the admin token.
+pub(crate) fn metrics_token(admin_token: &str) -> String {
+    data_encoding::HEXLOWER.encode(&blake3::derive_key("cobble metrics token", admin_token.as_bytes())[..24])
 }
 
 /// A name as one part of a path or a query.

@@ -3,18 +3,22 @@
 //! The command line and the dashboard are both clients of the one API, and judge nothing themselves. Every verdict is
 //! reached in `health`, by pure functions of what the nodes report.
 
+mod activity;
 mod alerts;
 pub mod api;
 mod client;
 mod front;
 mod health;
+mod inquiry;
 mod metrics;
+mod own_acts;
 mod routes;
 mod unlogged;
 pub mod words;
 
 use std::{sync::Arc, time::Duration};
 
+use cobble_activity::Activity;
 use cobble_cluster::{Cluster, Program};
 use cobble_model::NodeId;
 use cobble_objects::Objects;
@@ -64,6 +68,9 @@ pub trait Machine: Send + Sync + 'static {
 
     fn drain_disk(&self, drain: api::Drain) -> Result<String, String>;
 
+    /// Each disk's path, and whether it is encrypted, if that can be told. It blocks its thread.
+    fn encryption(&self) -> Vec<(String, Option<bool>)>;
+
     /// By their latest SMART values.
     fn ailing_disks(&self) -> Vec<AilingDisk>;
 
@@ -102,6 +109,7 @@ pub struct Admin {
     cluster: Arc<Cluster>,
     objects: Arc<Objects>,
     front: Front,
+    activity: Arc<Activity>,
     machine: Box<dyn Machine>,
     registry: Registry,
     progress: Mutex<Progress>,
@@ -110,6 +118,9 @@ pub struct Admin {
     unlogged: Unlogged,
     shared_verdict: Shared<Verdict>,
     shared_trends: Shared<api::Trends>,
+    shared_metrics: Shared<bytes::Bytes>,
+    /// Each of the cluster's own acts holds it for reading until it is in the audit log or on the disk.
+    unsaved_acts: Arc<tokio::sync::RwLock<()>>,
 }
 
 /// An answer for which every site was asked, and when. Those who want it meanwhile wait for the same one.
@@ -121,6 +132,7 @@ impl Admin {
         cluster: Arc<Cluster>,
         objects: Arc<Objects>,
         front: Front,
+        activity: Arc<Activity>,
         machine: impl Machine,
         registry: Registry,
     ) -> Arc<Self> {
@@ -129,6 +141,7 @@ impl Admin {
             cluster,
             objects,
             front,
+            activity,
             history: Mutex::new(machine.load_history().unwrap_or_default()),
             unlogged,
             machine,
@@ -137,6 +150,8 @@ impl Admin {
             sampled: Mutex::default(),
             shared_verdict: Default::default(),
             shared_trends: Default::default(),
+            shared_metrics: Default::default(),
+            unsaved_acts: Default::default(),
         });
         let whole_at = admin.history.lock().whole_at;
         whole_at.inspect(|&at| admin.cluster.inherit_lateness(admin.cluster.now().since(at)));
@@ -147,8 +162,24 @@ impl Admin {
             let admin = answerer.upgrade();
             async { admin?.answer_about_trends(question).await }.boxed()
         });
+        let answerer = Arc::downgrade(&admin);
+        admin.cluster.answer_inquiries_with(move |question| {
+            let admin = answerer.upgrade();
+            async { admin?.answer_inquiry(question).await }.boxed()
+        });
+        let recorder = Arc::downgrade(&admin);
+        admin.cluster.record_acts_with(move |action, subject, reason| {
+            if let Some(admin) = recorder.upgrade() {
+                admin.record_own_act(action, subject, reason);
+            }
+        });
+        let recorder = Arc::downgrade(&admin);
+        admin.objects.record_changes_with(move |change| {
+            recorder.upgrade().inspect(|it| it.note_own_change(change));
+        });
         let judge = Arc::downgrade(&admin);
         admin.front.names.judge_quorum_with(move || judge.upgrade().is_some_and(|admin| admin.can_serve()));
+        admin.cluster.spawn(activity::keep_written(admin.clone()));
         admin.cluster.spawn(health::keep_sampling(admin.clone()));
         admin.cluster.spawn(unlogged::keep_files(admin.clone(), changes));
         admin
@@ -163,7 +194,14 @@ impl Admin {
         }
     }
 
-    pub async fn save_history(self: &Arc<Self>) {
+    /// For a stop. A stalled disk may cost it the end of the log of changes.
+    pub async fn save_all(self: &Arc<Self>) {
+        const PATIENCE: Duration = Duration::from_secs(2);
+        let rest = futures::future::join(self.write_activity(true), self.unsaved_acts.write());
+        let _ = futures::join!(self.save_history(), tokio::time::timeout(PATIENCE, rest));
+    }
+
+    pub(crate) async fn save_history(self: &Arc<Self>) {
         self.note_lateness(self.verdict_alone().safety);
         let (admin, history) = (self.clone(), self.history.lock().clone());
         let _ = tokio::task::spawn_blocking(move || admin.machine.save_history(&history)).await;

@@ -23,7 +23,18 @@ use crate::{
 impl Admin {
     pub(crate) async fn all_metrics(self: Arc<Self>) -> String {
         let verdict = self.recent_verdict().await;
-        encoded(self.registered_metrics(), [LineMetrics::of(&self), Box::new(NodeMetrics(self, verdict))])
+        let collectors = [LineMetrics::of(&self), Box::new(verdict), Box::new(NodeMetrics(self.clone()))];
+        encoded(self.registered_metrics(), collectors)
+    }
+
+    /// All that need no survey.
+    pub(crate) fn node_metrics(self: &Arc<Self>) -> String {
+        encoded(self.registered_metrics(), [LineMetrics::of(self), Box::new(NodeMetrics(self.clone()))])
+    }
+
+    /// The rest.
+    pub(crate) async fn verdict_metrics(&self) -> String {
+        encoded(String::new(), [Box::new(self.recent_verdict().await) as _])
     }
 
     /// These need no survey, so looking puts nothing on the line.
@@ -94,7 +105,25 @@ impl Collector for LineMetrics {
     }
 }
 
-struct NodeMetrics(Arc<Admin>, Verdict);
+impl Collector for Verdict {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (Self { safety, partitions, sites, .. }, mut gauges) = (self, Gauges(encoder));
+        let is_safe = u8::from(*safety == Safety::Safe);
+        gauges.one("safe", "Whether the data is safe, and any one site can be lost", is_safe.into())?;
+        let sites = sites.iter().map(|(site, &can_be_lost)| (site, u8::from(can_be_lost).into()));
+        gauges.by("site", "site_can_be_lost", "Whether losing a site would lose nothing and fail nothing", sites)?;
+        let states =
+            [("whole", partitions.whole), ("exposed", partitions.exposed), ("unavailable", partitions.unavailable)];
+        gauges.by(
+            "state",
+            "partitions",
+            "Partitions that can lose any site, that cannot, and that have no quorum",
+            states.map(|(state, number)| (state, number as f64)),
+        )
+    }
+}
+
+struct NodeMetrics(Arc<Admin>);
 
 impl fmt::Debug for NodeMetrics {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -106,24 +135,13 @@ impl Collector for NodeMetrics {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (admin, cluster, mut gauges) = (&self.0, &self.0.cluster, Gauges(encoder));
         let (vitals, layout) = (admin.vitals(), cluster.layout().unwrap_or_default());
-        let Verdict { safety, partitions, sites, .. } = &self.1;
-        let is_safe = u8::from(*safety == Safety::Safe);
-        gauges.one("safe", "Whether the data is safe, and any one site can be lost", is_safe.into())?;
-        let sites = sites.iter().map(|(site, &can_be_lost)| (site, u8::from(can_be_lost).into()));
-        gauges.by("site", "site_can_be_lost", "Whether losing a site would lose nothing and fail nothing", sites)?;
         gauges.by("release", "release_info", "The release that this node runs", [(&vitals.release, 1.0)])?;
         gauges.one("format", "The format in force here", cluster.format().0.into())?;
         gauges.one("format_newest", "The newest format that this node reads", cluster.newest_format().0.into())?;
         gauges.by("site", "site_info", "The site that this node is in", [(cluster.site(), 1.0)])?;
         gauges.one("layout_version", "The layout in force here, or 0", layout.version.into())?;
-        let states =
-            [("whole", partitions.whole), ("exposed", partitions.exposed), ("unavailable", partitions.unavailable)];
-        gauges.by(
-            "state",
-            "partitions",
-            "Partitions that can lose any site, that cannot, and that have no quorum",
-            states.map(|(state, number)| (state, number as f64)),
-        )?;
+        let unrecorded = admin.activity.changes.unrecorded() as f64;
+        gauges.one("changes_unrecorded", "Changes that the log of changes has left out since the start", unrecorded)?;
         gauges.one(
             "recovering_partitions",
             "Partitions that this node is recovering",

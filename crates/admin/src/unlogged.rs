@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use cobble_objects::{Act, Log};
+use cobble_objects::{Act, ActId, Log};
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::{mpsc, oneshot},
@@ -74,10 +74,14 @@ pub(crate) async fn keep_files(admin: Arc<Admin>, mut changes: mpsc::Receiver<Ch
 async fn log_earlier_acts(admin: Arc<Admin>, mut acts: Vec<(u64, UnloggedAct)>) {
     acts.sort_by_key(|(_, it)| it.act.time);
     for (number, UnloggedAct { log, act }) in acts {
-        let mut id = None;
-        while admin.cluster.layout().is_none() || admin.objects.log_act(log, &mut id, &act).await.is_err() {
-            sleep(RETRY_PAUSE).await;
-        }
-        admin.unlogged.remove(number);
+        log_saved_act(&admin, number, log, None, &act).await;
     }
+}
+
+/// Tries for as long as the node runs, and then removes the act's file.
+pub(crate) async fn log_saved_act(admin: &Admin, number: u64, log: Log, mut id: Option<ActId>, act: &Act) {
+    while admin.cluster.layout().is_none() || admin.objects.log_act(log, &mut id, act).await.is_err() {
+        sleep(RETRY_PAUSE).await;
+    }
+    admin.unlogged.remove(number);
 }

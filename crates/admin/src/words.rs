@@ -2,7 +2,7 @@
 
 use std::{
     fmt::Display,
-    time::{Duration, UNIX_EPOCH},
+    time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
 use cobble_model::Date;
@@ -18,9 +18,18 @@ pub fn size(bytes: u64) -> String {
 
 /// In RFC 3339.
 pub fn date(date: Date) -> String {
+    humantime::format_rfc3339_seconds(system_time(date)).to_string()
+}
+
+/// The same, to the microsecond.
+pub fn exact_date(date: Date) -> String {
+    humantime::format_rfc3339_micros(system_time(date)).to_string()
+}
+
+fn system_time(date: Date) -> SystemTime {
     /// The last second of the year 9999, where that format ends.
     const LAST_DATE: Duration = Duration::from_secs(253_402_300_799);
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + date.since(Date::UNIX_EPOCH).min(LAST_DATE)).to_string()
+    UNIX_EPOCH + date.since(Date::UNIX_EPOCH).min(LAST_DATE)
 }
 
 /// "1 node", "2 nodes".

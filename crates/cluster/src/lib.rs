@@ -87,6 +87,8 @@ pub struct Cluster {
     meters: traffic::Meters,
     service: service::ServiceHandler,
     admin: service::ServiceHandler,
+    inquiries: service::ServiceHandler,
+    acts: service::ActRecorder,
 }
 
 impl Cluster {
@@ -129,6 +131,8 @@ impl Cluster {
             meters: traffic::Meters::default(),
             service: service::ServiceHandler::new(),
             admin: service::ServiceHandler::new(),
+            inquiries: service::ServiceHandler::new(),
+            acts: service::ActRecorder::new(),
         });
         peers.belong_to(&cluster);
 

@@ -106,6 +106,8 @@ impl Cluster {
                 // Another node may have had a whole turn since the first survey.
                 && machine.can_be_spared().await
             {
+                let releases = format!("{} from {}", program.release, machine.running());
+                self.note_act("restart into release", releases, "it is installed, and this node has the turn");
                 return program;
             }
         }

@@ -316,6 +316,11 @@ impl Machine for RealMachine {
         in_words(self.disks.drain(drain))
     }
 
+    fn encryption(&self) -> Vec<(String, Option<bool>)> {
+        let working = self.disks().into_iter().filter(|disk| disk.problem.is_none());
+        working.map(|Disk { path, .. }| (path.clone(), crate::encryption::is_encrypted(path.as_ref()))).collect()
+    }
+
     fn ailing_disks(&self) -> Vec<AilingDisk> {
         self.ailing_disks.borrow().clone()
     }

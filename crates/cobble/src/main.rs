@@ -5,6 +5,7 @@ mod cap;
 mod commands;
 mod dev;
 mod disks;
+mod encryption;
 mod files;
 mod folder;
 mod former;
@@ -79,6 +80,8 @@ enum Command {
     Wait(On<health::Wait>),
     /// Print a link that signs in to this node's dashboard
     Dashboard(Folder),
+    /// Print a token with which Prometheus reads all nodes' metrics at this one, and can do nothing else
+    MetricsToken(Folder),
     /// Print a token that lets new nodes join
     Invite(On<nodes::Invite>),
     /// Shut a stolen or lost node out of the cluster
@@ -105,8 +108,10 @@ enum Command {
     Export(On<Box<commands::export::Export>>),
     /// For members: put a bucket or a folder that keeps versions back to a date
     Rewind(commands::rewind::Rewind),
-    /// Show what operators have done, with who and when
+    /// Show what operators and the cluster itself have done, with who and when
     Audit(On<suspensions::Audit>),
+    /// Show who has written or deleted objects in the last week, when, and from where
+    Changes(On<commands::changes::Changes>),
     /// Show or change what is set for the whole cluster, such as its domain
     Settings(On<name::Settings>),
     /// Try whether a site's contact can be reached
@@ -135,6 +140,7 @@ impl Command {
             Self::Doctor(On { command, folder }) => command.run(&folder),
             Self::Wait(On { command, folder }) => command.run(&folder.client()?),
             Self::Dashboard(folder) => say(folder.client()?.dashboard_url()),
+            Self::MetricsToken(folder) => say(folder.client()?.metrics_token()),
             Self::Invite(On { command, folder }) => command.run(&folder.client()?),
             Self::Expel(On { command, folder }) => command.run(&folder.client()?),
             Self::Reclaim(On { command, folder }) => command.run(&folder),
@@ -149,6 +155,7 @@ impl Command {
             Self::Export(On { command, folder }) => command.run(&folder),
             Self::Rewind(rewind) => rewind.run(),
             Self::Audit(On { command, folder }) => command.run(&folder.client()?),
+            Self::Changes(On { command, folder }) => command.run(&folder.client()?),
             Self::Settings(On { command, folder }) => command.run(&folder.client()?),
             Self::Contact(On { command, folder }) => command.run(&folder.client()?),
             Self::Name(On { command, folder }) => command.run(&folder.client()?),

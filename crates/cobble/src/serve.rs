@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, num::NonZeroUsize, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use cobble_activity::Activity;
 use cobble_admin::{Admin, Front, Webhook};
 use cobble_certificates::Certificates;
 use cobble_cluster::{Cluster, Contact, TrustList};
@@ -160,15 +161,18 @@ impl Serve {
         let (names, arrivals) = Names::start(cluster.clone(), objects.clone(), local, machine.locator());
         let certificates =
             Certificates::start(cluster.clone(), objects.clone(), names.clone(), settings.s3.certificates);
+        let activity = Arc::new(Activity::new(&meta.join("activity")));
         let s3 = cobble_s3::Server::new(
             objects.clone(),
             names.clone(),
             certificates.clone(),
             machine.uplink(),
+            activity.clone(),
             memory::limit(),
             &mut registry,
         );
-        let admin = Admin::new(cluster.clone(), objects, Front { names, certificates }, machine.clone(), registry);
+        let front = Front { names, certificates };
+        let admin = Admin::new(cluster.clone(), objects, front, activity, machine.clone(), registry);
         admin.start_alerts(settings.webhook.map(|url| Webhook::new(url, settings.webhook_delay)));
         tokio::spawn(admin.clone().serve(admin_port, folder.ensure_admin_token()?));
 
@@ -196,7 +200,7 @@ impl Serve {
         }
         let (stopping, progress) = (run.clone(), machine.rows().progress());
         let noted = tokio::task::spawn_blocking(move || stopping.note_progress(progress));
-        let _ = futures::join!(cluster.announce_stop(), noted, admin.save_history());
+        let _ = futures::join!(cluster.announce_stop(), noted, admin.save_all());
         machine.close().await;
         if !cluster.may_wait_as_copy() {
             lineage::clear_suspicion(&meta);

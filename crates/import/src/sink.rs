@@ -35,6 +35,16 @@ impl Run {
     }
 }
 
+/// For the log of changes.
+fn action_of(step: &Step) -> &'static str {
+    match step {
+        Step::Add { version, .. } if !version.is_marker => "PutObject",
+        Step::PutBack { .. } => "PutObject",
+        Step::Amend(..) => "AmendObject",
+        _ => "DeleteObject",
+    }
+}
+
 impl Job {
     /// It takes little memory until its turn has come.
     pub(crate) async fn settle(&self, bucket: &Arc<Bucket>, task: &Task) -> Result<()> {
@@ -81,6 +91,7 @@ impl Work<'_> {
                 |error: Error| job.tell_all([Event::Skipped(job.subject_of(self.key, step, &error.to_string()))]);
             match self.take(step, top).await.inspect_err(|_| job.take_back(step)) {
                 Ok(loss) => {
+                    job.run.objects.note_change(self.bucket, self.key, action_of(step), "import");
                     top = origin.or(top);
                     job.summary.lock().counts += step.counts();
                     let is_dropped = origin.is_some_and(|it| it.id == SourceId::Dropped);

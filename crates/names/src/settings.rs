@@ -25,6 +25,8 @@ const MAX_LABEL: usize = 63;
 const MAX_LINE: usize = 200;
 /// Room for a root certificate.
 const MAX_VALUE: usize = 8 << 10;
+/// Members are told that their addresses are kept no longer.
+const CHANGES_KEPT_FOR: Duration = Duration::from_hours(7 * 24);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
@@ -68,6 +70,8 @@ pub struct Settings {
     /// if they share a chat. See `journal/decisions/operating.md`.
     pub webhook: Option<String>,
     pub webhook_delay: Option<Duration>,
+    /// How long each gateway keeps its log of changes. At zero it keeps none.
+    pub keep_changes_for: Duration,
 }
 
 /// The server through which sites' contacts get e-mail. The admin API, which sends it, also checks these values.
@@ -141,6 +145,7 @@ impl Default for Settings {
             mail: MailSettings::default(),
             webhook: None,
             webhook_delay: None,
+            keep_changes_for: CHANGES_KEPT_FOR,
         }
     }
 }
@@ -201,6 +206,11 @@ impl Settings {
             "resolver" => self.resolver = Some(parse(&value, "an address with its port, such as 192.0.2.1:53")?),
             "webhook" => self.webhook = Some(value),
             "webhook_delay" => self.webhook_delay = Some(delays::parse_from(Duration::ZERO, &value)?),
+            "keep_changes_for" if value == "off" => self.keep_changes_for = Duration::ZERO,
+            "keep_changes_for" => {
+                let is_fit = |time: &Duration| (Duration::from_secs(1)..=CHANGES_KEPT_FOR).contains(time);
+                self.keep_changes_for = Some(delays::parse(&value)?).filter(is_fit).ok_or("give 1s to 7d, or off")?;
+            }
             _ => {
                 // The cluster's own crate reads these.
                 if let Some(outcome) = Tuning::default().set_delay(key, &value) {
@@ -345,6 +355,7 @@ mod tests {
             ("replace_node_after", "3s"),
             ("replace_site_after", "1M"),
             ("webhook_delay", "500years"),
+            ("keep_changes_for", "8d"),
         ];
         for (key, value) in slips {
             assert!(Settings::check(key, value).is_err(), "{key}={value}");

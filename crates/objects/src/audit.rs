@@ -1,4 +1,4 @@
-//! The audit log: what operators have done, with who and when.
+//! The audit log: what operators and the cluster itself have done, with who and when.
 //!
 //! Each [`Log`] lies in one partition, so it has three replicas and costs no gossip. An entry is numbered after the latest
 //! that its writer can read, so their order needs no clock, and whoever writes one removes those that have fallen too far
@@ -12,7 +12,7 @@ use cobble_model::{Content, Date, Entry, Key, PartitionId};
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Objects, Result, schema::names::AUDIT};
+use crate::{Bucket, Error, Objects, Result, schema::names::AUDIT};
 
 /// More than one, to make up for writers that died before they had removed theirs.
 const REMOVED_AT_ONCE: usize = 4;
@@ -27,9 +27,11 @@ pub enum Log {
     Quotas,
     /// What members have done to their sign-ins and domains. A member can flood only this one.
     Members,
+    /// What the cluster has done by itself.
+    Cluster,
 }
 
-const LOGS: [Log; 6] = [Log::Main, Log::Accounts, Log::Keys, Log::Rotations, Log::Quotas, Log::Members];
+const LOGS: [Log; 7] = [Log::Main, Log::Accounts, Log::Keys, Log::Rotations, Log::Quotas, Log::Members, Log::Cluster];
 
 impl Log {
     /// At three acts a day the main one lasts nine years. The others have room for two acts for each of 50,000 members.
@@ -83,6 +85,18 @@ pub enum Outcome {
     Refused,
 }
 
+/// A change of an object that no request has made, for the gateway's log of changes.
+pub struct OwnChange<'a> {
+    pub bucket: &'a str,
+    pub key: &'a str,
+    /// The operation of S3 that would have done the same.
+    pub action: &'static str,
+    /// Such as `import`.
+    pub via: &'static str,
+}
+
+pub(crate) type ChangeRecorder = std::sync::OnceLock<Box<dyn Fn(OwnChange<'_>) + Send + Sync>>;
+
 /// An act's place in the log. The latest sorts first: it is the complement of the number, and then random bytes.
 pub type ActId = [u8; 16];
 
@@ -97,6 +111,19 @@ fn number_of(id: &ActId) -> u64 {
 }
 
 impl Objects {
+    /// Says what becomes of [`Self::note_change`]. Only the first call counts.
+    pub fn record_changes_with(&self, recorder: impl Fn(OwnChange<'_>) + Send + Sync + 'static) {
+        self.changes.get_or_init(|| Box::new(recorder));
+    }
+
+    pub fn note_change(&self, bucket: &Bucket, key: &str, action: &'static str, via: &'static str) {
+        self.changes.get().inspect(|record| record(OwnChange { bucket: &bucket.name, key, action, via }));
+    }
+
+    pub(crate) fn note_expiry(&self, bucket: &Bucket, key: &str) {
+        self.note_change(bucket, key, "DeleteObject", "lifecycle");
+    }
+
     /// The logs lie in consecutive partitions. In a cluster with too few, the last ones are part of the main one.
     fn own_log(&self, log: Log) -> Log {
         if (log as u16) < self.cluster.partitions() { log } else { Log::Main }

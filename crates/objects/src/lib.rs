@@ -34,7 +34,7 @@ pub use accounts::{
     Invited, KeyState, MAX_KEYS, Manager, NewKey, OldAccount, OldKey, Permits, Place, Reach, Restored, Scope,
     SharedLink, SignInMethod, Signer, WebAccess, short_hash, visible_name,
 };
-pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome};
+pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome, OwnChange};
 pub use buckets::{
     catalog::NewBucket,
     domain::MAX_HOST,
@@ -117,6 +117,7 @@ pub struct Objects {
     skipped_time: skipped_time::Skips,
     enforced: buckets::enforcing::Enforced,
     recent_uploads: uploads::multipart::Recent,
+    changes: audit::ChangeRecorder,
 }
 
 impl Objects {
@@ -147,6 +148,7 @@ impl Objects {
             skipped_time: Default::default(),
             enforced: Default::default(),
             recent_uploads: uploads::multipart::Recent::new(uploads::multipart::MAX_RECENT),
+            changes: Default::default(),
         });
         objects.cluster.gossip().watch(|name, value| {
             upkeep::moving::is_moving(name, value) || upkeep::last_count::is_being_counted(name, value)

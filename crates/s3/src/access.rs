@@ -123,6 +123,12 @@ impl Right {
     pub(crate) fn key(&self) -> &str {
         if let Self::Act { key: Some(key), .. } = self { key } else { "" }
     }
+
+    /// The key that it is a right to change. That is empty for the bucket itself.
+    pub(crate) fn changed_key(&self) -> Option<&str> {
+        let Self::Act { action: Action { name, need }, .. } = self else { return None };
+        (*need > Need::Read && !name.starts_with("s3:Get")).then(|| self.key())
+    }
 }
 
 pub(crate) fn denied() -> Refusal {

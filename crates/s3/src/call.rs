@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use cobble_activity::Activity;
 use cobble_names::Names;
 use cobble_objects::{AccessKey, Account, Bucket, Error, Objects, Scope, Signer, Spender};
 use hyper::{
@@ -22,6 +23,7 @@ use crate::{
 pub(crate) struct Context {
     pub objects: Arc<Objects>,
     pub names: Arc<Names>,
+    pub activity: Arc<Activity>,
     pub rules: Rules,
     pub admission: Admission,
     pub compressed: compression::Results,

@@ -3,6 +3,7 @@
 use std::{io, ops::Range, sync::Arc};
 
 use bytes::Bytes;
+use cobble_activity::Meter;
 use cobble_objects::{Bucket, Checksum, Document, Object, Segment};
 use futures::{
     StreamExt, TryStreamExt,
@@ -110,10 +111,22 @@ impl Call<'_> {
         self.wait_for_room(if wanted.body { summary.size } else { 0 }).await;
         let body = match object.inline().filter(|_| customer_key.is_none()) {
             _ if !wanted.body => None,
-            Some(bytes) => Some(bytes.slice(range.start as usize..range.end as usize).into()),
-            None => Some(Box::pin(self.stream(object, range, customer_key)).await?),
+            Some(bytes) => Some(self.metered(bucket, bytes.slice(range.start as usize..range.end as usize))),
+            None => Some(Box::pin(self.stream(bucket, object, range, customer_key)).await?),
         };
         Ok(Download { status, headers, body })
+    }
+
+    /// Counts a download toward the traffic of the bucket's owner.
+    fn meter_of_download(&self, bucket: &Bucket) -> Arc<Meter> {
+        let meter = self.context.activity.traffic.of(&bucket.owner);
+        meter.note_download();
+        meter
+    }
+
+    fn metered(&self, bucket: &Bucket, body: Bytes) -> StreamingBlob {
+        self.meter_of_download(bucket).note_sent(body.len());
+        body.into()
     }
 
     async fn wait_for_room(&self, bytes: u64) {
@@ -139,7 +152,7 @@ impl Call<'_> {
             download.headers.insert(header::ACCEPT_RANGES, HeaderValue::from_static("none"));
             download.headers.insert(header::CONTENT_ENCODING, HeaderValue::from_static(coding.name()));
             download.headers.insert(header::CONTENT_LENGTH, packed.len().into());
-            download.body = Some(packed.into());
+            download.body = Some(self.metered(bucket, packed));
         }
         Ok(Some(download))
     }
@@ -242,10 +255,17 @@ impl Call<'_> {
     }
 
     /// Waits for the first block, so that a download which cannot start gets an error and not a broken 200.
-    async fn stream(&self, object: &Object, range: Range<u64>, key: Option<CustomerKey>) -> Result<StreamingBlob> {
+    async fn stream(
+        &self,
+        bucket: &Bucket,
+        object: &Object,
+        range: Range<u64>,
+        key: Option<CustomerKey>,
+    ) -> Result<StreamingBlob> {
         let mut rest = self.read(object, range, key).await?;
         let first = rest.next().await.transpose()?;
-        let pieces = stream::iter(first.map(Ok)).chain(rest);
+        let meter = self.meter_of_download(bucket);
+        let pieces = stream::iter(first.map(Ok)).chain(rest).inspect_ok(move |piece| meter.note_sent(piece.len()));
         let pieces = pieces.inspect_err(|error| tracing::warn!(%error, "broke off a download"));
         Ok(StreamingBlob::wrap(SyncStream::new(pieces)))
     }

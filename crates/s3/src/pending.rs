@@ -36,18 +36,26 @@ tokio::task_local! {
 pub(crate) struct Pending {
     context: Arc<Context>,
     presence: Arc<Presence>,
-    grounds: Mutex<Option<Grounds>>,
+    pub grounds: Mutex<Option<Grounds>>,
     /// When the latest judgement began, and what it found. The keys of a batch share one.
     verdict: tokio::sync::Mutex<Option<(Instant, cobble_cluster::Result<()>)>>,
 }
 
 /// What has allowed a request.
-struct Grounds {
-    payer: Payer,
-    key: SigningKey,
-    source: Source,
+pub(crate) struct Grounds {
+    pub payer: Payer,
+    pub key: SigningKey,
+    pub source: Source,
     /// By the name of each bucket: the record by which these rights were last found.
-    rights: BTreeMap<String, (Arc<Bucket>, BTreeSet<Right>)>,
+    pub rights: BTreeMap<String, (Arc<Bucket>, BTreeSet<Right>)>,
+    /// What a batch has deleted or may have, once that is known.
+    pub batch: Option<Vec<Deletion>>,
+}
+
+pub(crate) struct Deletion {
+    pub key: String,
+    pub version: String,
+    pub is_done: bool,
 }
 
 impl Call<'_> {
@@ -64,23 +72,33 @@ impl Call<'_> {
         });
     }
 
+    /// For the log of changes, since one status cannot tell what became of each key of a batch.
+    pub(crate) fn note_batch(&self, deletions: Vec<Deletion>) {
+        self.with_grounds(|grounds| grounds.batch = Some(deletions));
+    }
+
     fn with_grounds(&self, note: impl FnOnce(&mut Grounds)) {
         let Self { payer, key, source, .. } = self;
-        let first = || Grounds { payer: payer.clone(), key: key.clone(), source: source.clone(), rights: [].into() };
+        let first = || Grounds {
+            payer: payer.clone(),
+            key: key.clone(),
+            source: source.clone(),
+            rights: [].into(),
+            batch: None,
+        };
         let _ = PENDING.try_with(|pending| note(pending.grounds.lock().get_or_insert_with(first)));
     }
 }
 
 impl Pending {
-    /// Serves a request that may change something.
-    pub(crate) async fn serve<T>(
-        context: Arc<Context>,
-        presence: Arc<Presence>,
-        request: impl Future<Output = T>,
-    ) -> T {
+    pub(crate) fn new(context: Arc<Context>, presence: Arc<Presence>) -> Arc<Self> {
         let (grounds, verdict) = Default::default();
-        let this = Arc::new(Self { context, presence, grounds, verdict });
-        PENDING.scope(this.clone(), on_behalf_of(this, request)).await
+        Arc::new(Self { context, presence, grounds, verdict })
+    }
+
+    /// Serves a request that may change something.
+    pub(crate) async fn serve<T>(self: &Arc<Self>, request: impl Future<Output = T>) -> T {
+        PENDING.scope(self.clone(), on_behalf_of(self.clone(), request)).await
     }
 
     /// Of the request that this task serves.

@@ -40,7 +40,7 @@ pub struct Buckets {
 }
 
 /// Bytes and objects: how many there are, or, in a quota, may be. Absent is no limit.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Amount {
     pub bytes: Option<u64>,
     pub objects: Option<u64>,

@@ -1,5 +1,6 @@
 //! Accounts and their access keys. Wherever a path names an account, its id will do too.
 
+use cobble_objects::AccountState;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -33,6 +34,14 @@ pub struct Account {
     pub usage: Option<Amount>,
     #[serde(flatten)]
     pub doubt: UsageDoubt,
+}
+
+pub(crate) fn state_in_words(state: AccountState) -> &'static str {
+    match state {
+        AccountState::Active => "active",
+        AccountState::Suspended | AccountState::BeingCounted(_) => "suspended",
+        AccountState::Deleted => "deleted",
+    }
 }
 
 /// Some of the accounts, in order of name.

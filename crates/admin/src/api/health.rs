@@ -300,6 +300,17 @@ impl Finding {
     }
 }
 
+/// Something that would be better otherwise, although nothing is failing.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Advice {
+    /// `not_encrypted`, `encryption_unknown` or `no_contact`.
+    pub name: String,
+    pub problem: String,
+    pub advice: String,
+    /// All the nodes or sites that it is about. The problem names only the first few.
+    pub subjects: Vec<String>,
+}
+
 /// A catch-up or a move.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Work {

@@ -4,6 +4,7 @@
 
 mod access;
 mod accounts;
+mod activity;
 mod audit;
 mod disks;
 mod exports;
@@ -14,6 +15,7 @@ mod name;
 
 pub use access::*;
 pub use accounts::*;
+pub use activity::*;
 pub use audit::*;
 pub use disks::*;
 pub use exports::*;

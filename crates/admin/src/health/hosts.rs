@@ -4,7 +4,7 @@
 
 use cobble_model::{Date, NodeId, record};
 
-use crate::Admin;
+use crate::{Admin, words::short};
 
 /// As in Linux.
 const MAX_HOST_NAME: usize = 64;
@@ -32,6 +32,12 @@ impl Admin {
     pub(crate) fn host_name_of(&self, node: NodeId) -> Option<String> {
         let name = HOST_NAME.decode(&self.cluster.gossip().get(&gossiped_as(node))?).ok()?;
         Some(printable(&name)).filter(|name| !name.is_empty())
+    }
+
+    /// As the audit log names this node.
+    pub(crate) fn name_in_the_log(&self) -> String {
+        let me = self.cluster.id();
+        format!("{} {}", self.host_name_of(me).unwrap_or_default(), short(&me.to_string())).trim().to_owned()
     }
 
     pub(super) fn last_seen(&self, node: NodeId, is_up: bool) -> Option<Date> {

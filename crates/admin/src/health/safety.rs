@@ -15,7 +15,7 @@ use crate::{
     words::{counted, listed},
 };
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Verdict {
     pub safety: Safety,
     pub summary: String,

@@ -6,7 +6,7 @@ use axum::{
     Json,
     extract::{Path, Query, State},
 };
-use cobble_objects::{AccountState, Census, Credential, Date, SharedLink};
+use cobble_objects::{Census, Credential, Date, SharedLink};
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::{Instant, timeout_at};
@@ -18,7 +18,7 @@ use crate::{
     Admin,
     api::{
         Account, AccountDetails, AccountName, Accounts, Amount, CreatedKey, NewAccount, OtherAccess, QuotaChange,
-        RotatedKey, Rotation,
+        RotatedKey, Rotation, state_in_words,
     },
     words::date,
 };
@@ -191,16 +191,11 @@ async fn set_default_quota(State(admin): State<Arc<Admin>>, Json(quota): Json<Qu
 
 pub(super) fn describe(admin: &Admin, account: &cobble_objects::Account, census: Option<&Census>) -> Account {
     let now = admin.cluster.times().later();
-    let state = match account.state {
-        AccountState::Active => "active",
-        AccountState::Suspended | AccountState::BeingCounted(_) => "suspended",
-        AccountState::Deleted => "deleted",
-    };
     Account {
         id: account.id.clone(),
         name: account.name.clone(),
         created: date(account.created),
-        state: state.into(),
+        state: state_in_words(account.state).into(),
         active_keys: account.keys.iter().filter(|key| key.works_at(now)).count(),
         quota: account.quota.into(),
         usage: census.map(|census| census.usage.into()),

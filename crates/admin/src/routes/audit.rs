@@ -33,7 +33,7 @@ struct Cursor {
     limit: Option<usize>,
 }
 
-/// What operators have done, the latest first
+/// What operators and the cluster itself have done, the latest first
 #[utoipa::path(get, path = "/audit", params(Cursor), responses((status = OK, body = Acts)))]
 async fn acts(State(admin): State<Arc<Admin>>, Query(Cursor { after, limit }): Query<Cursor>) -> Answer<Acts> {
     let parse = |text: String| Bookmark::from_bytes(&HEXLOWER.decode(text.as_bytes()).ok()?);
@@ -67,5 +67,6 @@ fn kind_of(log: Log) -> &'static str {
         Log::Rotations => "rotations",
         Log::Quotas => "quotas",
         Log::Members => "members' own acts",
+        Log::Cluster => "the cluster's own acts",
     }
 }

@@ -1,6 +1,8 @@
-//! The admin port. Everything under `/v1/` wants the node's token; the rest holds no secret and changes nothing.
+//! The admin port. Everything under `/v1/` wants the node's token, and
+//! `/metrics/cluster` wants one of its own. The rest holds no secret and changes nothing.
 
 mod accounts;
+mod activity;
 mod audit;
 mod buckets;
 mod contacts;
@@ -41,6 +43,7 @@ use self::recording::Made;
 use crate::{
     Admin,
     api::{Page, Problem, RotatedKey, SecretKey},
+    client::metrics_token,
 };
 
 /// The dashboard may load nothing but its own files, talk to nothing but this node, and turn no text into markup.
@@ -96,6 +99,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .merge(keys::routes())
         .merge(suspensions::routes())
         .merge(audit::routes())
+        .merge(activity::routes())
         .merge(exports::routes())
         .merge(imports::routes())
         .merge(buckets::routes());
@@ -103,16 +107,18 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
     let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     description.components.get_or_insert_default().add_security_scheme("admin_token", bearer);
 
-    let expected = blake3::hash(format!("Bearer {token}").as_bytes());
+    let of_admin = Token::new(token, "this is not the token of the node on this port: use its admin.token file");
+    let of_metrics = Token::new(&metrics_token(token), "this wants the token that `cobble metrics-token` prints here");
     let described = Arc::new(serde_json::json!(description));
     // The last one sees a request first.
     let mut router = api
         .route_layer(middleware::from_fn_with_state(admin.clone(), recording::record))
         .route_layer(middleware::from_fn_with_state(described, strict::check))
-        .route_layer(middleware::from_fn_with_state(expected, check_token))
+        .route_layer(middleware::from_fn_with_state(of_admin, check_token))
         .route("/health", get(health::can_serve))
         .route("/metrics", get(metrics))
         .route("/metrics/line", get(line_metrics))
+        .route("/metrics/cluster", get(cluster_metrics).layer(middleware::from_fn_with_state(of_metrics, check_token)))
         .route("/openapi.json", get(async move || Json(description)));
     for &(path, kind, text) in DASHBOARD {
         let headers = [
@@ -135,16 +141,26 @@ async fn run_to_its_end(request: Request, next: Next) -> Result<Response, Refusa
     tokio::spawn(work).await.map_err(failed)
 }
 
-async fn check_token(State(expected): State<blake3::Hash>, request: Request, next: Next) -> Result<Response, Refusal> {
+#[derive(Clone, Copy)]
+struct Token {
+    /// Of the whole header.
+    hash: blake3::Hash,
+    advice: &'static str,
+}
+
+impl Token {
+    fn new(token: &str, advice: &'static str) -> Self {
+        Self { hash: blake3::hash(format!("Bearer {token}").as_bytes()), advice }
+    }
+}
+
+async fn check_token(State(token): State<Token>, request: Request, next: Next) -> Result<Response, Refusal> {
     // Hashes compare in constant time.
-    if request.headers().get(header::AUTHORIZATION).is_some_and(|given| blake3::hash(given.as_bytes()) == expected) {
+    if request.headers().get(header::AUTHORIZATION).is_some_and(|given| blake3::hash(given.as_bytes()) == token.hash) {
         // Some answers hold secrets.
         return Ok(([(header::CACHE_CONTROL, "no-store")], next.run(request).await).into_response());
     }
-    Err(Refusal::new(
-        StatusCode::UNAUTHORIZED,
-        "this is not the token of the node on this port: use its admin.token file",
-    ))
+    Err(Refusal::new(StatusCode::UNAUTHORIZED, token.advice))
 }
 
 async fn metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
@@ -155,7 +171,11 @@ async fn line_metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
     open_metrics(admin.line_metrics())
 }
 
-fn open_metrics(text: String) -> impl IntoResponse {
+async fn cluster_metrics(State(admin): State<Arc<Admin>>) -> impl IntoResponse {
+    open_metrics(admin.cluster_metrics().await)
+}
+
+fn open_metrics(text: impl IntoResponse) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
 

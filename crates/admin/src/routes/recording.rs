@@ -118,12 +118,11 @@ pub(super) async fn record(
     if reason.chars().count() > MAX_REASON || reason.contains(char::is_control) {
         return Err(Refusal::bad_request(format!("give a reason of one line and at most {MAX_REASON} characters")));
     }
-    let (me, targets) = (admin.cluster.id(), targets.iter().map(|(_, it)| name_target(&admin, &asked.route, it)));
-    let node = format!("{} {}", admin.host_name_of(me).unwrap_or_default(), short(&me.to_string()));
+    let targets = targets.iter().map(|(_, it)| name_target(&admin, &asked.route, it));
     let mut act = Act {
         time: admin.cluster.now(),
         operator: operator(request.headers()),
-        node: node.trim().to_owned(),
+        node: admin.name_in_the_log(),
         action: action.to_owned(),
         subject: targets.chain([fields(&asked)]).fold(String::new(), |subject, part| extended(&subject, &part)),
         reason,

@@ -9,6 +9,7 @@
 //! After a theft, the operators [`reclaim`] the layout. Long before a silent node is replaced, it gets [`relief`].
 //! A node whose disks have shrunk proposes its own [`resize`].
 
+mod acts;
 mod agree;
 mod change;
 mod failing;

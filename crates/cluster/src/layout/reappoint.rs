@@ -63,7 +63,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
         {
             let outcome = cluster.propose_version(base.clone(), base.next_version()).await;
             let pause = if outcome.is_ok() { Duration::ZERO } else { PATIENCE };
-            complaint.note("the voters cannot be appointed anew", outcome);
+            complaint.note("the voters cannot be appointed anew", outcome.inspect(|()| cluster.note_voters(&base)));
             sleep(pause).await;
         }
     }
@@ -84,7 +84,7 @@ async fn ask_for_the_votes_of_an_idle_site(cluster: Arc<Cluster>) {
             && !cluster.host.store.is_failing();
         if back.lasted(&base, is_back) >= PATIENCE && rule("idle_site_asks_for_its_votes") {
             let outcome = cluster.propose_version(base.clone(), base.next_version()).await;
-            complaint.note("this site cannot get its votes back", outcome);
+            complaint.note("this site cannot get its votes back", outcome.inspect(|()| cluster.note_voters(&base)));
             back = Since::default();
         }
     }

@@ -145,7 +145,7 @@ impl Cluster {
         };
         tracing::warn!("other nodes will stand in for those that do not answer: {silent:?}");
         reached("stand_ins_are_proposed");
-        self.propose_version(base, next).await
+        self.propose_version(base.clone(), next).await.inspect(|()| self.note_stand_ins(&base, &silent))
     }
 
     /// Those of these partitions that this node should take back now. While another replica is away or refilling, a stand-in
@@ -175,7 +175,7 @@ impl Cluster {
         let Some(next) = base.hand_back(self.id(), partitions) else { return Ok(()) };
         tracing::info!("taking back partitions in which others have stood in for this node");
         reached("return_is_proposed");
-        self.propose_version(base, next).await
+        self.propose_version(base.clone(), next).await.inspect(|()| self.note_return(&base))
     }
 }
 

@@ -183,7 +183,8 @@ pub(super) async fn confirmed(cluster: &Arc<Cluster>, base: &Layout, mut dead: V
 
 pub(super) async fn replace(cluster: &Arc<Cluster>, base: Arc<Layout>, dead: Vec<NodeId>) -> Result<()> {
     let rest: Vec<LayoutNode> = base.nodes.iter().filter(|node| !dead.contains(&node.id)).cloned().collect();
-    cluster.propose_nodes(base, &rest).await?;
+    cluster.propose_nodes(base.clone(), &rest).await?;
+    cluster.note_removal(&base, &dead);
     tracing::warn!("replacing nodes that have been dead for too long: {dead:?}");
     Ok(())
 }

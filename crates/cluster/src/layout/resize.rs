@@ -28,7 +28,8 @@ impl Cluster {
             }
             let mut nodes = base.nodes.clone();
             nodes.iter_mut().filter(|node| node.id == self.id()).for_each(|own| own.capacity = weight);
-            self.propose_nodes(base, &nodes).await?;
+            self.propose_nodes(base.clone(), &nodes).await?;
+            self.note_own_share(&base);
         }
         Ok(is_in_force())
     }

@@ -68,6 +68,7 @@ pub(super) async fn run(cluster: Arc<Cluster>) {
             answers.iter().chain(&newcomers).map(|(_, it)| it.newest).min().filter(|_| is_complete && are_ready);
         if let Some(format) = common.filter(|&common| common > cluster.format() && common <= cluster.newest_format()) {
             let _ = cluster.switch_to(format, nodes).await;
+            cluster.note_act("switch to format", format.to_string(), "all nodes have run the release for long enough");
         }
     }
 }

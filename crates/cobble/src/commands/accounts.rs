@@ -38,12 +38,14 @@ enum Action {
         /// How many to show, with their usage
         #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u8).range(1..=200))]
         limit: u8,
-        /// Show every account, without counting its usage
+        /// Show every account, without its usage. `account usage` counts them all
         #[arg(long, conflicts_with = "limit")]
         all: bool,
         #[command(flatten)]
         output: Output,
     },
+    /// Show every account's usage and its traffic in a month, as a table, CSV or JSON
+    Usage(super::usage::Usage),
     /// Show an account's keys, passkeys, links, buckets, usage and quota
     Show {
         account: String,
@@ -91,12 +93,17 @@ impl Account {
                     list(client, &format!("accounts?search={}{limit}", escaped(&search.unwrap_or_default())))?;
                 drop(progress);
                 if found.next.is_some() {
-                    eprintln!("These are {} of {}. Give part of a name, or --all.", found.items.len(), found.total);
+                    eprintln!(
+                        "These are {} of {}. Give part of a name, or run `cobble account usage` for all.",
+                        found.items.len(),
+                        found.total
+                    );
                 }
                 output.print(&found.items, |accounts| {
                     table(["ACCOUNT", "STATE", "KEYS", "HOLDS", "MAY HOLD"], accounts.iter().map(row))
                 })
             }
+            Action::Usage(usage) => usage.run(client),
             Action::Show { account, output } => {
                 let progress = spinner("Counting its objects");
                 let details = client.get(&path(&account))?;

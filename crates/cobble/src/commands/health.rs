@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Result, ensure};
 use cobble_admin::{
     Client,
-    api::{self, Behind, Finding, NodeStatus, Overview, Partitions, Safety, Severity, SiteStatus, Work},
+    api::{self, Advice, Behind, Finding, NodeStatus, Overview, Partitions, Safety, Severity, SiteStatus, Work},
     words::{about, counted, listed, short, size},
 };
 use console::style;
@@ -190,13 +190,15 @@ pub struct Doctor {
 }
 
 impl Doctor {
-    /// Fails if it finds anything, so that a script can run it.
+    /// Fails if it finds anything but advice, so that a script can run it.
     pub fn run(self, folder: &Folder) -> Result<()> {
         let client = folder.client()?;
         let progress = spinner("Asking every node");
         // The overview shows what this check finds.
         client.get::<api::Name>("name")?;
         let Overview { status, vitals, mut findings, .. } = client.get("overview")?;
+        // A node that has yet to restart into this release gives none.
+        let advice: Vec<Advice> = (!self.output.json).then(|| client.get("advice").ok()).flatten().unwrap_or_default();
         drop(progress);
         findings.extend(exposed_secrets(folder));
         self.output.print(&findings, |findings| {
@@ -212,6 +214,8 @@ impl Doctor {
                     counted(vitals.len(), "node")
                 ));
             }
+            let label = style("Advice:").cyan();
+            paragraphs.extend(advice.iter().map(|it| format!("{label} {}\n  {}", it.problem, it.advice)));
             paragraphs.join("\n\n")
         })?;
         ensure!(findings.is_empty(), "found {}, listed above with what to do", counted(findings.len(), "problem"));

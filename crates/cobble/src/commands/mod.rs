@@ -4,6 +4,7 @@
 
 pub mod accounts;
 pub mod buckets;
+pub mod changes;
 pub mod disks;
 pub mod export;
 pub mod health;
@@ -18,7 +19,9 @@ pub mod nodes;
 pub mod reclaim;
 pub mod rewind;
 pub mod suspensions;
+mod text;
 pub mod upgrade;
+mod usage;
 
 use std::{
     fmt::Display,
@@ -41,7 +44,7 @@ pub struct Output {
 
 impl Output {
     fn print<T: Serialize>(&self, answer: &T, in_words: impl FnOnce(&T) -> String) -> Result<()> {
-        say(if self.json { serde_json::to_string_pretty(answer)? } else { in_words(answer) })
+        say(if self.json { text::json(answer)? } else { in_words(answer) })
     }
 }
 

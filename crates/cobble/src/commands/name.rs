@@ -42,6 +42,7 @@ Keys (a list has commas between its items):
   sigv2                Whether the old signature is accepted [default: true]
   webhook              A URL to which one node posts every finding of `doctor` that lasts
   webhook_delay        How long a critical finding lasts before it is posted [default: 10m]
+  keep_changes_for     How long nodes keep the log that `cobble changes` searches: at most 7d, or off [default: 7d]
 
 Delays, such as 90m or 3d. Each goes before the same key under [tuning] in a node's cobble.toml:
   stand_in_after           How long a node is silent before others vote in its place [default: 15m]

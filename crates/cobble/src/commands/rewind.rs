@@ -43,7 +43,7 @@ pub struct Rewind {
     consent: Consent,
 }
 
-fn parse_time(text: &str, now: &Zoned) -> Result<Date> {
+pub(super) fn parse_time(text: &str, now: &Zoned) -> Result<Date> {
     let local = || text.parse::<DateTime>().ok()?.to_zoned(now.time_zone().clone()).ok();
     let past = || now.checked_add(text.parse::<Span>().ok().filter(|span| span.is_negative())?).ok();
     let time = text.parse::<Timestamp>().ok().or_else(|| Some(local().or_else(past)?.timestamp()));

@@ -139,7 +139,7 @@ impl Objects {
         self.shared_account(id).map(Arc::unwrap_or_clone)
     }
 
-    pub(crate) fn shared_account(&self, id: &str) -> Option<Arc<Account>> {
+    pub fn shared_account(&self, id: &str) -> Option<Arc<Account>> {
         self.shared::<StoredAccount, _>(&self.decoded_accounts, id).filter(|account| account.exists())
     }
 

@@ -86,6 +86,8 @@ impl Objects {
             let current = self.current(bucket).await?;
             if is_due(&fresh) && current.state == bucket.state {
                 self.begin_move(&current, fresh).await?;
+                let subject = format!("{} from {} to {count} shards", bucket.name, bucket.shards().len());
+                self.cluster.note_act("move bucket", subject, "to fit its size, its traffic or its home");
             }
         }
         Ok(())

@@ -230,9 +230,11 @@ impl Objects {
         let is_unchanged = Condition { original: Some(self.original(&object)), ..Condition::default() };
         let delete = self.replace_unversioned(bucket, &object.place, Change::delete(), &is_unchanged);
         match self.tracing_expiry(bucket, &key, &[listed.origin], delete).await {
-            Ok(_) | Err(Error::Conflict | Error::PreconditionFailed) => Ok(()),
-            Err(error) => Err(error),
+            Ok(Some(_)) => self.note_expiry(bucket, &key),
+            Ok(None) | Err(Error::Conflict | Error::PreconditionFailed) => {}
+            Err(error) => return Err(error),
         }
+        Ok(())
     }
 
     /// A bucket without rules can only have parts that came too late. Few have any parts, and this node can tell which.

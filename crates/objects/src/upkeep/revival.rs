@@ -165,6 +165,8 @@ impl Objects {
         );
         // Whatever lock it shows had ended, or its blocks would not have been freed.
         let removals = self.delete_versions_with(&bucket, &key, &[(id, &is_the_same, Authority::Operator)]).await?;
-        Ok(matches!(removals[..], [Removal::Removed { .. }]))
+        let is_removed = matches!(removals[..], [Removal::Removed { .. }]);
+        is_removed.then(|| self.note_change(&bucket, &key, "DeleteObject", "accept-loss"));
+        Ok(is_removed)
     }
 }

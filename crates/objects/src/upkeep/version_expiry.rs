@@ -164,12 +164,18 @@ impl Objects {
         let ids: Vec<_> = old.iter().map(|(version, _)| (version.summary.version, Authority::None)).collect();
         let kept = bucket.settings.version_rules.iter().map(|it| it.keep_newest as usize).max().unwrap_or(0);
         let origins = Vec::from_iter(old.iter().map(|(version, _)| version.summary.origin));
-        self.tracing_expiry(bucket, key, &origins, self.remove_versions(bucket, key, &ids, kept, is_still_due)).await?;
+        let remove = self.remove_versions(bucket, key, &ids, kept, is_still_due);
+        self.note_removals(bucket, key, &self.tracing_expiry(bucket, key, &origins, remove).await?);
         match current {
             Some((marker, true)) if marker.summary.is_marker => self.expire_lone_marker(bucket, key, marker, now).await,
             Some((version, _)) if !version.summary.is_marker => self.expire_current(bucket, key, version, now).await,
             _ => Ok(()),
         }
+    }
+
+    fn note_removals(&self, bucket: &Bucket, key: &str, removals: &[crate::Removal]) {
+        let removed = removals.iter().filter(|it| matches!(it, crate::Removal::Removed { .. }));
+        removed.for_each(|_| self.note_expiry(bucket, key));
     }
 
     async fn expire_lone_marker(&self, bucket: &Bucket, key: &str, marker: ListedVersion, now: Proven) -> Result<()> {
@@ -179,13 +185,9 @@ impl Objects {
             let is_alone = |_, object: &Object, history: &History, _: &[_]| {
                 object.summary == *summary && history.current == marker.number
             };
-            self.tracing_expiry(
-                bucket,
-                key,
-                &[summary.origin],
-                self.remove_versions(bucket, key, &[(summary.version, Authority::None)], 0, is_alone),
-            )
-            .await?;
+            let ids = [(summary.version, Authority::None)];
+            let remove = self.remove_versions(bucket, key, &ids, 0, is_alone);
+            self.note_removals(bucket, key, &self.tracing_expiry(bucket, key, &[summary.origin], remove).await?);
         }
         Ok(())
     }
@@ -205,8 +207,8 @@ impl Objects {
         marker.head.origin = listed.summary.origin.map(|_| Origin::EXPIRY).filter(|_| rule("import_passes_an_expiry"));
         let add = self.add_version(bucket, key, (marker, Claims::None), is_still_due);
         match self.tracing_expiry(bucket, key, &[listed.summary.origin], add).await {
-            Ok(_) | Err(Error::NoSuchKey) => Ok(()),
-            Err(error) => Err(error),
+            Err(Error::NoSuchKey) => Ok(()),
+            added => added.map(|_| self.note_expiry(bucket, key)),
         }
     }
 

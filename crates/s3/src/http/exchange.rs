@@ -4,7 +4,7 @@ use std::{
     pin::Pin,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     task::{Context, Poll, ready},
     time::Duration,
@@ -43,6 +43,7 @@ pub(crate) struct Exchange {
     fault: OnceLock<Fault>,
     /// To its end, and it was not empty.
     has_read_body: AtomicBool,
+    bytes_read: AtomicU64,
     /// Only if the request may change something.
     pub(super) presence: Option<Arc<Presence>>,
 }
@@ -60,7 +61,12 @@ impl Exchange {
         Arc::new(Self { presence: presence.map(Arc::new), ..Self::default() })
     }
 
+    pub(super) fn bytes_read(&self) -> u64 {
+        self.bytes_read.load(Relaxed)
+    }
+
     fn note_piece(&self, bytes: usize) {
+        self.bytes_read.fetch_add(bytes as u64, Relaxed);
         self.presence.iter().for_each(|presence| presence.note_piece(bytes));
     }
 

@@ -2,6 +2,7 @@
 //! signature.
 
 mod api;
+mod changes;
 mod connection;
 mod door;
 mod exchange;
@@ -23,6 +24,7 @@ mod website;
 
 use std::{pin::pin, sync::Arc};
 
+use cobble_activity::Activity;
 use cobble_certificates::Certificates;
 use cobble_host::{priority::Urgency, uplink::Uplink, waits};
 use cobble_names::Names;
@@ -43,8 +45,8 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 use self::{
-    connection::Client, exchange::RequestBody, metrics::Metrics, plain_read::PlainRead, request_id::RequestIds,
-    signature::Keyring,
+    changes::LogOnDrop, connection::Client, exchange::RequestBody, metrics::Metrics, plain_read::PlainRead,
+    request_id::RequestIds, signature::Keyring,
 };
 use crate::{
     admission::{Admission, BYTES_PER_WEIGHT, COST_OF_UNSIGNED, Payer, SpareStreams},
@@ -98,13 +100,15 @@ impl Server {
         names: Arc<Names>,
         certificates: Arc<Certificates>,
         uplink: Arc<dyn Uplink>,
+        activity: Arc<Activity>,
         memory: u64,
         registry: &mut Registry,
     ) -> Self {
         let request_ids = RequestIds::new(objects.node().0, u64::from_le_bytes(objects.random()));
         let admission = Admission::new(memory, objects.cpu().clone());
         let (rules, compressed) = (Rules::new(), compression::results(memory));
-        let context = Arc::new(Context { objects, names, rules, admission, compressed, provider: Default::default() });
+        let context =
+            Arc::new(Context { objects, names, activity, rules, admission, compressed, provider: Default::default() });
         let api = api::service(context.clone());
         let (tls, metrics) = (tls::common_config(), Metrics::new(registry));
         let most_handed_over = (memory / MEMORY_PER_HANDOVER).min(MOST_HANDED_OVER) as usize;
@@ -145,6 +149,7 @@ impl Shared {
         }
         let presence = |sender| client.line.presence(lag(), sender);
         let (started, exchange) = (Instant::now(), Exchange::new(sender.map(presence)));
+        let forwarded_for = sender.and_then(|_| changes::forwarded_for(client, request.headers()));
         let expects_continue = request.headers().contains_key(EXPECT);
         let sent = request.body().size_hint().exact();
         let request = request.map(|body| RequestBody::wrap(body, &exchange, &client.slot));
@@ -157,7 +162,13 @@ impl Shared {
         let routed = pin!(waits::split(started, routed));
         let routed = pin!(client.slot.serve(Urgency::request(urgency, routed)));
         let (mut response, split) = match exchange.presence.clone() {
-            Some(presence) => Pending::serve(self.context.clone(), presence, routed).await,
+            Some(presence) => {
+                let (context, pending) = (&self.context, &Pending::new(self.context.clone(), presence));
+                let log = LogOnDrop { context, pending, exchange: &exchange, forwarded_for, answer: None };
+                let served = pending.serve(routed).await;
+                log.answered(&served.0);
+                served
+            }
             None => routed.await,
         };
         self.request_ids.conclude(id, exchange.operation(), started, &mut response);

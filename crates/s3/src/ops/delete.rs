@@ -14,7 +14,7 @@ use crate::{
     conditions,
     dates::from_timestamp,
     error::{Refusal, Result},
-    pending::Pending,
+    pending::{Deletion, Pending},
     strict::grammar::MAX_BATCH,
     versions,
 };
@@ -42,6 +42,17 @@ enum Outcome {
 impl Target {
     fn action(&self, bucket: &Bucket) -> Action {
         Action::DELETE.on_version(bucket, self.version)
+    }
+
+    /// `None` if it has surely stayed.
+    fn deletion(&self, result: &Result<Outcome>) -> Option<Deletion> {
+        let marker = match result {
+            Ok(Outcome::Deleted(marker)) => *marker,
+            Err(refusal) if refusal.status().is_server_error() => None,
+            _ => return None,
+        };
+        let version = self.version.or(marker).map(|id| id.to_string()).unwrap_or_default();
+        Some(Deletion { key: self.key.clone(), version, is_done: result.is_ok() })
     }
 
     fn check(&self, call: &Call<'_>, bucket: &Bucket) -> Result<Authority> {
@@ -168,6 +179,7 @@ pub(crate) async fn delete_objects(call: &Call<'_>, input: DeleteObjectsInput) -
         }
     }
 
+    call.note_batch(results.iter().filter_map(|(target, result)| target.deletion(result)).collect());
     let none_succeeded = results.iter().all(|(target, result)| result.is_err() && target.condition.is_none());
     let (mut deleted, mut errors) = (Vec::new(), Vec::new());
     for (Target { key, version, .. }, result) in results {

@@ -86,6 +86,8 @@ pub(crate) struct Line {
     /// The fewest seconds by which a signed date has been behind.
     least_lag: Mutex<Option<i64>>,
     is_from_a_proxy: AtomicBool,
+    /// The client that a proxy's preamble has named.
+    told_address: OnceLock<std::net::IpAddr>,
 }
 
 impl Line {
@@ -100,8 +102,9 @@ impl Line {
     }
 
     fn of_age(age: Duration, carrier: Option<Carrier>) -> Self {
-        let (socket, probes, least_lag, is_from_a_proxy) = Default::default();
-        Self { socket, carrier, probes, last_answer: Mutex::new((Age::of(age), None)), least_lag, is_from_a_proxy }
+        let (socket, probes, least_lag, is_from_a_proxy, told_address) = Default::default();
+        let last_answer = Mutex::new((Age::of(age), None));
+        Self { socket, carrier, probes, last_answer, least_lag, is_from_a_proxy, told_address }
     }
 
     pub(crate) fn attach(&self, stream: TcpStream, pace: Pace) -> Socket {
