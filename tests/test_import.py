@@ -415,7 +415,8 @@ def test_the_key_and_a_certificate_come_from_a_profile(cluster, tmp_path):
         move, aws = Move(cluster, store), tmp_path / ".aws"
         move.make("a")
         aws.mkdir()
-        fields = "".join(f"AWS_{name} = {value}\r\n" for name, value in ROOT_KEY.items())
+        spellings = zip(("aws", "AWS"), ROOT_KEY.items(), strict=True)
+        fields = "".join(f"{start}_{name} = {value}\r\n" for start, (name, value) in spellings)
         (aws / "credentials").write_text(f"\ufeff[old]\r\n# The operator's\r\n{fields}")
         assert "certificate" in move.run("--profile", "old", env={"HOME": str(tmp_path)}, check=False).stdout
         (aws / "config").write_text(

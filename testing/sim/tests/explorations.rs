@@ -159,15 +159,18 @@ fn find_planted_bugs(mix: &explore::Mix, symptom: &str, rules_and_last_seeds: &[
             panic.is_some_and(|panic| panic.downcast_ref::<String>().map_or("", String::as_str).contains(symptom))
         };
         if !fails(&last_seed) {
-            let seed = (0..SEEDS_TO_SEARCH).into_par_iter().find_any(fails);
+            let seed = (0..seeds_to_search(rule)).into_par_iter().find_any(fails);
             let seed = seed.unwrap_or_else(|| panic!("no seed needs the rule {rule:?}"));
             println!("The rule {rule:?} is now needed by seed {seed}, which would be quicker to try first.");
         }
     }
 }
 
-/// The rarest planted bug shows in about one run of 4,000, which this misses less than once in 100 times.
-const SEEDS_TO_SEARCH: u64 = 20_000;
+/// The stamp clock hides one of these bugs in all but about one run of 4,000. `scenarios/entries.rs` shows it every time.
+fn seeds_to_search(rule: &str) -> u64 {
+    if rule == "stamp_above_what_was_heard" { 20_000 } else { 2_000 }
+}
+
 const ANY_FAILURE: &str = "";
 const A_WRONG_ANSWER: &str = "violations";
 
