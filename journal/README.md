@@ -94,6 +94,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [signing-in.md](decisions/signing-in.md): the keys of sign-ins and links are derived, so they cost no gossip and no trip
 - [dashboard.md](decisions/dashboard.md): each node keeps its own day of waits, so the whole cluster's history costs nothing while nobody looks
 - [suspensions.md](decisions/suspensions.md): a suspension is part of the bucket's record, so it costs a request no trip and no policy can stop it
+- [watching.md](decisions/watching.md): one inquiry for all nodes' metrics, changes and traffic, and what each costs
 - [admin-api.md](decisions/admin-api.md): one layer refuses what the description lacks and one logs every act, so no route can forget either
 
 ## Network, disk and CPU

@@ -281,9 +281,8 @@ def test_every_accounts_usage_and_traffic_is_reported(new_cluster):
     lyon, gent, porto = cluster.nodes
 
     def make(number):
-        s3 = cluster.s3(cluster.nodes[number % 3], cluster.new_key(f"member{number:03}"))
-        s3.create_bucket(Bucket=f"of-{number}")
-        s3.put_object(Bucket=f"of-{number}", Key="k", Body=bytes(number))
+        key, url = cluster.new_key(f"member{number:03}"), f"{cluster.nodes[number % 3].s3_url}/of-{number}"
+        assert signed(key, "PUT", url).status == signed(key, "PUT", f"{url}/k", body=bytes(number)).status == 200
 
     with ThreadPoolExecutor(4) as pool:
         list(pool.map(make, range(205)))
