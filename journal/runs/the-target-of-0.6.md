@@ -12,3 +12,5 @@ The same run also shows how long 40,000 accounts and buckets take to make, how e
 
 The smallest rig that can answer it has about 38 machines of 8 cores. With 29, and five nodes on most, packets were late and the waits void.
 First, on four small machines: does `testing/fleet` find its tools there, and hold their clocks together?
+
+The first run's waits were void, since hosts withheld up to 60% of some machines' time. So the question is still open, and a second run asks it in slow motion, on 31 machines.
