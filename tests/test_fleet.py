@@ -18,6 +18,10 @@ def free_host():
         return f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+def test_the_examples_in_the_fleets_comments_hold():
+    subprocess.run([sys.executable, "-B", "-m", "doctest", "plan.py", "worker.py"], cwd=FLEET, check=True)
+
+
 @pytest.mark.slow
 @pytest.mark.skipif(os.geteuid() != 0, reason="old desktops need root")
 def test_a_fleet_gives_right_answers_and_converges_after_a_death_and_a_move(tmp_path):

@@ -5,6 +5,7 @@ import multiprocessing
 import os
 import socket
 import struct
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -18,6 +19,7 @@ LONGEST_TRIP_S = 0.010
 # Slewing moves a clock by half a millisecond a second at most.
 STEP_BEYOND_S = 0.002
 PROBE_S = 12
+SLOW_MOTION = Path(__file__).parent.parent / "lab/src/slow_motion.c"
 
 
 class Second(NamedTuple):
@@ -27,6 +29,27 @@ class Second(NamedTuple):
     trip_ms: float
     busy_percent: float
     stolen_percent: float
+
+
+class LabTime(NamedTuple):
+    """The time of the lab's processes and of the nodes. From `origin` on, it passes more slowly by `factor`."""
+
+    origin: int
+    factor: float
+
+    def at(self, real: float) -> float:
+        return self.origin + (real - self.origin) / self.factor
+
+    def now(self) -> float:
+        return self.at(time.time())
+
+    def environment(self, folder: Path) -> dict[str, str]:
+        """What a process needs to follow it. The lab's library is built in `folder`."""
+        if self.factor == 1:
+            return {}
+        subprocess.run(["cc", "-O2", "-shared", "-fPIC", "-o", folder / "slow.so", SLOW_MOTION], check=True)
+        origins = f"{self.origin * 10**9} {time.monotonic_ns()}"
+        return {"LD_PRELOAD": str(folder / "slow.so"), "SLOW_BY": str(self.factor), "SLOW_FROM": origins}
 
 
 def answer_echoes(address: Address) -> None:

@@ -42,6 +42,9 @@ def arguments() -> argparse.Namespace:
     # It is off since it sets the time of the whole machine. Turn it on for virtual machines of your own,
     # which have been 250 ms apart. See journal/runs/where-the-time-goes.md.
     run.add_argument("--steer-clock", action="store_true", help="set this machine's clock by the judge's")
+    # It keeps a host's pauses out of the waits. It is off since processors then seem faster, and the run takes longer.
+    # Turn it on where runs are void. See journal/runs/the-target-of-0.6.md.
+    run.add_argument("--slow-motion", type=float, default=1, metavar="FACTOR", help="as for cobble-lab")
     return parser.parse_args()
 
 
@@ -50,17 +53,19 @@ def take_part(given: argparse.Namespace, meeting: Meeting, scratch: Path) -> boo
     if given.number == 0:
         Room(judge, scratch)
         threading.Thread(target=clock.answer_echoes, args=(judge,), daemon=True).start()
-        meeting.post("seed", secrets.randbits(63))
+        meeting.post("seed", (secrets.randbits(63), int(time.time())))
+    seed, origin = meeting.wait("seed", [0])[0]
     # Each bucket gets an owner with a key, so the plan's own is never used.
     command = [programs / "cobble-lab", "plan", given.scenario, "--access-key-id=none", "--secret-access-key=none"]
-    command += [f"--seed={meeting.wait('seed', [0])[0]}", f"--start={int(time.time()) + LATER_S}"]
+    command += [f"--seed={seed}", f"--start={origin + LATER_S}"]
     plan = Plan(subprocess.check_output([*command, *(f"--set={change}" for change in given.set)], text=True))
     nodes = plan.nodes(len(meeting.workers))
     if given.number == 0:
         return Judge(plan, nodes, meeting, programs / "cobble-lab", scratch, out).run()
 
     own_clock = clock.Clock(judge, given.steer_clock)
-    machine = Machine(plan, [node for node in nodes if node.machine == given.number], programs, scratch, out)
+    ours = [node for node in nodes if node.machine == given.number]
+    machine = Machine(plan, ours, programs, scratch, out, clock.LabTime(origin, given.slow_motion))
     try:
         sites = {node.machine: node.site for node in nodes}
         routers = ["{}={}:{}".format(sites[number], *given.hosts[number]) for number in meeting.workers]

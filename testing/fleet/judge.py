@@ -75,9 +75,9 @@ class Judge:
             self.judge("replicas", [*entries, "/dev/null"])
             found = json.loads((self.out / "replicas/report.json").read_text())["convergence"]
             say(f"the replicas: {found}")
-            is_enough = not found["unsettled"] or attempt + 1 == MOST_INSPECTIONS
-            self.meeting.post(f"inspected-enough-{attempt}", is_enough)
-            if is_enough:
+            again = found["buckets"] if attempt + 1 < MOST_INSPECTIONS else []
+            self.meeting.post(f"to-inspect-again-{attempt}", again)
+            if not again:
                 break
         return entries
 

@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from clock import LabTime
 from plan import Node, Plan
 
 PATIENCE_S = 300
@@ -25,9 +26,13 @@ exec nice -n 5 "$cobble" serve --dir "$folder"
 class Machine:
     """Its processes end with the thread that starts them, so only the main thread does."""
 
-    def __init__(self, plan: Plan, nodes: list[Node], programs: Path, scratch: Path, out: Path) -> None:
+    def __init__(
+        self, plan: Plan, nodes: list[Node], programs: Path, scratch: Path, out: Path, lab_time: LabTime
+    ) -> None:
         self.plan, self.nodes, self.scratch, self.out = plan, nodes, scratch, out
         self.lab, self.product = programs / "cobble-lab", programs / "cobble"
+        # Every 404 and 503 is an error to the load, and a backtrace would cost more than the request.
+        self.time, self.environment = lab_time, os.environ | {"RUST_LIB_BACKTRACE": "0"} | lab_time.environment(scratch)
         self.timetable = plan.save(scratch / "timetable.json")
         (scratch / "settings.toml").write_text(plan.settings())
         holder = subprocess.Popen(
@@ -41,10 +46,7 @@ class Machine:
         entry = ["nsenter", f"--net={self.network}"] if inside else []
         with output.open("ab") as printed, (self.out / f"{log}.log").open("ab") as complaints:
             whole = ["setpriv", "--pdeathsig", "KILL", *entry, *map(str, command)]
-            # Every 404 and 503 is an error to the load, and a backtrace would cost more than the request.
-            return subprocess.Popen(
-                whole, stdout=printed, stderr=complaints, env=os.environ | {"RUST_LIB_BACKTRACE": "0"}
-            )
+            return subprocess.Popen(whole, stdout=printed, stderr=complaints, env=self.environment)
 
     def start_router(self, number: int, routers: list[str]) -> None:
         command = [self.lab, "router", "--plan", self.timetable, "--network", self.network, "--number", number - 1]

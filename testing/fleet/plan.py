@@ -38,7 +38,11 @@ class Node:
 
 
 def deal(count: int, weights: list[float], lead: float) -> list[int]:
-    """One for each weight, and each further one where the most are missing."""
+    """One for each weight, and each further one where the most are missing.
+
+    >>> deal(31, [14, 3, 14], lead=0.5), deal(9, [16, 4, 15], lead=0)
+    ([14, 3, 14], [4, 1, 4])
+    """
     dealt = [1] * len(weights)
     for _ in range(count - len(weights)):
         dealt[min(range(len(weights)), key=lambda at: (dealt[at] + lead) / weights[at])] += 1

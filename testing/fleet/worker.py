@@ -29,6 +29,23 @@ def say(news: str) -> None:
     print(time.strftime("%T"), news, flush=True)
 
 
+def renewed(earlier: str, later: str, buckets: list[str]) -> str:
+    r"""An earlier inspection, in which those buckets have their live entries from a later one.
+
+    After a change of layout some buckets move to new shards, and leave a tombstone for each key in the old ones. A
+    replica that has missed a write or a deletion still shows, as a key with one or two live copies.
+
+    >>> line = '{{"bucket":"{}","deleted":{},"key":"{}"}}\n'.format
+    >>> later = line("b-1", "true", "old") + line("b-1", "false", "new") + line("b-12", "false", "unasked")
+    >>> print(renewed(line("b-1", "false", "old") + line("b-12", "true", "kept"), later, ["b-1"]), end="")
+    {"bucket":"b-12","deleted":true,"key":"kept"}
+    {"bucket":"b-1","deleted":false,"key":"new"}
+    """
+    is_named = re.compile('"bucket":"({})"'.format("|".join(buckets))).search
+    live = (line for line in later.splitlines(True) if is_named(line) and '"deleted":false' in line)
+    return "".join([*itertools.filterfalse(is_named, earlier.splitlines(True)), *live])
+
+
 class Worker:
     def __init__(self, machine: Machine, everywhere: list[Node], meeting: Meeting, clock: Clock) -> None:
         self.machine, self.everywhere, self.meeting, self.clock = machine, everywhere, meeting, clock
@@ -40,15 +57,16 @@ class Worker:
 
     def run(self) -> None:
         for step in (self.form, self.make_accounts, self.make_buckets, self.fill, self.warm):
-            began = time.monotonic()
+            began = self.machine.time.now()
             step()
             self.meeting.gather(step.__name__)
-            say(f"{step.__name__} took {time.monotonic() - began:.0f} s")
+            say(f"{step.__name__} took {self.machine.time.now() - began:.0f} s")
         ended = self.send_traffic()
+        self.settle("ended")
+        again: list[str] = []
         for attempt in itertools.count():
-            self.settle(f"attempt-{attempt}")
-            self.inspect(attempt, time.time() - ended)
-            if self.meeting.wait(f"inspected-enough-{attempt}", [0])[0]:
+            self.inspect(attempt, self.machine.time.now() - ended, again)
+            if not (again := self.meeting.wait(f"to-inspect-again-{attempt}", [0])[0]):
                 break
         # Only now, since these reads would mend what repair has missed.
         self.load("sweep")
@@ -144,14 +162,14 @@ class Worker:
 
     def send_traffic(self) -> float:
         """Returns when the phases ended. Routers and desktops inflict the faults, but for adding nodes."""
-        machine, start = self.machine, max(self.meeting.gather("start", int(time.time()) + LEAD_S))
+        machine, start = self.machine, max(self.meeting.gather("start", int(self.machine.time.now()) + LEAD_S))
         self.plan.start_at(start)
         self.plan.save(machine.timetable)
         traffic = machine.start_load("traffic", self.plan_with_owners(), self.everywhere)
         applies = [second for second, _ in self.plan.faults("apply") if self.has_founder]
         for phase, span in self.plan.spans():
             for second in span:
-                machine.wait_for("the next second", lambda: time.time() >= start + second)
+                machine.wait_for("the next second", lambda: machine.time.now() >= start + second)
                 if second == span.start:
                     say(f"phase {phase['name']}")
                 for node in machine.nodes:
@@ -160,11 +178,12 @@ class Worker:
                 if second in applies:
                     self.apply(sum((node.added_at or 0) <= second for node in self.everywhere))
         machine.finish(traffic)
-        machine.wait_for("the last counts", lambda: time.time() >= start + span.stop + 2)
+        machine.wait_for("the last counts", lambda: machine.time.now() >= start + span.stop + 2)
         self.save_gauges(start)
         for pattern in ("*.traffic", "*.disk", "*.router"):
             self.send(pattern)
-        self.meeting.post("traffic", [(it.at - start, *it[1:]) for it in self.clock.seconds if it.at >= start])
+        seconds = [it._replace(at=machine.time.at(it.at) - start) for it in self.clock.seconds]
+        self.meeting.post("traffic", [it for it in seconds if it.at >= 0])
         return float(start + span.stop)
 
     def save_gauges(self, start: int) -> None:
@@ -177,14 +196,17 @@ class Worker:
                         gauges = (round(metrics.get(name, 0)) for name in GAUGES)
                         print(seen["at"]["secs_since_epoch"] - start, node.name, *gauges, sep="\t", file=table)
 
-    def inspect(self, attempt: int, after: float) -> None:
+    def inspect(self, attempt: int, after: float, again: list[str]) -> None:
         say(f"inspecting, {after:.0f} s after the load")
         machine, inspections = self.machine, {}
         for node in machine.nodes:
-            (entries := machine.scratch / f"{node.name}.entries").unlink(missing_ok=True)
-            command = machine.cobble(node, "inspect entries")
+            command, entries = machine.cobble(node, "inspect entries"), machine.scratch / f"{node.name}.inspected"
             inspections[f"the inspection of {node.name}"] = machine.start(command, entries, f"load-{node.name}")
         machine.finish(inspections)
+        for fresh in list(machine.scratch.glob("*.inspected")):
+            entries = fresh.with_suffix(".entries")
+            entries.write_text(renewed(entries.read_text(), fresh.read_text(), again) if again else fresh.read_text())
+            fresh.unlink()
         self.send("*.entries")
         # By the top folder of their keys, which tells the fill's from the load's.
         replicas: collections.Counter[str] = collections.Counter()

@@ -1,6 +1,6 @@
 //! Who holds what, by each node's own account: whether the replicas have converged, and where each key lives.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,6 +43,8 @@ pub struct Convergence {
     /// Keys whose replicas differ, lack blocks, or are not three in three sites.
     pub unsettled: usize,
     pub example: Option<String>,
+    /// Those of the unsettled keys.
+    pub buckets: BTreeSet<String>,
     /// From the end of the load to the start of the last inspection.
     pub seconds: f64,
 }
@@ -63,7 +65,8 @@ impl Holdings {
     pub fn convergence(&self, seconds: f64) -> Convergence {
         let mut unsettled = self.0.iter().filter(|(_, replicas)| !is_settled(replicas)).peekable();
         let example = unsettled.peek().map(|(path, replicas)| format!("{path}: {replicas:x?}"));
-        Convergence { keys: self.0.len(), unsettled: unsettled.count(), example, seconds }
+        let buckets = unsettled.clone().filter_map(|(path, _)| path.split('/').nth(1)).map(String::from).collect();
+        Convergence { keys: self.0.len(), unsettled: unsettled.count(), example, buckets, seconds }
     }
 
     /// The sites of a key's replicas, unless some are missing.
@@ -113,6 +116,16 @@ impl Cluster<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_the_buckets_of_unsettled_keys_are_named() {
+        let mut holdings = Holdings::default();
+        for (site, bucket) in [(0, "whole"), (1, "whole"), (2, "whole"), (0, "short")] {
+            let line = format!(r#"{{"bucket":"{bucket}","key":"a/b","stamp":"1","deleted":false,"blocks_missing":0}}"#);
+            holdings.add(site, &line).unwrap();
+        }
+        assert_eq!(Vec::from_iter(holdings.convergence(0.0).buckets), ["short"]);
+    }
 
     #[test]
     fn replicas_are_settled_only_when_three_sites_hold_the_same() {
