@@ -12,8 +12,8 @@ from machine import Machine
 from meeting import Meeting
 from plan import Node
 
-# Twelve homes of ten nodes then have about a thousand in hand, which a flood needs at these distances.
-ACCOUNTS_AT_ONCE = 8
+# Twelve homes of ten nodes then have about two thousand in hand, which a flood needs at these distances.
+ACCOUNTS_AT_ONCE = 16
 MOST_TRIES = 10
 # The stage `warm` reads five times as fast as the load, which no router could carry.
 WARMING_SHARE = 1 / 6

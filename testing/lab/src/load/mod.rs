@@ -263,7 +263,11 @@ impl Members {
     async fn make_buckets(self: Arc<Self>) -> Result<()> {
         let Workload { buckets, made_through, .. } = self.plan.scenario.load;
         let maker = |number: u32| made_through.unwrap_or(number as usize % self.plan.topology.sites());
-        let ours = (0..buckets).filter(|&number| maker(number) == self.sender.site);
+        let mut ours = Vec::from_iter((0..buckets).filter(|&number| maker(number) == self.sender.site));
+        // The lowest numbers are the busiest, and in life those are not all made in the first second.
+        if ours.len() > BUCKETS_AT_ONCE {
+            ours.sort_by_key(|&number| body::scramble(number.into()));
+        }
         let make = async |(number, deadline)| loop {
             let made =
                 timeout(PATIENCE, self.owner(0, number).put(&format!("/{}", self.plan.bucket(number)), "".into()))
@@ -280,7 +284,7 @@ impl Members {
                 made => return made.context("cannot make a bucket"),
             }
         };
-        let ours = self.sender.turns(ours).map(|number| Ok((number, Instant::now() + SETUP_PATIENCE)));
+        let ours = self.sender.turns(ours.into_iter()).map(|number| Ok((number, Instant::now() + SETUP_PATIENCE)));
         stream::iter(ours).try_for_each_concurrent(BUCKETS_AT_ONCE.div_ceil(self.sender.parts), make).await
     }
 
