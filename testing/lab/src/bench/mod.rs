@@ -85,6 +85,8 @@ pub enum Group {
     FullDesktop,
     /// The same node catches up on 4 million changes over 20 Mbit/s, and is then the source. Likewise.
     DesktopCatchUp,
+    /// A node with 1.2 million objects and 1.5 GB is rebooted at its share of the peak. Likewise.
+    DesktopReboot,
     /// Listings of a bucket while its million keys are deleted. Runs only when it is named.
     EmptiedBucket,
     /// Listings of buckets of 256 shards at three sizes, and the pace of a split, an expiry and a deletion by force. Runs
@@ -115,6 +117,7 @@ impl Group {
                 Self::FullNode
                     | Self::FullDesktop
                     | Self::DesktopCatchUp
+                    | Self::DesktopReboot
                     | Self::EmptiedBucket
                     | Self::LargeBucket
                     | Self::OldDesktops
@@ -146,6 +149,7 @@ impl Group {
             Self::FullNode => full_node::full_node(bench),
             Self::FullDesktop => full_desktop::at_its_share(bench),
             Self::DesktopCatchUp => full_desktop::catching_up(bench),
+            Self::DesktopReboot => full_desktop::rebooting(bench),
             Self::EmptiedBucket => emptied_bucket::emptied_bucket(bench),
             Self::LargeBucket => large_bucket::large_bucket(bench),
             Self::OldDesktops => desktops::old_desktops(bench),
@@ -194,6 +198,10 @@ pub struct Request {
     /// For `full-desktop` and `desktop-catch-up` the same, and for `emptied-bucket` a million.
     #[arg(long)]
     objects: Option<u64>,
+    /// For `full-desktop`, `desktop-catch-up` and `desktop-reboot`: the node's memory, page cache included [default: 1740,
+    /// which is what its systemd unit leaves of 2 GiB, and 1536 for the last].
+    #[arg(long)]
+    memory_mib: Option<u64>,
     /// How many of the light groups run side by side [default: one for every 8 cores].
     #[arg(long)]
     at_once: Option<usize>,
@@ -211,6 +219,7 @@ pub struct Bench<'a> {
     changes: u64,
     objects: u64,
     asked_objects: Option<u64>,
+    memory_mib: Option<u64>,
     /// In the scratch folder.
     room: u64,
     at_once: usize,
@@ -266,6 +275,7 @@ impl<'a> Bench<'a> {
             changes: request.changes.unwrap_or(changes.min(room / DISK_PER_CHANGE)),
             objects: request.objects.unwrap_or(FULL_OBJECTS.min(room / DISK_PER_OBJECT)),
             asked_objects: request.objects,
+            memory_mib: request.memory_mib,
             room,
             at_once: request.at_once.unwrap_or(cores / CORES_PER_LIGHT_GROUP).max(1),
             asked_nodes: request.nodes,

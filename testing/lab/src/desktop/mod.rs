@@ -43,6 +43,9 @@ pub struct Desktops {
     /// Instead of a quarter of what the shared keys take on a node.
     pub memory_mib: Option<u64>,
     pub disk_gb: u64,
+    /// Instead of what this kernel gives a spinning disk. Debian 12 gives it 128.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub read_ahead_kb: Option<u32>,
     /// If any sites are named, only their disks are slow.
     pub only: Vec<String>,
     /// The other sites' nodes then have neither an emulated disk nor a limit on their memory.
@@ -59,6 +62,7 @@ impl Default for Desktops {
             cold_page_cache: false,
             memory_mib: None,
             disk_gb: 20,
+            read_ahead_kb: None,
             only: Vec::new(),
             others_are_plain: false,
         }
@@ -93,7 +97,7 @@ impl Desktop {
         let pace = Pace { drive, operations, bytes: mb_per_s * 1e6, spread };
         let stored = f64::from(scenario.load.shared_keys) * scenario.load.mean_bytes * COPIES / scenario.nodes as f64;
         let memory = desktops.memory_mib.map_or((stored / STORED_OVER_MEMORY) as u64, |mib| mib << 20);
-        let platter = Platter::mount(sandbox, folder, desktops.disk_gb * 1_000_000_000)?;
+        let platter = Platter::mount(sandbox, folder, desktops.disk_gb * 1_000_000_000, desktops.read_ahead_kb)?;
         let (group, is_first_version) =
             control_group("memory", &folder.file_name().unwrap_or_default().to_string_lossy())?;
         sandbox.remove_afterwards(&group)?;

@@ -27,7 +27,8 @@ use crate::sandbox::{Sandbox, Urgency, output_of};
 const WAKES_LATE: Duration = Duration::from_micros(500);
 /// An answer that is later than this has made the disk slower than it should be.
 const LATE: Duration = Duration::from_millis(5);
-/// What Linux gives a spinning disk, but no request is larger than FUSE can pass on in one piece.
+/// What Linux gives a spinning disk, but no request is larger than FUSE can pass on in one piece. Recent kernels answer the
+/// last setting by raising the read-ahead to two such requests, as they do for a real drive.
 const QUEUE_SETTINGS: [(&str, &str); 3] = [("rotational", "1"), ("read_ahead_kb", "128"), ("max_sectors_kb", "1024")];
 const BLOCK_BYTES: u64 = 4096;
 
@@ -161,7 +162,7 @@ pub struct Platter {
 
 impl Platter {
     /// Mounts an empty ext4 file system on `folder`, until the sandbox ends. Its image is sparse, and lies beside it.
-    pub fn mount(sandbox: &Sandbox, folder: &Path, size: u64) -> Result<Self> {
+    pub fn mount(sandbox: &Sandbox, folder: &Path, size: u64, read_ahead_kb: Option<u32>) -> Result<Self> {
         let (image, served) = (folder.with_extension("platter"), folder.with_extension("served"));
         [&image, &served, folder].into_iter().try_for_each(|path| sandbox.remove_afterwards(path))?;
         let file = File::options().read(true).write(true).create_new(true).open(&image)?;
@@ -192,6 +193,7 @@ impl Platter {
         output_of(Command::new("umount").arg("--lazy").arg(&served))?;
         mounted?;
         QUEUE_SETTINGS.iter().try_for_each(|(setting, value)| fs::write(queue.join(setting), value))?;
+        read_ahead_kb.iter().try_for_each(|kb| fs::write(queue.join("read_ahead_kb"), kb.to_string()))?;
         Ok(platter)
     }
 

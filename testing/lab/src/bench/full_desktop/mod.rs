@@ -29,7 +29,10 @@ use crate::wan::Wan;
 const DESKTOP: usize = 0;
 const PEER: usize = 1;
 const DEAD: usize = 2;
-const OBJECTS: u64 = 10_000_000;
+/// Its memory is what the systemd unit leaves of 2 GiB.
+const FULL: Size = Size { objects: 10_000_000, memory_mib: 1740, earlier_reads: 0 };
+/// It has served for two hours.
+const USUAL: Size = Size { objects: 1_200_000, memory_mib: 1536, earlier_reads: 2 * 3600 * 200 };
 /// A tenth of what a site misses in six hours, over a tenth of its line.
 const MISSED: u64 = 4_000_000;
 const MBIT: f64 = 20.0;
@@ -45,7 +48,7 @@ const SETTINGS: [&str; 12] = [
     "links.mbit=20",
     "links.round_trip_ms=150",
     "links.loss_percent=0.1",
-    "desktops.memory_mib=2048",
+    "desktops.read_ahead_kb=128",
     "desktops.only=['lyon']",
     "desktops.others_are_plain=true",
     "settings='threads = 2'",
@@ -53,6 +56,14 @@ const SETTINGS: [&str; 12] = [
     "tuning.stand_in_after='24h'",
     "tuning.least_file_size='64MiB'",
 ];
+
+#[derive(Clone, Copy)]
+struct Size {
+    objects: u64,
+    memory_mib: u64,
+    /// The reads of bodies that have filled its cache. Without any, the most popular bodies are read once each.
+    earlier_reads: u64,
+}
 
 struct Trial<'a> {
     cluster: &'a Cluster<'a>,
@@ -81,8 +92,8 @@ fn of_the_rig(all: &Spell) -> [Figure; 4] {
 }
 
 impl<'a> Trial<'a> {
-    fn fill(cluster: &'a Cluster<'a>, plan: Plan, count: u64) -> Result<Self> {
-        let (stopped, objects) = (Stopped::new(cluster)?, Objects::new(count)?);
+    fn fill(cluster: &'a Cluster<'a>, plan: Plan, Size { objects: count, earlier_reads, .. }: Size) -> Result<Self> {
+        let (stopped, objects) = (Stopped::new(cluster)?, Objects::new(count, earlier_reads)?);
         let buckets = stopped.buckets((0..BUCKETS).map(|number| plan.bucket(number as u32)))?;
         let outages = Mutex::new((Changes { outage: 0, first: 0, count: 0 }, vec![0; count as usize]));
         let trial = Self { cluster, plan, nodes: cluster.nodes(), stopped, buckets, objects, outages };
@@ -141,6 +152,21 @@ impl<'a> Trial<'a> {
             })?;
         }
         Ok(())
+    }
+
+    /// Kills the desktop once it has saved its cache, and returns once it is healthy. Its disk is slow meanwhile.
+    fn reboot(&self) -> Result<Duration> {
+        let (node, desktop) = self.desktop()?;
+        let saved_at = || std::fs::metadata(node.dir().join("meta/rows/saved-cache"))?.modified();
+        while saved_at()?.elapsed().unwrap_or_default() < Duration::from_secs(2) {
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        node.stop(Signal::SIGKILL)?;
+        desktop.forget_all()?;
+        desktop.set_slow(true);
+        let began = Instant::now();
+        self.cluster.inflict(&NodeFault::Start { nodes: node.name.clone() })?;
+        wait_for("the node to be healthy", || Ok(node.is_healthy(self.cluster.rig).then(|| began.elapsed())))
     }
 
     /// Cuts the desktop off, and gives `count` changes to the node of `site` alone.
@@ -224,18 +250,26 @@ impl<'a> Trial<'a> {
     }
 }
 
-fn with_trial(bench: &Bench, name: &str, measure: impl FnOnce(&Trial) -> Result<Vec<Figure>>) -> Result<Vec<Figure>> {
+fn with_trial(
+    bench: &Bench,
+    (name, usual): (&str, Size),
+    measure: impl FnOnce(&Trial) -> Result<Vec<Figure>>,
+) -> Result<Vec<Figure>> {
+    let objects = bench.asked_objects.unwrap_or(usual.objects).max(1000);
+    let size = Size { objects, memory_mib: bench.memory_mib.unwrap_or(usual.memory_mib), ..usual };
     let mut scenario = scenario(name, 3, &SETTINGS)?;
     (scenario.partitions, scenario.load.buckets) = (Some(PARTITIONS), BUCKETS as u32);
+    scenario.desktops.iter_mut().for_each(|desktops| desktops.memory_mib = Some(size.memory_mib));
     bench.lab.with_cluster(&scenario, |cluster, plan| {
-        let trial = Trial::fill(cluster, plan, bench.asked_objects.unwrap_or(OBJECTS).max(1000))?;
+        let trial = Trial::fill(cluster, plan, size)?;
         let entries = Figure::new("the desktop's entries", trial.gauge(DESKTOP, "cobble_entries")?, "");
-        Ok([entries].into_iter().chain(measure(&trial)?).collect())
+        let memory = Figure::new("its memory, page cache included", size.memory_mib as f64, "MiB");
+        Ok([entries, memory].into_iter().chain(measure(&trial)?).collect())
     })
 }
 
 pub fn at_its_share(bench: &Bench) -> Result<Vec<Figure>> {
-    with_trial(bench, "full-desktop", |trial| {
+    with_trial(bench, ("full-desktop", FULL), |trial| {
         trial.stir(trial.objects.count / STIRRED)?;
         trial.serve(0, bench.seconds.unwrap_or(SECONDS))
     })
@@ -243,8 +277,16 @@ pub fn at_its_share(bench: &Bench) -> Result<Vec<Figure>> {
 
 /// Each of the other 110 nodes is the source of an eleventh as many changes.
 pub fn catching_up(bench: &Bench) -> Result<Vec<Figure>> {
-    with_trial(bench, "desktop-catch-up", |trial| {
-        let missed = trial.objects.count * MISSED / OBJECTS;
+    with_trial(bench, ("desktop-catch-up", FULL), |trial| {
+        let missed = trial.objects.count * MISSED / FULL.objects;
         Ok(trial.catch_up(DESKTOP, missed)?.into_iter().chain(trial.catch_up(PEER, missed / 11)?).collect())
+    })
+}
+
+/// In life the other two replicas would take the requests that fail here.
+pub fn rebooting(bench: &Bench) -> Result<Vec<Figure>> {
+    with_trial(bench, ("desktop-reboot", USUAL), |trial| {
+        let start = Figure::new("healthy after a reboot in", trial.reboot()?.as_secs_f64(), "s");
+        Ok([start].into_iter().chain(trial.serve(0, bench.seconds.unwrap_or(60))?).collect())
     })
 }

@@ -32,7 +32,7 @@ const NODES_IN_A_SITE: u64 = 10;
 /// A prime, by which ranks are scattered over the objects.
 const STRIDE: u64 = 2_654_435_761;
 /// So many of the most popular bodies fill the cache that 2 GB leave.
-pub const POPULAR: u64 = 100_000;
+const POPULAR: u64 = 100_000;
 /// The reads of bodies that the load has: 25 minutes' worth.
 pub const DRAWS: u64 = 300_000;
 /// With this body, the mean change takes 150 bytes of a line.
@@ -60,6 +60,7 @@ pub fn place(object: u64) -> (u32, String) {
 
 pub struct Objects {
     pub count: u64,
+    earlier_reads: u64,
     has_real_body: Vec<bool>,
     /// When the last of them was stored.
     stored_until: u64,
@@ -74,15 +75,23 @@ pub struct Changes {
 }
 
 impl Objects {
-    pub fn new(count: u64) -> Result<Self> {
+    pub fn new(count: u64, earlier_reads: u64) -> Result<Self> {
         let stored_until = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as u64 - OUTAGES * OUTAGE;
-        let mut objects = Self { count, has_real_body: vec![false; count as usize], stored_until };
-        let read = (0..POPULAR).map(|rank| objects.ranked(0, rank)).chain((0..DRAWS).map(|it| objects.drawn(0, it)));
+        let mut objects = Self { count, earlier_reads, has_real_body: vec![false; count as usize], stored_until };
+        let read = objects.read_earlier().into_iter().chain((0..DRAWS).map(|it| objects.drawn(0, it)));
         Vec::from_iter(read).into_iter().for_each(|object| objects.has_real_body[object as usize] = true);
         Ok(objects)
     }
 
-    pub fn ranked(&self, third: u64, rank: u64) -> u64 {
+    /// The objects whose bodies are read before the load, in that order.
+    pub fn read_earlier(&self) -> Vec<u64> {
+        match self.earlier_reads {
+            0 => (0..POPULAR.min(self.count / 30)).rev().map(|rank| self.ranked(0, rank)).collect(),
+            reads => (DRAWS..DRAWS + reads).map(|draw| self.drawn(0, draw)).collect(),
+        }
+    }
+
+    fn ranked(&self, third: u64, rank: u64) -> u64 {
         rank * STRIDE % (self.count / 3) * 3 + third
     }
 

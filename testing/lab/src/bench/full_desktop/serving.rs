@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
 use super::meter::{Spell, watch};
-use super::objects::{DRAWS, POPULAR, place, size_of};
+use super::objects::{DRAWS, place, size_of};
 use super::{DESKTOP, PEER, Trial};
 use crate::bench::{Figure, import::block_on};
 use crate::load::body::{Body, scramble};
@@ -83,11 +83,11 @@ impl Trial<'_> {
         })
     }
 
-    /// Reads the most popular bodies, as an hour of the peak would leave them in the cache.
+    /// Fills the cache as the peak would have.
     pub(super) fn warm(&self) -> Result<()> {
         let client = self.client(DESKTOP);
-        let read = async |rank| client.get(&self.path(self.objects.ranked(0, rank))).await.map(drop);
-        let reads = stream::iter((0..POPULAR.min(self.objects.count / 30)).rev()).map(read).buffer_unordered(AT_ONCE);
+        let read = async |object| client.get(&self.path(object)).await.map(drop);
+        let reads = stream::iter(self.objects.read_earlier()).map(read).buffer_unordered(AT_ONCE);
         self.cluster.rig.enter(DESKTOP, || block_on(reads.try_collect()))
     }
 
