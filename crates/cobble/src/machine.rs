@@ -205,7 +205,7 @@ async fn size_caches(store: Arc<RocksStore>) {
         let store = store.clone();
         let resize = move || {
             let size = memory::for_caches(size);
-            store.set_cache_size(size);
+            store.set_memory(size, memory::for_page_cache(size));
             size
         };
         size = tokio::task::spawn_blocking(resize).await.unwrap_or(size);

@@ -42,6 +42,12 @@ pub fn for_caches(until_now: u64) -> u64 {
     below_ceiling(for_caches_under(root), until_now, bytes_in(root, "proc/self/status", "RssAnon:"), limit())
 }
 
+/// What caches of this size leave to the page cache.
+pub fn for_page_cache(caches: u64) -> u64 {
+    let root = Path::new("/");
+    limit().min(spare_under(root)).saturating_sub(BESIDES_CACHES + caches)
+}
+
 /// Freed memory is not returned at once, so the caches move by a part of the difference, and keep a quarter.
 fn below_ceiling(wanted: u64, until_now: u64, held: u64, limit: u64) -> u64 {
     let ceiling = limit / 8 * CEILING_EIGHTHS;
@@ -49,11 +55,13 @@ fn below_ceiling(wanted: u64, until_now: u64, held: u64, limit: u64) -> u64 {
 }
 
 fn for_caches_under(root: &Path) -> u64 {
+    (limit_under(root) / 2).min(spare_under(root)).saturating_sub(BESIDES_CACHES)
+}
+
+/// What other programs leave to this one. It does not change when the node itself grows or shrinks.
+fn spare_under(root: &Path) -> u64 {
     let [total, available] = ["MemTotal:", "MemAvailable:"].map(|field| bytes_in(root, "proc/meminfo", field));
-    // This sum does not change when the node itself grows or shrinks.
-    let unclaimed = bytes_in(root, "proc/self/status", "RssAnon:") + available;
-    let share = (limit_under(root) / 2).min(unclaimed.saturating_sub(total / LEFT_TO_OTHERS));
-    share.saturating_sub(BESIDES_CACHES)
+    (bytes_in(root, "proc/self/status", "RssAnon:") + available).saturating_sub(total / LEFT_TO_OTHERS)
 }
 
 fn bytes_in(root: &Path, file: &str, field: &str) -> u64 {

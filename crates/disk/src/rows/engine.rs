@@ -30,16 +30,12 @@ use super::{
     log::{Log, Spare, Terms},
     lookups::LookupCache,
     marks::Marks,
+    memory::{Memory, SMALLEST_CACHES},
     places::PlaceTable,
     record::{Checkpoint, Commit, Record},
-    rocks::{RocksIndex, SMALLEST_INDEX_CACHE},
+    rocks::RocksIndex,
 };
 use crate::{scheduler::Scheduler, watchdog::Watchdog};
-
-/// The caches of a node that has no memory to spare.
-pub const SMALLEST_CACHES: u64 = 48 << 20;
-/// A miss in the index's cache costs only CPU, since the page cache has the block. So values get all but this share.
-const INDEX_SHARE: u64 = 8;
 
 /// Time for the replica's writer to wake up and commit, when a sync is due.
 const WRITERS_LEAD: Duration = Duration::from_millis(3);
@@ -62,9 +58,7 @@ pub struct Engine<I = RocksIndex> {
     /// Only for small rows, which nothing but a commit changes once the store is open.
     pub lookups: LookupCache,
     pub places: PlaceTable,
-    pub cache_size: AtomicU64,
-    /// The part of that which is left to the page cache, where the [heads](super::residency) need it more.
-    pub left_to_heads: AtomicU64,
+    pub memory: Mutex<Memory>,
     /// Held for the whole of a commit.
     pub log: Mutex<Log>,
     /// Held while the index changes, so that compaction can move a value only if its row has stayed as it was.
@@ -214,23 +208,21 @@ impl Engine {
     }
 
     pub fn cache_size(&self) -> u64 {
-        self.cache_size.load(Relaxed)
+        self.memory.lock().caches
     }
 
-    pub fn set_cache_size(&self, bytes: u64) {
-        self.cache_size.store(bytes.max(SMALLEST_CACHES), Relaxed);
+    pub fn set_memory(&self, caches: u64, page_cache: u64) {
+        let mut memory = self.memory.lock();
+        (memory.caches, memory.page_cache) = (caches.max(SMALLEST_CACHES), page_cache);
+        drop(memory);
         self.divide_caches();
     }
 
-    /// A place saves more seeks for its bytes than any but the most popular values, which keep a third.
     pub fn divide_caches(&self) {
-        let bytes = self.cache_size();
-        let for_index = (bytes / INDEX_SHARE).max(SMALLEST_INDEX_CACHE);
-        self.index.cache.lock().set_capacity(for_index as usize);
-        let for_places =
-            self.places.resize((bytes - for_index).saturating_sub(SMALLEST_CACHES - SMALLEST_INDEX_CACHE) / 3 * 2);
-        let for_values = bytes - for_index - for_places;
-        self.values.resize(for_values - self.left_to_heads.load(Relaxed).min(for_values / 4 * 3));
+        let memory = *self.memory.lock();
+        self.index.cache.lock().set_capacity(memory.for_index() as usize);
+        let for_places = self.places.resize(memory.most_for_places());
+        self.values.resize(memory.for_places_and_values() - for_places);
     }
 }
 

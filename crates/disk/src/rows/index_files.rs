@@ -10,7 +10,7 @@ use std::{
 
 use rust_rocksdb::DB;
 
-use super::vanished::copy_to_its_name;
+use super::{page_cache::drop_from_page_cache, vanished::copy_to_its_name};
 use crate::vfs::{File, Mode, REAL};
 
 /// It names the manifest.
@@ -73,7 +73,9 @@ impl IndexFiles {
         write_again: impl Fn(&File, &Path) -> io::Result<File>,
     ) -> io::Result<Option<Flaw>> {
         let (live, mut flaw) = (live_tables(db)?, None);
-        self.tables.retain(|path, _| live.contains_key(path));
+        // A long scan keeps a table open after its deletion, and its pages would crowd out those of its successors.
+        let replaced = self.tables.extract_if(.., |path, _| !live.contains_key(path));
+        replaced.for_each(|(_, file)| drop_from_page_cache(&*file));
         for (path, size) in live {
             if !self.tables.contains_key(&path) {
                 self.tables.extend(REAL.open(&path, Mode::Read).map(|file| (path.clone(), file)));

@@ -22,6 +22,7 @@ mod index_files;
 mod log;
 mod lookups;
 mod marks;
+mod memory;
 mod moved_values;
 mod opened_index;
 pub(crate) mod options;
@@ -83,7 +84,7 @@ fn is_large(key: &[u8]) -> bool {
 /// How much a store keeps in memory, and how large it makes its files. All are in bytes.
 #[derive(Clone, Copy, Default)]
 pub struct Sizes {
-    /// For all caches together. See [`RocksStore::set_cache_size`].
+    /// For all caches together. See [`RocksStore::set_memory`].
     pub caches: u64,
     /// The most of that which values may take.
     pub value_cache: Option<u64>,
@@ -117,7 +118,7 @@ impl RocksStore {
             opened => opened?,
         });
         engine.values.limit_to(sizes.value_cache.unwrap_or(u64::MAX));
-        engine.set_cache_size(sizes.caches);
+        engine.set_memory(sizes.caches, sizes.caches.saturating_add(memory::PAGE_CACHE_BEYOND_CACHES));
         if sizes.always_place_table {
             engine.places.turn_on();
         }
@@ -233,9 +234,10 @@ impl RocksStore {
         self.engine.spare.uses_filler.store(!self.engine.marks.are_on_zfs(), Relaxed);
     }
 
-    /// Lets the caches take this many bytes together.
-    pub fn set_cache_size(&self, bytes: u64) {
-        self.engine.set_cache_size(bytes);
+    /// The bytes that are planned for the caches together, and those that this leaves to the page cache. A store whose index
+    /// does not fit there [divides their sum](memory) anew.
+    pub fn set_memory(&self, caches: u64, page_cache: u64) {
+        self.engine.set_memory(caches, page_cache);
     }
 
     /// How many values members' reads have had to take from the disk since the store was opened.

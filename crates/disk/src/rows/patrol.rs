@@ -19,13 +19,15 @@ use rustix::fs::{Advice, fadvise};
 use super::{
     engine::Engine,
     page_cache::{drop_from_page_cache, drop_pages},
-    residency::tables,
+    residency::{Table, tables},
 };
 use crate::scheduler::{CHUNK, with_bytes_moved};
 
 /// Reading the page cache at this pace, in bytes a second, takes under a hundredth of a core.
 const PACE: f64 = 10e6;
 const SHORTEST_PAUSE: Duration = Duration::from_secs(20);
+/// Between rounds it reads new files this often, since Linux would evict those first.
+const NEW_FILES_EVERY: Duration = Duration::from_secs(1);
 /// Lookups in a file seek until it is back in the page cache. So a slow disk that members use reads one only this
 /// seldom.
 const ROUNDS_PER_TURN: usize = 90;
@@ -36,6 +38,7 @@ const PROBE: usize = 32 << 10;
 pub struct Patrol {
     /// `None` until the first round.
     next: Option<Instant>,
+    looked_at: Option<Instant>,
     rounds: usize,
     /// How many files have been taken from the disk again.
     turns: usize,
@@ -43,39 +46,49 @@ pub struct Patrol {
 }
 
 impl Patrol {
-    /// Reads all the files if that is due. It gives up as soon as `go_on` says no.
+    /// Reads all the files if that is due, and otherwise the new ones. It gives up as soon as `go_on` says no.
     pub fn go_round_if_due(&mut self, engine: &Engine, go_on: impl Fn() -> bool) {
-        if self.next.is_some_and(|next| Instant::now() < next) {
-            return;
+        if self.next.is_none_or(|next| Instant::now() >= next) {
+            self.go_round(engine, go_on);
+        } else if engine.places.is_on() && self.looked_at.is_none_or(|at| at.elapsed() >= NEW_FILES_EVERY) {
+            let mut new = tables(engine);
+            new.retain(|table| table.is_resident && !self.checksums.contains_key(&table.name));
+            new.iter().for_each(|table| self.check(table, false, engine, &go_on));
+            self.looked_at = Some(Instant::now());
         }
+    }
+
+    fn go_round(&mut self, engine: &Engine, go_on: impl Fn() -> bool) {
         let tables = tables(engine);
         self.checksums.retain(|name, _| tables.iter().any(|table| table.name == *name));
         let has_turn = self.rounds > 0 && (!engine.disk.is_contended() || self.rounds.is_multiple_of(ROUNDS_PER_TURN));
         self.turns += usize::from(has_turn);
-        let mut total = 0;
         for (index, table) in tables.iter().enumerate() {
             let is_its_turn = has_turn && index == self.turns % tables.len();
-            // Compaction may have deleted it.
-            let Ok(file) = File::open(&table.path) else { continue };
-            if is_its_turn {
-                drop_from_page_cache(&file);
-            }
-            if table.is_resident || is_its_turn {
-                match self.read_through(&file, self.rounds > 0 && !is_its_turn, engine, &go_on) {
-                    _ if !go_on() => return,
-                    Ok(sum) if *self.checksums.entry(table.name.clone()).or_insert(sum) == sum => {}
-                    Ok(_) => engine.index.note_damage(format_args!("{} has changed", table.name)),
-                    Err(error) => engine.index.note_damage(format_args!("{}: {error}", table.name)),
-                }
-            }
-            if table.is_resident {
-                total += table.size;
-            } else if is_its_turn {
-                drop_from_page_cache(&file);
+            if (table.is_resident || is_its_turn) && go_on() {
+                self.check(table, is_its_turn, engine, &go_on);
             }
         }
+        let total: u64 = tables.iter().filter(|table| table.is_resident).map(|table| table.size).sum();
         self.rounds += 1;
         self.next = Some(Instant::now() + Duration::from_secs_f64(total as f64 / PACE).max(SHORTEST_PAUSE));
+    }
+
+    fn check(&mut self, table: &Table, is_from_the_disk: bool, engine: &Engine, go_on: impl Fn() -> bool) {
+        // Compaction may have deleted it.
+        let Ok(file) = File::open(&table.path) else { return };
+        if is_from_the_disk {
+            drop_from_page_cache(&file);
+        }
+        match self.read_through(&file, self.rounds > 0 && !is_from_the_disk, engine, &go_on) {
+            _ if !go_on() => return,
+            Ok(sum) if *self.checksums.entry(table.name.clone()).or_insert(sum) == sum => {}
+            Ok(_) => engine.index.note_damage(format_args!("{} has changed", table.name)),
+            Err(error) => engine.index.note_damage(format_args!("{}: {error}", table.name)),
+        }
+        if !table.is_resident {
+            drop_from_page_cache(&file);
+        }
     }
 
     fn read_through(
@@ -147,7 +160,7 @@ fn the_first_round_reads_as_much_of_the_index_as_the_caches_size_allows() {
     engine.index.db.compact_range(None::<&[u8]>, None::<&[u8]>);
     let unread_with = |cache_size| {
         let mut patrol = Patrol::default();
-        engine.set_cache_size(cache_size);
+        engine.set_memory(cache_size, cache_size);
         patrol.go_round_if_due(&engine, || true);
         engine.index.db.live_files().unwrap().len() - patrol.checksums.len()
     };

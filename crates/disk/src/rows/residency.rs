@@ -18,13 +18,6 @@ use crate::vfs::{Mode, REAL};
 
 /// Twenty seconds of the peak, whose values members are likely to read.
 const END_OF_LOG: u64 = 16 << 20;
-/// The page cache has about this much more than the caches do.
-pub const PAGE_CACHE_BEYOND_CACHES: u64 = 128 << 20;
-/// What is in it besides the heads at a busy time: a compaction's new tables, a log that is being sorted, and blocks.
-const PASSING: u64 = 192 << 20;
-/// The cache of values gives up to this fraction of all caches to heads that would not fit. A megabyte of heads saves ten
-/// times as many seeks as one of values.
-const MOST_LEFT_TO_HEADS: u64 = 4;
 
 pub struct Table {
     pub name: String,
@@ -48,8 +41,9 @@ pub fn tables(engine: &Engine) -> Vec<Table> {
     let mut files = engine.index.db.live_files().unwrap_or_default();
     let lacks_heads = |file: &LiveFile| file.start_key.as_deref() >= Some(&[LARGE_TABLE]);
     files.sort_by(|a, b| (lacks_heads(a), a.level, &a.start_key).cmp(&(lacks_heads(b), b.level, &b.start_key)));
+    let (memory, has_place_table) = (*engine.memory.lock(), engine.places.is_on());
     // The caches take about half of the memory, and leave as much to the page cache.
-    let (mut room, has_place_table) = (engine.cache_size() + engine.left_to_heads.load(Relaxed), engine.places.is_on());
+    let mut room = if has_place_table { memory.most_for_heads() } else { memory.caches };
     let table = |file: LiveFile| {
         let has_heads = !lacks_heads(&file);
         let LiveFile { name, size, start_key, end_key, .. } = file;
@@ -68,13 +62,18 @@ pub fn drop_tables_before(engine: &Engine, key: &[u8]) {
     passed.flat_map(|table| REAL.open(&table.path, Mode::Read)).for_each(|file| drop_from_page_cache(&*file));
 }
 
-/// Takes out of the page cache whatever has only passed through it, and notes what the heads lack even so. Once that is full, Linux evicts by age, and the heads
+/// Has the caches leave room for the heads.
+pub fn measure_heads(engine: &Engine) {
+    let heads = tables(engine).iter().filter(|table| table.has_heads).map(|table| table.size).sum();
+    engine.memory.lock().note_heads(heads);
+    engine.divide_caches();
+}
+
+/// Takes out of the page cache whatever has only passed through it. Once that is full, Linux evicts by age, and the heads
 /// that nobody has read for a minute go first.
 pub fn make_room(engine: &Engine) {
     drop_tables_before(engine, &ALL_KEYS.end);
-    let heads: u64 = tables(engine).iter().filter(|table| table.has_heads).map(|table| table.size).sum();
-    let lacking = (heads + PASSING).saturating_sub(engine.cache_size() + PAGE_CACHE_BEYOND_CACHES);
-    engine.left_to_heads.store(lacking.min(engine.cache_size() / MOST_LEFT_TO_HEADS), Relaxed);
+    measure_heads(engine);
     let files = engine.files.current();
     files.values().filter(|file| file.kind == Kind::Sorted).for_each(|file| drop_from_page_cache(&*file.file));
     let mut logs = files.values().filter(|file| file.kind == Kind::Log);

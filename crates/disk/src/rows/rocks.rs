@@ -21,6 +21,7 @@ use super::{
     home::Home,
     index::{Changes, Index, Start, Visit, room_to_rewrite, unlogged},
     index_files::{Flaw, IndexFiles},
+    memory::SMALLEST_INDEX_CACHE,
     opened_index::OpenedIndex,
     pacing::Pacing,
     parity::{Parity, Protected},
@@ -30,8 +31,6 @@ use crate::{
     Reserve,
     scheduler::{CHUNK, Scheduler},
 };
-
-pub const SMALLEST_INDEX_CACHE: u64 = 32 << 20;
 
 /// RocksDB cannot open without writing a new manifest and its options, and deletions may have used up the ballast.
 const ROOM_TO_START: u64 = 512 << 10;

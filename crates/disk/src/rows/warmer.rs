@@ -20,21 +20,24 @@ use super::{
     engine::Engine,
     files::Place,
     index::Index,
+    memory::PAGE_CACHE_BEYOND_CACHES,
     page_cache::read_in_haste,
     places::END,
-    residency::{PAGE_CACHE_BEYOND_CACHES, Table, drop_tables_before, make_room, tables},
+    residency::{Table, drop_tables_before, make_room, measure_heads, tables},
     saved_cache::{self, CHANGES_PER_SAVE},
 };
 use crate::{
-    scheduler::CHUNK,
+    scheduler::{CHUNK, bytes_moved_by_the_process},
     vfs::{Mode, REAL},
 };
 
 /// At most one segment is saved in this time. Only an SSD misses faster, and it has little to gain.
 const TICK: Duration = Duration::from_millis(250);
 
-/// Background work passes up to 40 MB through the page cache in this time.
+/// Making room also drops what a compaction has read ahead. So it waits for this long, or until this many bytes have passed
+/// through the page cache, which in a catch-up takes under a second.
 const ROOM_IS_MADE_EVERY: Duration = Duration::from_secs(4);
+const MOST_PASSED: u64 = 48 << 20;
 /// While the index is on the disk alone, the node can answer next to nothing. So reading it takes nearly the whole disk.
 const CHUNKS_AT_ONCE: usize = 32;
 /// About 2 MB of the index.
@@ -76,6 +79,9 @@ fn warm(engine: &Engine, go_on: impl Fn() -> bool) {
             REAL.open(&table.path, Mode::Read).and_then(|file| read_in_haste(&*file, CHUNKS_AT_ONCE, |_, _| go_on()));
     };
     turn_places_on_if_needed(engine, engine.cache_size());
+    if engine.places.is_on() {
+        measure_heads(engine);
+    }
     let mut tables = tables(engine);
     tables.iter().filter(|table| table.is_resident && go_on()).for_each(read);
     tables.retain(|table| table.has_only_places() && engine.places.is_on());
@@ -151,7 +157,8 @@ fn load_places(engine: &Engine) -> Option<Bytes> {
 fn keep_warm(engine: &Engine, stopped: &Receiver<()>) {
     let (home, room) = (&engine.files.home, &engine.index.room);
     // The changes that have had their save.
-    let (mut paid, mut room_was_made) = (0, Instant::now());
+    let mut paid = 0;
+    let (mut room_was_made, mut moved_by_then) = (Instant::now(), 0);
     // Caches that have shrunk for a moment are no reason to take more memory.
     let mut largest_caches = engine.cache_size();
     while stopped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
@@ -160,9 +167,11 @@ fn keep_warm(engine: &Engine, stopped: &Receiver<()>) {
         }
         largest_caches = largest_caches.max(engine.cache_size());
         turn_places_on_if_needed(engine, largest_caches);
-        if engine.places.is_on() && room_was_made.elapsed() > ROOM_IS_MADE_EVERY {
+        if let Some(moved) = engine.places.is_on().then(bytes_moved_by_the_process)
+            && (room_was_made.elapsed() > ROOM_IS_MADE_EVERY || moved > moved_by_then + MOST_PASSED)
+        {
             make_room(engine);
-            room_was_made = Instant::now();
+            (room_was_made, moved_by_then) = (Instant::now(), moved);
         }
         if engine.places.wants_more() {
             engine.disk.in_background(|| load_places(engine));

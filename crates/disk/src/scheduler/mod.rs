@@ -328,6 +328,11 @@ pub fn with_bytes_moved<T>(step: impl FnOnce() -> T) -> (T, u64) {
     (step(), bytes_moved(&counters).saturating_sub(before))
 }
 
+/// Since its start, on all disks.
+pub fn bytes_moved_by_the_process() -> u64 {
+    File::open("/proc/self/io").map_or(0, |counters| bytes_moved(&counters))
+}
+
 fn bytes_moved(counters: &File) -> u64 {
     // The kernel writes the seven short lines anew for each read from the start.
     let mut text = [0; 512];
