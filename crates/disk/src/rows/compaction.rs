@@ -50,6 +50,34 @@ struct Live {
     in_index: u64,
 }
 
+/// The keys of the live values in some files.
+struct KeysByFile {
+    keys: BTreeMap<u32, Vec<Bytes>>,
+    count: u64,
+}
+
+impl KeysByFile {
+    fn of(files: impl Iterator<Item = u32>) -> Self {
+        Self { keys: files.map(|number| (number, Vec::new())).collect(), count: 0 }
+    }
+
+    fn note(&mut self, key: &[u8], place: Place) {
+        if let Some(keys) = self.keys.get_mut(&place.file) {
+            keys.push(Bytes::copy_from_slice(key));
+            self.count += 1;
+        }
+    }
+
+    /// Gives up the newest files for as long as the others have enough keys.
+    fn trim(&mut self, enough: u64) {
+        while let Some(newest) = self.keys.last_entry()
+            && self.count - newest.get().len() as u64 >= enough
+        {
+            self.count -= newest.remove().len() as u64;
+        }
+    }
+}
+
 /// It gives up as soon as `go_on` says no.
 pub fn visit_places(
     engine: &Engine<impl Index>,
@@ -79,8 +107,15 @@ pub fn survey(
         engine.removed.store(0, Relaxed);
         (engine.files.current(), log.active())
     };
-    let mut live = BTreeMap::<u32, Live>::new();
+    let (target, mut live) = (engine.files.target_size(), BTreeMap::<u32, Live>::new());
+    let mut candidates: Vec<_> = files.values().collect();
+    candidates.retain(|file| Some(file.number) != active || !rule("active_log_is_not_compacted"));
+    // These will be emptied whatever the count shows. Noting their keys now mostly saves reading the index twice.
+    let foreseen = candidates.iter().filter(|file| file.kind == Kind::Log || file.size() < target / SMALL_FILE);
+    let mut noted = KeysByFile::of(foreseen.map(|file| file.number));
     visit_places(engine, go_on, |key, place| {
+        noted.note(key, place);
+        noted.trim(MAX_KEYS);
         let live = live.entry(place.file).or_default();
         live.in_index += key.len() as u64 + INDEX_ROW;
         (live.rows, live.bytes) = (live.rows + 1, live.bytes + u64::from(place.len));
@@ -88,19 +123,14 @@ pub fn survey(
     let restored = std::mem::take(&mut *engine.files.restored.lock()).into_iter();
     let rescued_logs = restored.filter_map(|(number, log)| live.contains_key(&number).then_some(log)).collect();
 
-    let (target, large_rows) = (engine.files.target_size(), live.values().map(|live| live.rows).sum());
+    let large_rows = live.values().map(|live| live.rows).sum();
     let live = |file: &ValueFile| live.get(&file.number).copied().unwrap_or_default();
     let is_due = |file: &ValueFile| {
         let is_wasteful =
             live(file).rows == 0 || file.size().saturating_sub(live(file).bytes) > file.size() / tolerance;
         file.kind == Kind::Log || is_wasteful || engine.files.is_suspect(file.number)
     };
-    let mut candidates: Vec<_> = files
-        .values()
-        .filter(|file| {
-            (Some(file.number) != active || !rule("active_log_is_not_compacted")) && !engine.files.is_kept(file.number)
-        })
-        .collect();
+    candidates.retain(|file| !engine.files.is_kept(file.number));
     candidates.retain(|file| is_due(file) || file.size() < target / SMALL_FILE);
     // Without room to compact the index, work that is meant to free room must not take more than it frees.
     if engine.index.is_tight() {
@@ -127,12 +157,14 @@ pub fn survey(
     // A small file alone would only become another.
     jobs.retain(|job| job.files.len() > 1 || is_due(&job.files[0]));
 
-    let files_of = |(index, job): (usize, &Job)| job.files.iter().map(|file| (file.number, index)).collect::<Vec<_>>();
-    let job_of: BTreeMap<u32, usize> = jobs.iter().enumerate().flat_map(files_of).collect();
-    if !job_of.is_empty() {
-        visit_places(engine, go_on, |key, place| {
-            job_of.get(&place.file).into_iter().for_each(|&index| jobs[index].keys.push(Bytes::copy_from_slice(key)));
-        })?;
+    let with_values = jobs.iter().flat_map(|job| &job.files).filter(|file| live(file).rows > 0);
+    let needed: Vec<u32> = with_values.map(|file| file.number).collect();
+    if !needed.iter().all(|number| noted.keys.contains_key(number)) {
+        noted = KeysByFile::of(needed.into_iter());
+        visit_places(engine, go_on, |key, place| noted.note(key, place))?;
+    }
+    for job in &mut jobs {
+        job.keys = job.files.iter().filter_map(|file| noted.keys.remove(&file.number)).flatten().collect();
     }
     Ok(Survey { jobs, large_rows, is_partial, rescued_logs })
 }
@@ -268,4 +300,14 @@ fn switch<I: Index>(engine: &Engine<I>, moves: &[(Bytes, Place, Place)]) -> Resu
         }
     }
     engine.places.around(&[], moved.into_iter(), || engine.index.write(changes))
+}
+
+#[test]
+fn a_file_keeps_all_its_keys_or_is_given_up_and_the_oldest_are_kept() {
+    let mut noted = KeysByFile::of([1, 2, 4, 5].into_iter());
+    for file in (0..100).map(|row| 5 - row % 5) {
+        noted.note(b"key", Place::of(b"key", b"", (file, 0)));
+        noted.trim(30);
+    }
+    assert_eq!(Vec::from_iter(noted.keys.iter().map(|(&file, keys)| (file, keys.len()))), [(1, 20), (2, 20)]);
 }
