@@ -21,7 +21,7 @@ use super::{
     page_cache::{drop_from_page_cache, drop_pages},
     residency::{Table, tables},
 };
-use crate::scheduler::{CHUNK, with_bytes_moved};
+use crate::scheduler::{CHUNK, with_traffic};
 
 /// Reading the page cache at this pace, in bytes a second, takes under a hundredth of a core.
 const PACE: f64 = 10e6;
@@ -124,7 +124,7 @@ impl Patrol {
 /// The kernel sends a request for each run of pages that it has evicted, all at once. A chunk can have over a hundred,
 /// behind which a sync waits for most of a second. Once it is wholly dropped, it is one request.
 fn drop_if_it_has_gaps(file: &File, offset: u64, buffer: &mut [u8]) {
-    let mut reaches_the_disk = |at| with_bytes_moved(|| file.read_at(&mut buffer[..PROBE], offset + at as u64)).1 > 0;
+    let mut reaches_the_disk = |at| with_traffic(|| file.read_at(&mut buffer[..PROBE], offset + at as u64)).1.bytes > 0;
     if (0..CHUNK).step_by(PROBE).any(&mut reaches_the_disk) {
         drop_pages(file, offset, CHUNK);
     }
@@ -178,7 +178,7 @@ fn a_chunk_with_gaps_is_read_whole_and_one_without_is_not_read_at_all() {
     drop_from_page_cache(&file);
     let mut bytes_from_the_disk = || {
         drop_if_it_has_gaps(&file, 0, &mut chunk);
-        with_bytes_moved(|| file.read_exact_at(&mut chunk, 0).unwrap()).1
+        with_traffic(|| file.read_exact_at(&mut chunk, 0).unwrap()).1.bytes
     };
     // Nothing, if the file system is in memory.
     let whole = bytes_from_the_disk();

@@ -15,11 +15,12 @@
 mod pace;
 #[cfg(test)]
 mod tests;
+mod traffic;
 
 use std::{
     collections::BTreeMap,
-    fs::{self, File},
-    os::unix::fs::{FileExt, MetadataExt},
+    fs,
+    os::unix::fs::MetadataExt,
     path::Path,
     sync::Arc,
     thread,
@@ -39,14 +40,17 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use self::pace::Pace;
+pub use self::traffic::{bytes_moved_by_the_process, with_traffic};
+use self::{pace::Pace, traffic::Traffic};
 use crate::{stopwatch::timed, watchdog::next_step};
 
 /// What a spinning disk transfers in the time of one seek. Background work reads and writes this much at once.
 pub const CHUNK: usize = 1 << 20;
+const PAGE: u64 = 4096;
 const SEEK: Duration = Duration::from_millis(8);
 
-/// Background work rests for this many sync intervals after each operation, so it gets at least 8 operations a second.
+/// Background work rests for this many sync intervals after each operation, so it gets 8 operations a second,
+/// or 4 on a disk that members never leave idle.
 const BACKGROUND_REST: u32 = 2;
 /// Background work does not rest on a disk that nobody else has used for this long.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
@@ -200,7 +204,9 @@ impl Scheduler {
     /// Does a read that no member waits for on this thread. If that has reached the disk, it then rests while members
     /// want the disk.
     pub fn after_members<T>(&self, read: impl FnOnce() -> T) -> T {
-        self.with_rest(read, |rest| self.rest_until_idle(rest))
+        // A scan of an index that is on the disk seeks in each of its levels.
+        let operations = |traffic: Traffic| traffic.chunks().max(traffic.reads.min(traffic.bytes / PAGE) as f64);
+        self.with_rest(read, |rest, traffic| self.rest_until_idle(rest.mul_f64(operations(traffic))))
     }
 
     /// A sync is a write and then a flush. Reads that slipped in between would make it queue twice.
@@ -242,29 +248,35 @@ impl Scheduler {
 
     /// Does a step of background work on this thread, and then rests for as much of it as reached the disk.
     pub fn in_background<T>(&self, step: impl FnOnce() -> T) -> T {
-        self.with_rest(step, thread::sleep)
+        self.with_rest(step, |rest, traffic| self.rest_for(rest.mul_f64(traffic.chunks())))
     }
 
     /// Rests as after one operation, for background work whose operations are not ours to see.
     pub fn rest(&self) {
-        self.background_rest().into_iter().for_each(thread::sleep);
+        self.background_rest().into_iter().for_each(|rest| self.rest_for(rest));
     }
 
-    /// A member who comes next waits for one read more. This is not for writes, which return before the disk has done
-    /// them.
+    /// Then it waits for a moment at which nobody wants the disk, for as long again at most.
+    fn rest_for(&self, rest: Duration) {
+        thread::sleep(rest);
+        self.rest_until_idle(rest);
+    }
+
+    /// A member who comes next waits for one read more. It is not enough after a write, which returns before the disk has
+    /// done it.
     fn rest_until_idle(&self, longest: Duration) {
         let is_wanted = |pace: &mut Pace| pace.syncs_under_way > 0 || !self.readers.is_closed();
         self.freed.wait_while_for(&mut self.pace.lock(), is_wanted, longest);
     }
 
-    fn with_rest<T>(&self, step: impl FnOnce() -> T, rest_for: impl FnOnce(Duration)) -> T {
+    fn with_rest<T>(&self, step: impl FnOnce() -> T, rest_for: impl FnOnce(Duration, Traffic)) -> T {
         let Some(rest) = self.background_rest() else { return step() };
-        let (outcome, bytes) = self.beside_syncs(|| {
+        let (outcome, traffic) = self.beside_syncs(|| {
             self.let_syncs_pass();
-            with_bytes_moved(step)
+            with_traffic(step)
         });
-        if bytes > 0 {
-            rest_for(rest.mul_f64((bytes as f64 / CHUNK as f64).max(1.0)));
+        if traffic.bytes > 0 {
+            rest_for(rest, traffic);
         }
         outcome
     }
@@ -319,24 +331,4 @@ impl Scheduler {
         let seeks = self.queues[Lane::Seek as usize].lock();
         seeks.backlog() + seeks.waiting.pace() * Lane::Seek.threads()
     }
-}
-
-/// Also returns what `step` has read from disks and written to them. Reads that the page cache answered do not count.
-pub fn with_bytes_moved<T>(step: impl FnOnce() -> T) -> (T, u64) {
-    let Ok(counters) = File::open("/proc/thread-self/io") else { return (step(), 0) };
-    let before = bytes_moved(&counters);
-    (step(), bytes_moved(&counters).saturating_sub(before))
-}
-
-/// Since its start, on all disks.
-pub fn bytes_moved_by_the_process() -> u64 {
-    File::open("/proc/self/io").map_or(0, |counters| bytes_moved(&counters))
-}
-
-fn bytes_moved(counters: &File) -> u64 {
-    // The kernel writes the seven short lines anew for each read from the start.
-    let mut text = [0; 512];
-    let len = counters.read_at(&mut text, 0).unwrap_or(0);
-    let count = |line: &str| line.strip_prefix("read_bytes: ").or(line.strip_prefix("write_bytes: "))?.parse().ok();
-    String::from_utf8_lossy(&text[..len]).lines().filter_map::<u64, _>(count).sum()
 }
