@@ -235,10 +235,14 @@ impl Pull {
     }
 
     /// `earlier` is this replica before the source took its snapshot. With the writes that have come since, every
-    /// source of a busy partition would seem behind.
-    pub(super) async fn survey(&self, earlier: Option<View>) -> Result<FirstLevel, PullError> {
+    /// source of a busy partition would seem behind, and each overwrite would send the walk down to an old leaf. So a repair
+    /// leaves out the spans that matched then: their entries are here, or newer ones.
+    pub(super) async fn survey(&mut self, earlier: Option<View>) -> Result<FirstLevel, PullError> {
         let own = earlier.filter(|_| rule("later_writes_are_no_lead")).map_or_else(|| self.view(), Ok)?;
         let differing = self.compare_with(&own, &self.outline).await?;
+        if matches!(self.mode, Mode::Merge) {
+            self.outline.retain(|(span, _)| differing.iter().any(|part| part.span.contains(span.first)));
+        }
         let missing = differing.iter().map(ComparedSpan::missing);
         let mut surpluses = differing.iter().rev().scan(0, |surplus, part| {
             *surplus += i128::from(part.mine.count) - i128::from(part.theirs.count);

@@ -19,7 +19,10 @@ use super::{
     overwrites,
     pull::{Mode, Pull, PullError, Terms},
 };
-use crate::{Table, replica::calls::PartitionEpoch};
+use crate::{
+    Table,
+    replica::{State, calls::PartitionEpoch},
+};
 
 /// Partitions in one snapshot. Their outlines, of some 300 bytes each, must fit in one message.
 pub(super) const MAX_PARTITIONS: Limit = Limit::new(4096, 3);
@@ -69,11 +72,11 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
         sleep(LOOK_FOR_ROOM).await;
     }
     let began = Instant::now();
-    let (_, views) = table.replica.freeze(&partitions).await;
+    let (state, views) = table.replica.freeze(&partitions).await;
     let mut earlier: BTreeMap<PartitionId, _> =
         views.into_iter().flatten().map(|view| (view.partition, view)).collect();
-    let pulls = open(table, source, orders).await.inspect_err(|_| table.repair.paces.failed(source))?;
-    let surveys = pulls.into_iter().map(move |(order, pull)| {
+    let pulls = open(table, state, source, orders).await.inspect_err(|_| table.repair.paces.failed(source))?;
+    let surveys = pulls.into_iter().map(move |(order, mut pull)| {
         let earlier = earlier.remove(&order.partition_epoch.partition);
         async move { (order, pull.survey(earlier).await, pull) }
     });
@@ -127,8 +130,13 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
     Ok(finished)
 }
 
-async fn open(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Result<Vec<(PullOrder, Pull)>, PullError> {
-    let state = table.replica.state();
+/// The pulls' terms are those of `state`, so they fail if the replica has forgotten anything since.
+async fn open(
+    table: &Arc<Table>,
+    state: Arc<State>,
+    source: NodeId,
+    orders: &[PullOrder],
+) -> Result<Vec<(PullOrder, Pull)>, PullError> {
     let wanted = |order: &PullOrder| {
         let (partition, own) = (order.partition_epoch.partition, state.partition(order.partition_epoch.partition));
         let incarnation = order.announces.then(|| own.incarnation(state.id));
