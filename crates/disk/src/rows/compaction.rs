@@ -22,6 +22,8 @@ use crate::scheduler::CHUNK;
 
 /// The keys that one survey may hold in memory. It leaves other files to the next.
 const MAX_KEYS: u64 = 250_000;
+/// Those that it notes while it counts. Others cost a second reading of the index.
+const NOTED_KEYS: Limit = Limit::new(MAX_KEYS as usize, 0);
 /// Rows that are looked up or switched at once. A commit waits for at most one such step, about a millisecond.
 const KEYS_PER_STEP: Limit = Limit::new(256, 2);
 /// About 8 MB of the index, which is a second of background work.
@@ -113,9 +115,10 @@ pub fn survey(
     // These will be emptied whatever the count shows. Noting their keys now mostly saves reading the index twice.
     let foreseen = candidates.iter().filter(|file| file.kind == Kind::Log || file.size() < target / SMALL_FILE);
     let mut noted = KeysByFile::of(foreseen.map(|file| file.number));
+    noted.trim(NOTED_KEYS.count());
     visit_places(engine, go_on, |key, place| {
         noted.note(key, place);
-        noted.trim(MAX_KEYS);
+        noted.trim(NOTED_KEYS.count());
         let live = live.entry(place.file).or_default();
         live.in_index += key.len() as u64 + INDEX_ROW;
         (live.rows, live.bytes) = (live.rows + 1, live.bytes + u64::from(place.len));
@@ -157,8 +160,7 @@ pub fn survey(
     // A small file alone would only become another.
     jobs.retain(|job| job.files.len() > 1 || is_due(&job.files[0]));
 
-    let with_values = jobs.iter().flat_map(|job| &job.files).filter(|file| live(file).rows > 0);
-    let needed: Vec<u32> = with_values.map(|file| file.number).collect();
+    let needed: Vec<u32> = jobs.iter().flat_map(|job| &job.files).map(|file| file.number).collect();
     if !needed.iter().all(|number| noted.keys.contains_key(number)) {
         noted = KeysByFile::of(needed.into_iter());
         visit_places(engine, go_on, |key, place| noted.note(key, place))?;

@@ -93,6 +93,14 @@ fn nor_does_one_after_bodies_that_look_like_an_unused_log() {
     assert_safe(WITH_FILLER + start % STRAINED..WITH_FILLER + end % STRAINED);
 }
 
+/// A survey then reads the index once, and not twice.
+#[test]
+fn nor_does_one_with_the_real_limits() {
+    set_small_limits(false);
+    seeds(32).for_each(|seed| drop(World::new(seed, Faults::of(seed), true).run(0)));
+    assert!(take_counts()["compactions"] > 10 * 32);
+}
+
 #[test]
 #[ignore = "takes over an hour"]
 fn no_crash_loses_a_commit_in_silence_with_new_seeds() {
