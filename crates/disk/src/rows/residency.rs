@@ -3,7 +3,7 @@
 //! All are, while they fit. Beyond that the heads come first, which votes, writes and listings read at random. The large
 //! rows give way to the [place table](super::places), and those and the items are otherwise read in order.
 
-use std::{fs, path::PathBuf, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{path::PathBuf, sync::atomic::Ordering::Relaxed};
 
 use cobble_host::disk::LARGE_TABLE;
 use rust_rocksdb::LiveFile;
@@ -11,16 +11,13 @@ use rust_rocksdb::LiveFile;
 use super::{
     engine::Engine,
     files::Kind,
+    index::ALL_KEYS,
     page_cache::{drop_from_page_cache, drop_pages},
 };
 use crate::vfs::{Mode, REAL};
 
 /// Twenty seconds of the peak, whose values members are likely to read.
 const END_OF_LOG: u64 = 16 << 20;
-/// A table of places or items is dropped from the page cache while it is this young, since writing it and making its parity
-/// bring all of it there. Later it keeps the few pages that each comparison reads, until scans have read this many bytes.
-const YOUNG: Duration = Duration::from_secs(60);
-const MOST_SCANNED: u64 = 32 << 20;
 
 pub struct Table {
     pub name: String,
@@ -36,11 +33,6 @@ pub struct Table {
 impl Table {
     pub fn has_only_places(&self) -> bool {
         [&self.first_key, &self.last_key].iter().all(|key| key.first() == Some(&LARGE_TABLE))
-    }
-
-    fn is_young(&self) -> bool {
-        let written = fs::metadata(&self.path).and_then(|found| found.modified());
-        written.is_ok_and(|written| written.elapsed().is_ok_and(|age| age < YOUNG))
     }
 }
 
@@ -66,11 +58,7 @@ pub fn tables(engine: &Engine) -> Vec<Table> {
 
 /// Takes the files of the index that have no heads out of the page cache, if their last key is before `key`.
 pub fn drop_tables_before(engine: &Engine, key: &[u8]) {
-    drop_tables_without_heads(engine, |table| table.last_key[..] < *key);
-}
-
-fn drop_tables_without_heads(engine: &Engine, is_dropped: impl Fn(&Table) -> bool) {
-    let passed = tables(engine).into_iter().filter(|table| !table.has_heads && is_dropped(table));
+    let passed = tables(engine).into_iter().filter(|table| !table.has_heads && table.last_key[..] < *key);
     passed.flat_map(|table| REAL.open(&table.path, Mode::Read)).for_each(|file| drop_from_page_cache(&*file));
 }
 
@@ -84,8 +72,7 @@ pub fn measure_heads(engine: &Engine) {
 /// Takes out of the page cache whatever has only passed through it. Once that is full, Linux evicts by age, and the heads
 /// that nobody has read for a minute go first.
 pub fn make_room(engine: &Engine) {
-    let has_scanned = engine.index.scanned.try_update(Relaxed, Relaxed, |bytes| (bytes > MOST_SCANNED).then_some(0));
-    drop_tables_without_heads(engine, |table| has_scanned.is_ok() || table.is_young());
+    drop_tables_before(engine, &ALL_KEYS.end);
     measure_heads(engine);
     let files = engine.files.current();
     files.values().filter(|file| file.kind == Kind::Sorted).for_each(|file| drop_from_page_cache(&*file.file));

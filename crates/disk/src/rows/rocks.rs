@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, Ordering::Relaxed},
     },
 };
 
@@ -58,8 +58,6 @@ pub struct RocksIndex {
     pub needs_reopening: AtomicBool,
     /// As RocksDB was last told, if that is known.
     pub is_tight: Mutex<Option<bool>>,
-    /// The bytes of places and items that scans have read since those were [dropped](super::residency) from the page cache.
-    pub scanned: AtomicU64,
     rotten: AtomicBool,
     pub salvage_has_failed: bool,
 }
@@ -95,7 +93,6 @@ impl RocksIndex {
             has_vanished_files: false.into(),
             needs_reopening: false.into(),
             is_tight: Some(true).into(),
-            scanned: 0.into(),
             rotten: salvage_has_failed.into(),
             salvage_has_failed,
         };
@@ -205,7 +202,6 @@ impl Index for RocksIndex {
                     let Some((key, value)) = rows.item().filter(|(key, _)| key.first() == Some(table)) else {
                         return Ok(false);
                     };
-                    self.scanned.fetch_add((key.len() + value.len()) as u64, Relaxed);
                     visit(key, value)?;
                     rows.next();
                 }

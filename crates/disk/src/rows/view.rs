@@ -39,8 +39,6 @@ const MAX_INLINE_KEYS: usize = 1024;
 const STEPS_BEFORE_A_SEEK: usize = 8;
 /// For repair, in the tables that a full node leaves on the disk. A page of items then costs one seek and not five.
 const READ_AHEAD: usize = 256 << 10;
-/// Rows. A comparison's scans are shorter, and mostly read the same pages each time.
-const LONG_SCAN: usize = 512;
 
 /// With the files that its places name. `None` follows every commit.
 type Moment<'a> = Option<(Snapshot<'a>, FileSet)>;
@@ -278,10 +276,6 @@ impl View {
             }
         }
         cursor.status().map_err(|error| self.engine().index.error(error))?;
-        if is_on_disk && rows.len() >= LONG_SCAN {
-            let scanned = rows.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum();
-            self.engine().index.scanned.fetch_add(scanned, Relaxed);
-        }
         Ok(rows)
     }
 
