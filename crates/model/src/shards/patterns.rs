@@ -35,20 +35,27 @@ const DISTANCE_POWER: f64 = 1.6;
 /// For each home.
 const PATTERNS: usize = 32;
 /// What a site of the mean size costs when it has its share of all shards. The price goes with a power of that.
-const SITE_PRICE: f64 = 0.2;
+const SITE_PRICE: f64 = 0.4;
 const SITE_POWER: f64 = 4.0;
 /// A small site is on a thin line, which it needs for its own members' buckets. So its price goes with this power of its size.
 const SIZE_POWER: f64 = 2.6;
+/// One busy bucket of a large home could fill that line. This is what a site costs whose home is twice its size.
+const SMALLER_PRICE: f64 = 0.15;
 /// What a node costs when it has as much work for its size as its site has. The price goes with the square of that.
 const NODE_PRICE: f64 = 0.3;
+/// A larger disk seeks no faster. So a node outside the home also costs this when it has the mean node's work, whatever its
+/// size. The price goes with a power of that, up to about the cost of the mean distance.
+const BUSY_PRICE: f64 = 0.15;
+const BUSY_POWER: f64 = 6.0;
+const MAX_BUSY_PRICE: f64 = 1.0;
 /// The replica in the home also reads the bodies, so it counts as this many.
-const WORK_AT_HOME: f64 = 3.0;
+const WORK_AT_HOME: f64 = 10.0;
 /// What a node costs for each shard that it has of the same bucket.
 const REPEAT_PRICE: f64 = 0.05;
 /// What a site of the mean size would cost a bucket that is to be spread, if it had all its shards.
 const SPREAD_PRICE: f64 = 1.0;
 /// What two sites cost if their loss would stop all the buckets of one other home. The price goes with the square of that.
-const PAIR_PRICE: f64 = 0.1;
+const PAIR_PRICE: f64 = 0.3;
 /// What a triple costs that has too few partitions, so that the bucket needs another. The price goes with the logarithm.
 const SPILL_PRICE: f64 = 0.15;
 /// Each of these outweighs any distance, and the one before: a site that is crowded, a triple without the home, and two sites
@@ -99,13 +106,19 @@ impl Load {
             _ if site == home => 0.0,
             _ if crowded.contains(&terrain.sites[site]) => CROWDED_PRICE,
             fullness => {
-                (SITE_PRICE * fullness.powf(SITE_POWER) / terrain.size(site).powf(SIZE_POWER)).min(CROWDED_PRICE)
+                let (size, smaller) = (terrain.size(site), (terrain.size(home) / terrain.size(site) - 1.0).max(0.0));
+                (SITE_PRICE * fullness.powf(SITE_POWER) / size.powf(SIZE_POWER) + SMALLER_PRICE * smaller)
+                    .min(CROWDED_PRICE)
             }
         };
         let site_prices = Vec::from_iter((0..terrain.sites.len()).map(site_price));
+        let mean_work = self.node_work.iter().sum::<f64>() / self.node_work.len() as f64;
         let price = |(node, &site): (usize, &usize)| {
+            let busy = (BUSY_PRICE * (self.node_work[node] / mean_work).powf(BUSY_POWER)).min(MAX_BUSY_PRICE);
             let fair = self.site_work[site] * terrain.node_shares[node] / terrain.site_shares[site];
-            site_prices[site] + NODE_PRICE * (self.node_work[node] / fair).powi(2)
+            site_prices[site]
+                + NODE_PRICE * (self.node_work[node] / fair).powi(2)
+                + if site == home { 0.0 } else { busy }
         };
         terrain.site_of.iter().enumerate().map(price).collect()
     }
