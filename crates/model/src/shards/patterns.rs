@@ -58,8 +58,6 @@ const SPREAD_PRICE: f64 = 1.0;
 const PAIR_PRICE: f64 = 0.3;
 /// What a triple costs that has too few partitions, so that the bucket needs another. The price goes with the logarithm.
 const SPILL_PRICE: f64 = 0.15;
-/// What a shard costs on a node of the home that has its part already.
-const UNEVEN_PRICE: f64 = 1e1;
 /// Each of these outweighs any distance, and the one before: a site that is crowded, a triple without the home, and two sites
 /// that fail together.
 const CROWDED_PRICE: f64 = 1e2;
@@ -151,7 +149,7 @@ impl Patterns {
         let offers = Vec::from_iter(homes.map(|home| (home, nearest_triples(&terrain, home))));
         for (home, triples) in offers.iter().cycle().take(PATTERNS * offers.len()) {
             let prices = load.prices(&terrain, *home, &crowded);
-            let shards = together(&terrain, *home, triples, prices, &mut load);
+            let shards = together(&terrain, *home, triples.clone(), prices, &mut load);
             load.add(&terrain, *home, &shards);
             by_home[*home].push(shards.into_iter().map(|(id, _)| id).collect());
         }
@@ -248,61 +246,29 @@ fn nearest_triples(terrain: &Terrain, home: usize) -> Vec<(&Triple, f64)> {
 }
 
 /// Takes the cheapest triple, and then the next for as long as shards are left. It notes their pairs in `load`.
-///
-/// One bucket may have most of its home's reads, so no node there takes more than its part of the shards while another
-/// triple can help.
 fn together(
     terrain: &Terrain,
     home: usize,
-    triples: &[(&Triple, f64)],
+    mut triples: Vec<(&Triple, f64)>,
     mut prices: Vec<f64>,
     load: &mut Load,
 ) -> Vec<Candidate> {
-    let part = |(node, &site): (usize, &usize)| match site == home {
-        true => (f64::from(FIRST_SHARDS) * terrain.node_shares[node] / terrain.site_shares[site] - 0.1).ceil() as u16,
-        false => FIRST_SHARDS,
-    };
-    let mut room = Vec::from_iter(terrain.site_of.iter().enumerate().map(part));
-    let (mut shards, mut pairs) = (Vec::new(), BTreeSet::new());
+    let mut shards = Vec::new();
     while let left @ 1.. = usize::from(FIRST_SHARDS) - shards.len() {
-        let unused = |triple: &Triple| {
-            let partitions = triple.partitions.iter().take(MAX_CANDIDATES).filter(|it| !shards.contains(*it));
-            Vec::from_iter(partitions.map(|&it| (it, price_of(&it.1, &prices))))
-        };
         let cost = |&(triple, fixed): &(&Triple, f64)| {
-            let (mut offered, mut room) = (unused(triple), room.clone());
-            offered.sort_unstable_by(|a, b| a.1.total_cmp(&b.1));
-            let fitting = offered.iter().filter(|((_, nodes), _)| take_room(&mut room, nodes)).take(left);
-            let (taken, sum) = match fitting.fold((0.0, 0.0), |(taken, sum), (_, price)| (taken + 1.0, sum + price)) {
-                (0.0, _) => (1.0, UNEVEN_PRICE + offered.first()?.1),
-                fitting => fitting,
-            };
-            Some(fixed + load.price_of_pairs(triple, home) + SPILL_PRICE * (left as f64 / taken).ln() + sum / taken)
+            let mut costs = Vec::from_iter(triple.partitions.iter().map(|(_, nodes)| price_of(nodes, &prices)));
+            let taken = costs.len().min(left);
+            costs.select_nth_unstable_by(taken - 1, f64::total_cmp);
+            let spill = SPILL_PRICE * (left as f64 / taken as f64).ln();
+            fixed + load.price_of_pairs(triple, home) + spill + costs[..taken].iter().sum::<f64>() / taken as f64
         };
-        let costs = triples.iter().filter_map(|offer| Some((offer.0, cost(offer)?)));
-        let Some((triple, _)) = costs.min_by(|a, b| a.1.total_cmp(&b.1)) else { break };
-        let mut candidates = Vec::from_iter(unused(triple).into_iter().map(|(it, _)| (it, 0.0)));
-        let is_uneven = !candidates.iter().any(|((_, nodes), _)| has_room(&room, nodes));
-        let next = || {
-            candidates.retain(|((_, nodes), _)| is_uneven || has_room(&room, nodes));
-            take_cheapest(terrain, &mut candidates, &mut prices).inspect(|(_, nodes)| _ = take_room(&mut room, nodes))
-        };
-        shards.extend(iter::from_fn(next).take(if is_uneven { 1 } else { left }));
-        pairs.extend(triple.pairs_beside(home));
+        let Some(cheapest) = least(triples.iter().map(cost)) else { break };
+        let (triple, _) = triples.swap_remove(cheapest);
+        let mut candidates = triple.partitions.iter().take(MAX_CANDIDATES).map(|&it| (it, 0.0)).collect();
+        shards.extend(iter::from_fn(|| take_cheapest(terrain, &mut candidates, &mut prices)).take(left));
+        triple.pairs_beside(home).for_each(|pair| *load.pairs.entry(pair).or_default() += 1.0);
     }
-    pairs.into_iter().for_each(|pair| *load.pairs.entry(pair).or_default() += 1.0);
     shards
-}
-
-fn has_room(room: &[u16], nodes: &[usize; 3]) -> bool {
-    nodes.iter().all(|&node| room[node] > 0)
-}
-
-/// Says whether there was any.
-fn take_room(room: &mut [u16], nodes: &[usize; 3]) -> bool {
-    let had_room = has_room(room, nodes);
-    nodes.iter().for_each(|&node| room[node] -= u16::from(had_room));
-    had_room
 }
 
 /// Each candidate comes with its fixed cost. The prices of the chosen one's nodes rise.
