@@ -35,7 +35,7 @@ const DISTANCE_POWER: f64 = 1.6;
 /// For each home.
 const PATTERNS: usize = 32;
 /// What a site of the mean size costs when it has its share of all shards. The price goes with a power of that.
-const SITE_PRICE: f64 = 0.4;
+const SITE_PRICE: f64 = 0.3;
 const SITE_POWER: f64 = 4.0;
 /// A small site is on a thin line, which it needs for its own members' buckets. So its price goes with this power of its size.
 const SIZE_POWER: f64 = 2.6;
@@ -43,19 +43,22 @@ const SIZE_POWER: f64 = 2.6;
 const SMALLER_PRICE: f64 = 0.15;
 /// What a node costs when it has as much work for its size as its site has. The price goes with the square of that.
 const NODE_PRICE: f64 = 0.3;
-/// A larger disk seeks no faster. So a node outside the home also costs this when it has the mean node's work, whatever its
+/// A larger disk seeks no faster. So a site also costs this when its nodes have the mean node's seeks, whatever their
 /// size. The price goes with a power of that, up to about the cost of the mean distance.
 const BUSY_PRICE: f64 = 0.15;
 const BUSY_POWER: f64 = 6.0;
 const MAX_BUSY_PRICE: f64 = 1.0;
-/// The replica in the home also reads the bodies, so it counts as this many.
-const WORK_AT_HOME: f64 = 10.0;
+/// The replica in the home also reads the bodies, so it counts as this many in a node's work, and in its site's seeks.
+const WORK_AT_HOME: f64 = 3.0;
+const SEEKS_AT_HOME: f64 = 10.0;
+/// Each of the shards with which the play begins counts as this many seeks, or the first few buckets would make their homes busy.
+const FIRST_SEEKS: f64 = 16.0;
 /// What a node costs for each shard that it has of the same bucket.
 const REPEAT_PRICE: f64 = 0.05;
 /// What a site of the mean size would cost a bucket that is to be spread, if it had all its shards.
 const SPREAD_PRICE: f64 = 1.0;
 /// What two sites cost if their loss would stop all the buckets of one other home. The price goes with the square of that.
-const PAIR_PRICE: f64 = 0.3;
+const PAIR_PRICE: f64 = 0.2;
 /// What a triple costs that has too few partitions, so that the bucket needs another. The price goes with the logarithm.
 const SPILL_PRICE: f64 = 0.15;
 /// Each of these outweighs any distance, and the one before: a site that is crowded, a triple without the home, and two sites
@@ -73,6 +76,7 @@ struct Load {
     /// The work of each node, and of each site's nodes together.
     node_work: Vec<f64>,
     site_work: Vec<f64>,
+    site_seeks: Vec<f64>,
     /// The patterns that each pair of sites could stop.
     pairs: BTreeMap<[usize; 2], f64>,
     /// For each home.
@@ -84,17 +88,25 @@ impl Load {
     fn new(terrain: &Terrain) -> Self {
         let evenly = |shares: &[f64]| Vec::from_iter(shares.iter().map(|share| share * f64::from(3 * FIRST_SHARDS)));
         let (sites, node_work) = (evenly(&terrain.site_shares), evenly(&terrain.node_shares));
-        Self { site_work: sites.clone(), sites, node_work, pairs: BTreeMap::new(), patterns: 1.0 }
+        Self {
+            site_work: sites.clone(),
+            site_seeks: sites.iter().map(|shards| shards * FIRST_SEEKS).collect(),
+            sites,
+            node_work,
+            pairs: BTreeMap::new(),
+            patterns: 1.0,
+        }
     }
 
     fn add(&mut self, terrain: &Terrain, home: usize, shards: &[Candidate]) {
         let weight = terrain.site_shares[home];
         for node in shards.iter().flat_map(|(_, nodes)| *nodes) {
             let site = terrain.site_of[node];
-            let work = if site == home { weight * WORK_AT_HOME } else { weight };
+            let [work, seeks] = if site == home { [WORK_AT_HOME, SEEKS_AT_HOME] } else { [1.0; 2] };
             self.sites[site] += weight;
-            self.node_work[node] += work;
-            self.site_work[site] += work;
+            self.node_work[node] += weight * work;
+            self.site_work[site] += weight * work;
+            self.site_seeks[site] += weight * seeks;
         }
         self.patterns += 1.0 / terrain.sites.len() as f64;
     }
@@ -102,23 +114,23 @@ impl Load {
     /// For each node, with that of its site.
     fn prices(&self, terrain: &Terrain, home: usize, crowded: &BTreeSet<Site>) -> Vec<f64> {
         let total: f64 = self.sites.iter().sum();
+        let mean_seeks = self.site_seeks.iter().sum::<f64>() / terrain.site_of.len() as f64;
         let site_price = |site: usize| match self.sites[site] / total / terrain.site_shares[site] {
             _ if site == home => 0.0,
             _ if crowded.contains(&terrain.sites[site]) => CROWDED_PRICE,
             fullness => {
                 let (size, smaller) = (terrain.size(site), (terrain.size(home) / terrain.size(site) - 1.0).max(0.0));
-                (SITE_PRICE * fullness.powf(SITE_POWER) / size.powf(SIZE_POWER) + SMALLER_PRICE * smaller)
-                    .min(CROWDED_PRICE)
+                let nodes = terrain.site_of.iter().filter(|&&of| of == site).count() as f64;
+                let busy =
+                    (BUSY_PRICE * (self.site_seeks[site] / nodes / mean_seeks).powf(BUSY_POWER)).min(MAX_BUSY_PRICE);
+                let full = SITE_PRICE * fullness.powf(SITE_POWER) / size.powf(SIZE_POWER);
+                (full + SMALLER_PRICE * smaller + busy).min(CROWDED_PRICE)
             }
         };
         let site_prices = Vec::from_iter((0..terrain.sites.len()).map(site_price));
-        let mean_work = self.node_work.iter().sum::<f64>() / self.node_work.len() as f64;
         let price = |(node, &site): (usize, &usize)| {
-            let busy = (BUSY_PRICE * (self.node_work[node] / mean_work).powf(BUSY_POWER)).min(MAX_BUSY_PRICE);
             let fair = self.site_work[site] * terrain.node_shares[node] / terrain.site_shares[site];
-            site_prices[site]
-                + NODE_PRICE * (self.node_work[node] / fair).powi(2)
-                + if site == home { 0.0 } else { busy }
+            site_prices[site] + NODE_PRICE * (self.node_work[node] / fair).powi(2)
         };
         terrain.site_of.iter().enumerate().map(price).collect()
     }

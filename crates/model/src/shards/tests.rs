@@ -82,13 +82,13 @@ fn held(buckets: &[Placed], site: usize) -> f64 {
 #[test]
 fn a_bucket_lies_in_its_home_and_near_it_and_on_many_nodes() {
     let layout = layout(&[10; 12], 4096);
+    let mut near = 0;
     for (number, shards) in make(&layout, (0..48).map(|number| Some(number % 12))).iter().enumerate() {
-        let is_near = |sites: &&[usize; 3]| {
-            sites.contains(&(number % 12)) && sites.iter().all(|&site| steps(site, number % 12) <= 3)
-        };
-        // Drawn at random, one in fifteen would be.
-        assert!(shards.iter().filter(is_near).count() >= 13, "{number}: {shards:?}");
+        assert!(shards.iter().all(|sites| sites.contains(&(number % 12))), "{number}: {shards:?}");
+        near += shards.iter().filter(|sites| sites.iter().all(|&site| steps(site, number % 12) <= 3)).count();
     }
+    // Drawn at random, one in fifteen would be.
+    assert!(near >= 48 * 13, "{near} shards are near");
     let shards = patterns(&layout, 0).choose(Some(&site(0)), 16, 0);
     let mut nodes: Vec<_> = shards.iter().flat_map(|&shard| layout.placement(shard).unwrap().replicas).collect();
     nodes.sort_unstable();
