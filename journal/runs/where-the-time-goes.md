@@ -143,7 +143,7 @@ The lab makes all buckets in the same instant, so none sees another. We then mad
 | Who holds too much | Porto 7.1% in one run, and Pune 10.5% in another | nobody: Porto has 1.0 to 1.2%, and Pune 5.3% |
 
 So the two main tables differ in their placement too, which explains about three points of the failures. `cobblenet` on one machine makes its buckets at once, and `4084c86a` was not run so at full size.
-This was known issue 1260, which [patterns](../decisions/one-triple.md) have mended.
+This is known issue 1260.
 
 **In the run that failed 13.6%, a thin line collapsed.** With Montreal choked, Porto's downlink of 20 Mbit/s was offered 100, and Porto answered 4% of its members. What no call explains on all uplinks rose by 94 Mbit/s,
 so most of the excess was probably sent again. The transport earns its probes by packets that arrive, and Porto's uplink still worked. No later run showed it.

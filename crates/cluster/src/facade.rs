@@ -103,6 +103,10 @@ impl Cluster {
         self.peers.end_of_blackout().await
     }
 
+    pub async fn round_trips_from(&self, site: &Site) -> BTreeMap<Site, Duration> {
+        self.peers.round_trips_from(site).await
+    }
+
     pub fn nodes(&self) -> Vec<NodeRecord> {
         self.peers.nodes()
     }

@@ -1,10 +1,6 @@
 //! What the planner is told of the sites: how far apart they are, and which of them operators expect to fail together.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use cobble_model::{
@@ -42,27 +38,18 @@ impl Cluster {
         pairs
     }
 
+    /// Asks each site of `nodes` for its round trips. With three sites there is nothing to choose.
     pub(super) async fn geography(&self, nodes: &[LayoutNode], fail_together: BTreeSet<SitePair>) -> Geography {
-        let round_trips = self.round_trips_among(nodes.iter().map(|node| &node.site).collect(), |_| true).await;
-        Geography { round_trips, fail_together, ..Geography::default() }
-    }
-
-    /// Asks those of the sites that pass the test for their round trips. With three sites there is nothing to choose.
-    pub async fn round_trips_among(
-        &self,
-        sites: BTreeSet<&Site>,
-        is_asked: impl Fn(&Site) -> bool,
-    ) -> BTreeMap<SitePair, Duration> {
-        let mut found = BTreeMap::new();
-        let asked = Vec::from_iter(sites.iter().filter(|site| sites.len() > 3 && is_asked(site)).map(|&it| it.clone()));
-        let ask = |from: Site| async move { (self.peers.round_trips_from(&from).await, from) };
-        for (round_trips, from) in join_all(asked.into_iter().map(ask)).await {
+        let sites: BTreeSet<&Site> = nodes.iter().map(|node| &node.site).collect();
+        let mut geography = Geography { fail_together, ..Geography::default() };
+        let ask = async |&from: &&Site| (from.clone(), self.round_trips_from(from).await);
+        for (from, round_trips) in join_all(sites.iter().filter(|_| sites.len() > 3).map(ask)).await {
             for (to, round_trip) in round_trips.into_iter().filter(|(to, _)| *to != from && sites.contains(to)) {
                 // The lesser of two measurements has less of a queue in it.
-                let known = found.entry(site_pair(&from, &to)).or_insert(round_trip);
+                let known = geography.round_trips.entry(site_pair(&from, &to)).or_insert(round_trip);
                 *known = round_trip.min(*known);
             }
         }
-        found
+        geography
     }
 }

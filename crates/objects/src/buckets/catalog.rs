@@ -9,8 +9,12 @@ use std::{
     time::Duration,
 };
 
-use cobble_model::{BucketId, Date, Format, Site, Watermark, mutation::rule, shards::FIRST_SHARDS};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use cobble_model::{
+    BucketId, Date, Format, PartitionId, Site, Watermark,
+    mutation::rule,
+    shards::{self, FIRST_SHARDS, Home, MAX_SHARDS},
+};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
     Error, Import, Objects, Result, Spender, Standing,
@@ -26,6 +30,8 @@ use crate::{
 /// By then a node on the small side of a cut knows that it is, and acknowledges no bucket.
 const CUT_IS_NOTICED: Duration = Duration::from_secs(30);
 pub(crate) const NO_HOME: &str = "none";
+/// Enough to tell each site's share of the shards within a tenth, in about a millisecond.
+const SAMPLED_BUCKETS: usize = 512;
 const LOOKUPS_AT_ONCE: usize = 64;
 
 #[derive(Default)]
@@ -104,8 +110,7 @@ impl Objects {
             .spreading
             .turn(&self.cluster, Some(spender), new.settings.documents.values().map(|it| it.len() as u64).sum())
             .await?;
-        // The shards will need the round trips, which can come meanwhile.
-        let (mut found, _) = futures::try_join!(self.lookup::<Bucket>(name), Box::pin(self.round_trips()).map(Ok))?;
+        let mut found = self.lookup::<Bucket>(name).await?;
         // A deletion that has failed may have ended on one replica. A ballot either finishes that or buries it.
         let is_in_doubt = |it: &Bucket| it.owner == owner && matches!(it.state, State::Deleting { .. });
         if found.as_ref().is_some_and(is_in_doubt) && rule("creation_settles_a_deletion") {
@@ -185,6 +190,18 @@ impl Objects {
         let named =
             self.cluster.links().into_iter().map(|link| link.site).find(|site| location.as_deref() == Some(&site.0));
         named.or_else(|| (location.as_deref() != Some(NO_HOME)).then(|| self.cluster.site().clone()))
+    }
+
+    pub(crate) async fn choose_shards(&self, home: Option<Site>, wanted: u16) -> Result<Vec<PartitionId>> {
+        let home = match home {
+            Some(site) => Some(Home { round_trips: self.cluster.round_trips_from(&site).await, site }),
+            None => None,
+        };
+        let layout = self.cluster.layout().ok_or(cobble_cluster::Error::NoLayout)?;
+        let existing =
+            self.sample_cached(SAMPLED_BUCKETS).filter(Bucket::exists).flat_map(|bucket| bucket.shards.partitions);
+        let wanted = wanted.clamp(1, MAX_SHARDS).into();
+        Ok(shards::choose(&layout, home.as_ref(), existing, wanted, self.cluster.random()))
     }
 
     /// Replaces all grants, as a member does. That makes no new [heir](BucketSettings::heirs).

@@ -6,7 +6,6 @@ pub(crate) mod enforcing;
 pub(crate) mod fresh_start;
 pub(crate) mod holdings;
 pub(crate) mod lock;
-pub(crate) mod placing;
 pub(crate) mod suspension;
 pub(crate) mod usage;
 pub(crate) mod versioning;

@@ -1,4 +1,4 @@
-//! Deciding when a bucket moves by itself: to fit its size and its traffic, to come back to its home, or to gather in fewer sites.
+//! Deciding when a bucket moves by itself: to fit its size and its traffic, or to come back to its home.
 //!
 //! Size, quiet and place are judged in the daily housekeeping. A bucket that turns busy cannot wait for that, so each
 //! gateway watches the buckets that it serves often, and asks the others only when its own part suggests a move.
@@ -18,14 +18,6 @@ const WATCH_EVERY: Duration = Duration::from_secs(5);
 const LONG_PAUSE: Duration = Duration::from_secs(60);
 /// Requests a second through one gateway. Through each of 120, that is one node's share of the peak.
 const WORTH_WATCHING: f32 = 3.0;
-/// Scattered buckets take turns over this many days. For 400 million objects that is 70 a second.
-const GATHERING_DAYS: u64 = 64;
-
-/// Each bucket has one day in [`GATHERING_DAYS`], counted from its creation.
-fn is_due_to_gather(bucket: &Bucket, now: Date) -> bool {
-    let days = now.since(bucket.created).as_secs() / DAY.as_secs();
-    days > 0 && days % GATHERING_DAYS == u64::from_le_bytes(bucket.id.0) % GATHERING_DAYS
-}
 
 pub(crate) async fn run(objects: Arc<Objects>) {
     let (mut surveyed, mut resumed) = (BTreeMap::<String, Instant>::new(), None::<Instant>);
@@ -44,7 +36,7 @@ pub(crate) async fn run(objects: Arc<Objects>) {
                 surveyed.insert(name, Instant::now());
                 let wanted = objects.fitting_shards(&bucket, 0, objects.total_traffic(&bucket).await);
                 if wanted > bucket.shards().len()
-                    && let Err(error) = objects.move_if_better(&bucket, wanted, false).await
+                    && let Err(error) = objects.move_if_better(&bucket, wanted).await
                 {
                     tracing::debug!(bucket = bucket.name, %error, "did not spread a busy bucket");
                 }
@@ -80,17 +72,14 @@ impl Objects {
             fewer if fewer < has => self.fitting_shards(bucket, entries, self.total_traffic(bucket).await),
             wanted => wanted,
         };
-        let may_gather = is_due_to_gather(bucket, now) && self.total_traffic(bucket).await.now < shards::BUSY;
-        self.move_if_better(bucket, wanted, may_gather).await
+        self.move_if_better(bucket, wanted).await
     }
 
-    async fn move_if_better(self: &Arc<Self>, bucket: &Bucket, count: usize, may_gather: bool) -> Result<()> {
+    async fn move_if_better(self: &Arc<Self>, bucket: &Bucket, count: usize) -> Result<()> {
         let layout = self.cluster.layout().ok_or(cobble_cluster::Error::NoLayout)?;
         let home = bucket.home.as_deref().map(Site::from);
         let is_due = |fresh: &[_]| {
-            count != bucket.shards().len()
-                || shards::have_strayed(&layout, home.as_ref(), bucket.shards(), fresh)
-                || home.iter().any(|home| may_gather && shards::are_scattered(&layout, home, bucket.shards(), fresh))
+            count != bucket.shards().len() || shards::have_strayed(&layout, home.as_ref(), bucket.shards(), fresh)
         };
         if is_due(&[]) && self.can_move(bucket) {
             let fresh = self.choose_shards(home.clone(), count as u16).await?;
