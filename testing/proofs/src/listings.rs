@@ -49,7 +49,7 @@ enum Action {
         quorum: [usize; 2],
         names: usize,
     },
-    /// The gateway uses them from their start, and again from a row that both have.
+    /// The gateway uses them from their start, and again from a row, or after a run, that both have.
     Sketch {
         sender: usize,
         witness: usize,
@@ -112,7 +112,8 @@ impl Model for Listings {
             }
             Action::Sketch { sender, witness, from } => {
                 let (sent, hashed) = (before.held[sender], before.held[witness]);
-                (from == 0 || sent[from] > 0 && sent[from] == hashed[from]).then_some(())?;
+                let is_shared = |name: usize| sent[name] > 0 && sent[name] == hashed[name];
+                (from == 0 || is_shared(from) || is_shared(from - 1) && sent[from - 1] % 2 == 0).then_some(())?;
                 let is_unknown = |&name: &usize| hashed[name] > 0 && hashed[name] != sent[name];
                 // The gateway cannot tell the name of such a row, so the witness's page ends with the row before it.
                 let end = match (from..NAMES).find(is_unknown).filter(|_| self.0 != Some(Rule::EndsAtUnknownHash)) {

@@ -56,11 +56,7 @@ impl Table {
         };
         let (tell, met) = mpsc::unbounded();
         let mut reader = Reader::new(self, key, home, tell);
-        let found = tokio::select! {
-            biased;
-            found = reader.run() => found?,
-            Some(found) = self.first_acknowledged(met) => found,
-        };
+        let found = reader.run_or_hear(met).await?;
         if let Some((cache_node, entry)) =
             cache_node.zip(found.entry.as_ref()).filter(|(_, entry)| Some(entry.stamp) != known)
             && found.seal <= reader.seal_on_a_quorum
@@ -68,6 +64,12 @@ impl Table {
             self.lend(cache_node, key, entry.clone());
         }
         Ok(found)
+    }
+
+    /// A read that asks the `laggard` only if there is no quorum without it.
+    pub(super) async fn read_without(self: &Arc<Self>, key: &Key, laggard: Option<NodeId>) -> Result<Found> {
+        let (tell, met) = mpsc::unbounded();
+        Reader { shunned: laggard.into_iter().collect(), ..Reader::new(self, key, None, tell) }.run_or_hear(met).await
     }
 }
 
@@ -114,6 +116,16 @@ impl<'a> Reader<'a> {
             last_resort,
             holders,
             seal_on_a_quorum,
+        }
+    }
+
+    /// It ends early if a fast write that it has `met` is acknowledged.
+    async fn run_or_hear(&mut self, met: mpsc::UnboundedReceiver<Found>) -> Result<Found> {
+        let table = self.table;
+        tokio::select! {
+            biased;
+            found = self.run() => found,
+            Some(found) = table.first_acknowledged(met) => Ok(found),
         }
     }
 

@@ -37,6 +37,8 @@ const MAX_STATES: Limit = Limit::new(16_384, 32);
 /// word, a reader that meets the gap needs two more trips.
 const MAX_SHORT_OF_A_COPY: Limit = Limit::new(131_072, 32);
 const SHORT_OF_A_COPY_MICROS: u64 = 1800 * 1_000_000;
+/// How many confirmations may wait for their fast writes: those of eight batches of deletions, in under 1 MiB.
+const MAX_EARLY: Limit = Limit::new(8192, 4);
 /// How many readers are told when a fast write is acknowledged. Any more take their second trip.
 const MAX_READERS: Limit = Limit::new(32, 1);
 
@@ -51,6 +53,9 @@ struct Recent {
     aborts_forgotten: u64,
     /// Older ones that were acknowledged under no seal, with the replica whose copy was left to repair.
     short_of_a_copy: BTreeMap<Stamp, Hint>,
+    /// Confirmations that have overtaken their fast writes, as they do at a replica that was late for the quorum. Each counts
+    /// as arriving just after its write, which would otherwise stay pending.
+    early: BTreeMap<Stamp, Confirm>,
 }
 
 struct Accepted {
@@ -69,6 +74,19 @@ struct Accepted {
 }
 
 impl Recent {
+    fn acknowledge(&mut self, confirm @ Confirm { fast_write, seal, left_out }: Confirm) -> Option<Vec<NodeId>> {
+        let Some(accepted) = self.fast_write_states.get_mut(&fast_write) else {
+            self.early.insert(fast_write, confirm);
+            if self.early.len() > MAX_EARLY.get() {
+                self.early.pop_first();
+            }
+            return None;
+        };
+        accepted.status.settle(FastWriteState::Confirmed);
+        (accepted.acknowledged, accepted.left_out) = (Some(seal), left_out);
+        Some(std::mem::take(&mut accepted.readers))
+    }
+
     fn forget(&mut self, fast_write: Stamp, newest: Stamp) {
         let Some(Accepted { status, acknowledged, left_out, .. }) = self.fast_write_states.remove(&fast_write) else {
             return;
@@ -106,6 +124,9 @@ impl FastWriteStates {
         {
             recent.forget(oldest, fast_write);
         }
+        if let Some(confirm) = recent.early.remove(&fast_write) {
+            recent.acknowledge(confirm);
+        }
     }
 
     pub(super) fn settle(&self, fast_write: Stamp, outcome: FastWriteState) -> Option<FastWriteState> {
@@ -121,12 +142,8 @@ impl FastWriteStates {
     }
 
     /// Takes the writer's confirmation, and returns the readers that wait for it.
-    fn acknowledge(&self, Confirm { fast_write, seal, left_out }: Confirm) -> Option<Vec<NodeId>> {
-        let mut recent = self.0.lock();
-        let accepted = recent.fast_write_states.get_mut(&fast_write)?;
-        accepted.status.settle(FastWriteState::Confirmed);
-        (accepted.acknowledged, accepted.left_out) = (Some(seal), left_out);
-        Some(std::mem::take(&mut accepted.readers))
+    fn acknowledge(&self, confirm: Confirm) -> Option<Vec<NodeId>> {
+        self.0.lock().acknowledge(confirm)
     }
 
     /// The replica that the writer sent no copy of its fast write.
@@ -318,4 +335,12 @@ async fn abort(
         Ok(Aborted { trace, is_closed: is_closed(txn, &key, fast_write) || is_frozen(txn, &key), seal })
     };
     table.vote_writing(gateway, (partition_epoch, SyncPriority::Now), keys, change).await
+}
+
+#[test]
+fn a_confirmation_that_overtakes_its_fast_write_still_counts() {
+    let (states, stamps) = (FastWriteStates::default(), [5, 7].map(|time| Stamp::tentative(time, 0)));
+    states.acknowledge(Confirm { fast_write: stamps[0], seal: Seal::NONE, left_out: None });
+    stamps.into_iter().for_each(|stamp| states.open(stamp, None, None, None));
+    assert_eq!(stamps.map(states.confirmation_check()), [true, false]);
 }

@@ -79,6 +79,7 @@ pub struct Replica {
     relayed: relay::Bodies,
     contests: rivals::Contests,
     folders: range::folders::Told,
+    runs: Arc<range::remembered::RememberedRuns>,
     /// Turns of listings among deleted names, and among common prefixes.
     long_walks: Semaphore,
     long_leaps: Semaphore,
@@ -102,11 +103,12 @@ impl Replica {
         let (publish, state) = watch::channel(Arc::new(state));
         let (jobs, queue) = jobs::channel();
         let (merkle_trees, start) = (Arc::<MerkleTrees>::default(), Some(runtime.random() as u32));
-        let tallies = Arc::<Tallies>::default();
+        let (tallies, runs) = (Arc::<Tallies>::default(), Arc::default());
         let writer = Writer {
             store: store.clone(),
             merkle_trees: merkle_trees.clone(),
             tallies: tallies.clone(),
+            runs: Arc::clone(&runs),
             state: publish,
             position: position.clone(),
             start,
@@ -131,6 +133,7 @@ impl Replica {
             relayed: Default::default(),
             contests: Default::default(),
             folders: Default::default(),
+            runs,
             long_walks: Semaphore::new(range::LONG_WALKS),
             long_leaps: Semaphore::new(range::LONG_WALKS),
         })

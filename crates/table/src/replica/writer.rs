@@ -30,6 +30,7 @@ use super::{
     jobs::Receiver,
     losses,
     merkle::{MerkleTrees, TreeChange},
+    range::remembered::RememberedRuns,
     rows::{self, Head, Keyspace},
     state::{BATCHES, BATCHES_ROW, DISK, DISK_ROW, DiskState, PARTITION, PartitionState, State},
     tallies::{self, Tallies},
@@ -356,6 +357,7 @@ pub(super) struct Writer {
     pub store: Arc<dyn Store>,
     pub merkle_trees: Arc<MerkleTrees>,
     pub tallies: Arc<Tallies>,
+    pub runs: Arc<RememberedRuns>,
     pub state: watch::Sender<Arc<State>>,
     pub position: Arc<Mutex<LogPosition>>,
     /// The id of this start, until a batch has recorded it.
@@ -424,6 +426,7 @@ impl Writer {
         losses::add_copies(&mut txn.batch);
         let _gate = self.merkle_trees.gate.lock().await;
         if !(txn.batch.rows.is_empty() && txn.batch.erase.is_empty()) {
+            self.runs.forget_what_changes(&txn.batch);
             self.store.commit(txn.batch).await?;
         }
         *self.formats.saved.lock() = if is_noted { Some(note) } else { saved };

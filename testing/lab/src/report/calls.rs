@@ -9,7 +9,7 @@ use super::{Sample, Site};
 
 /// The kinds, each with its calls. Members wait for the first [`AWAITED`].
 pub const KINDS: [(&str, &[&str]); 7] = [
-    ("reads", &["Read", "Range", "Sketch", "FoundFolders"]),
+    ("reads", &["Read", "Range", "Sketch", "SketchUntil", "FoundFolders"]),
     ("writes", &["FastWrite", "RelayedBody", "Confirm", "Acknowledged", "Ask"]),
     ("block reads", &["ReadBlock", "RelayBlock"]),
     ("block writes", &["HoldBlock"]),

@@ -1,11 +1,15 @@
 //! A listing skips runs of deleted keys on which the replicas agree, and no others.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use cobble_model::{mutation, ranges::only};
 use cobble_objects::{Bucket, ListRequest, NewBucket, Objects, Versioning};
 use cobble_sim::{Calls, Setup, World, fake::Image, needs_rule};
-use futures::{StreamExt, stream};
+use futures::{
+    StreamExt,
+    future::{join, join_all},
+    stream,
+};
 
 use crate::staging::{missing_writes, needs_rule_without, put_unknown_to, unknown_to, without};
 
@@ -74,6 +78,59 @@ fn a_key_that_one_replica_holds_as_deleted_is_not_skipped() {
                 assert_eq!(list(&w.objects(node), &bucket).await.0, stored);
             }
             assert!(mutation::times("listing_skipped_a_dead_run") > 0);
+        })
+    });
+}
+
+#[test]
+fn a_second_listing_recalls_runs_and_still_finds_a_key_that_was_stored_among_them() {
+    needs_rule("change_forgets_its_run", || {
+        Setup::default().run(async |w| {
+            let (gateway, bucket) = create(w, 1).await;
+            delete_all(&gateway, &bucket, 3000).await;
+            w.wait(30).await;
+            for _ in 0..2 {
+                assert_eq!(list(&gateway, &bucket).await.0, [""; 0]);
+            }
+            assert!(mutation::times("listing_recalled_a_run") > 0);
+            let stored = [1200, 1900, 2600].map(key);
+            for key in &stored {
+                gateway.put(&bucket, key, "body".into()).await.unwrap();
+            }
+            assert_eq!(list(&gateway, &bucket).await.0, stored);
+        })
+    });
+}
+
+/// Every hundredth key stays, so those must be found in the gaps. The judge sees all requests.
+#[test]
+fn a_listing_overtakes_keys_that_are_deleted_in_order_and_misses_none_among_them() {
+    const KEYS: usize = 6000;
+    let (name, stays) = (|number: usize| format!("{number:05}"), |number: usize| number % 100 == 99);
+    needs_rule("listing_fills_its_gaps", || {
+        Setup { partitions: 2, fast_writes: true, ..Setup::default() }.run(async |w| {
+            let (nodes, is_over) = (w.nodes(), Cell::new(false));
+            let put = async |number| _ = w.put(nodes[0], &name(number)).await.unwrap();
+            stream::iter(0..KEYS).for_each_concurrent(200, put).await;
+            w.wait(60).await;
+            let deleting = async {
+                let delete = async |number| _ = w.delete(nodes[0], &name(number)).await.unwrap();
+                stream::iter((0..KEYS).filter(|&number| !stays(number))).for_each_concurrent(200, delete).await;
+                is_over.set(true);
+            };
+            let listing = async |&node| {
+                let mut pages = 0;
+                while !is_over.get() {
+                    let page = w.list_page(node, "", None, None, 100).await.unwrap();
+                    let shown = Vec::from_iter(page.found.into_iter().map(|(key, _)| key));
+                    let due = (0..KEYS).filter(|&number| stays(number)).map(name);
+                    assert!(due.take_while(|key| Some(key) <= shown.last()).all(|key| shown.contains(&key)));
+                    pages += 1;
+                }
+                pages
+            };
+            let (pages, ()) = join(join_all(nodes.iter().map(listing)), deleting).await;
+            assert!(pages.iter().all(|&pages| pages >= 3), "pages through each node: {pages:?}");
         })
     });
 }

@@ -36,7 +36,10 @@ fn keys(count: usize) -> Vec<String> {
 
 /// The keys and folders of the first page, and the bytes between sites.
 async fn first_page(w: &World, node: NodeId, bucket: &Arc<Bucket>, delimiter: &str) -> (Vec<String>, u64) {
-    let sent = || w.net().traffic(|from, to, name| from != to && ["Range", "Sketch", "FoundFolders"].contains(&name));
+    let sent = || {
+        w.net()
+            .traffic(|from, to, name| from != to && ["Range", "Sketch", "SketchUntil", "FoundFolders"].contains(&name))
+    };
     let (before, request) =
         (sent(), ListRequest { delimiter: delimiter.into(), limit: 1000, ..ListRequest::default() });
     let page = w.objects(node).list(&w.known_record(node, bucket), request).await.unwrap();

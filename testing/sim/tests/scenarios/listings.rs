@@ -4,7 +4,7 @@ use cobble_model::NodeId;
 use cobble_sim::{Setup, World, needs_rule};
 use futures::future::try_join_all;
 
-use crate::staging::{missing_writes, unknown_to, without};
+use crate::staging::{missing_writes, needs_rule_without, unknown_to, without};
 
 fn in_one_shard(scenario: impl AsyncFnOnce(&World, [NodeId; 3])) {
     Setup { partitions: 1, ..Setup::default() }.run(async |w| {
@@ -42,7 +42,7 @@ fn what_a_listing_showed_a_later_read_returns() {
 
 #[test]
 fn a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page() {
-    needs_rule("list_stops_at_lowest_cut", || {
+    needs_rule_without("listing_skips_dead_runs", "list_stops_at_lowest_cut", || {
         in_one_shard(async |w, [a, b, c]| {
             let only_a_and_c_know = async || {
                 for n in 0..10 {
@@ -133,7 +133,8 @@ fn a_full_page_takes_one_trip_and_fetches_few_rows_that_it_does_not_show() {
             try_join_all(names.map(|name| w.put(node, &name))).await.unwrap();
         }
         w.converge().await;
-        let traffic = || w.net().traffic(|from, to, name| from != to && ["Range", "Sketch"].contains(&name));
+        let traffic =
+            || w.net().traffic(|from, to, name| from != to && ["Range", "Sketch", "SketchUntil"].contains(&name));
         let before = traffic();
         let page = w.list_page(node, "photos/", None, None, 1000).await.unwrap();
         let after = traffic();

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Reading so many names takes longer than asking for the page again.
-const FAR_BEHIND: Limit = Limit::new(64, 2);
+pub(super) const FAR_BEHIND: Limit = Limit::new(64, 2);
 
 impl Table {
     /// A quorum's pages. If they show the shard's first laggard, this notes it and asks again.
@@ -48,14 +48,19 @@ impl Table {
     fn laggard_among(&self, votes: &Votes<Page>) -> Option<NodeId> {
         let settled_until = self.peers.now().micros().saturating_sub(YOUNG);
         let is_behind = |page: &Page, other: &Page| {
+            let state = |row: &PageRow| (row.stamp, row.reports_confirmed);
             let is_lacking = |row: &&PageRow| match page.rows.binary_search_by(|own| own.suffix.cmp(&row.suffix)) {
-                Ok(at) => page.rows[at].stamp < row.stamp,
+                Ok(at) => state(&page.rows[at]) < state(row),
                 Err(at) => row.head.is_some() && (at < page.rows.len() || page.cut.is_none()),
             };
             let old = other.rows.iter().filter(|row| row.stamp.time < settled_until);
             !std::ptr::eq(page, other) && old.filter(is_lacking).count() >= FAR_BEHIND.get()
         };
         let node = votes.votes.iter().find(|vote| votes.answers().any(|other| is_behind(&vote.answer, other)))?.node;
-        votes.placement().voters().all(|other| other == node || self.peers.is_up(other)).then_some(node)
+        self.can_do_without(node, votes).then_some(node)
+    }
+
+    pub(super) fn can_do_without<A>(&self, node: NodeId, votes: &Votes<A>) -> bool {
+        votes.placement().voters().all(|other| other == node || self.peers.is_up(other))
     }
 }

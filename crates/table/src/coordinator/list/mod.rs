@@ -5,10 +5,11 @@
 //! merged before they are dropped, a name on which the replicas differ is settled by an ordinary read, and nothing is
 //! shown past the lowest point at which any reply was cut short.
 //!
-//! Deleted names and common prefixes take more rounds. Invariant: a round fetches a bounded number of bytes, and brings
-//! every shard that it asks further.
+//! Deleted names and common prefixes take more rounds. Invariant: a round fetches a bounded number of bytes, and every
+//! shard comes further within a few.
 
-mod gap;
+mod comparison;
+mod cursor;
 mod laggard;
 mod shard;
 
@@ -20,13 +21,13 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    Key, NodeId, PartitionId, Seal, Stamp, Watermark,
+    Key, PartitionId, Seal, Stamp, Watermark,
     mutation::{Limit, reached, rule},
 };
 use cobble_peers::Result;
 use futures::{FutureExt, TryStreamExt, future::join_all, stream::FuturesUnordered};
 
-use self::shard::Step;
+use self::{cursor::Cursor, shard::Step};
 use crate::{
     Table,
     compressed::Compressed,
@@ -46,13 +47,17 @@ const NARROW_ROWS: usize = 128;
 const WIDE_ROWS: usize = 8192;
 /// How many of a node's rounds may be wide at once. The others do not wait for that.
 pub(super) const WIDE_ROUNDS: usize = 4;
+/// A wide round goes on with so many gaps at once, of so many rows each, until it has fetched so much.
+const GAPS_AT_ONCE: usize = 32;
+const ROWS_OF_A_GAP: Limit = Limit::new(1536, 4);
+const BYTES_OF_GAPS: u64 = 2 << 20;
 /// This many bytes of deleted names are as much [effort](Listing::effort) as a trip, and so are this many that are skipped.
 const BYTES_PER_TRIP: u64 = 64 << 10;
 const SKIPPED_PER_TRIP: u64 = 1 << 17;
 /// How many deleted names a round skips at most, in all shards together.
 const SKIPPED_ROWS: Limit = Limit::new(1 << 21, 8);
-/// A shard may skip this many times the rows that it is asked for, or that it has skipped in the round before.
-const SKIPS_FURTHER: usize = 16;
+/// A listing that has found what lies beyond a gap would lose that if it ended, so it has this many times the patience.
+const PATIENCE_WITH_GAPS: u64 = 3;
 /// What an old desktop may take for a name that it skips, and for a common prefix. One node may have every shard.
 const TIME_PER_SKIPPED_ROW: Duration = Duration::from_micros(2);
 const TIME_PER_FOLDER: Duration = Duration::from_micros(8);
@@ -138,18 +143,6 @@ impl Listed {
     }
 }
 
-/// Where a listing stands in a shard that is not exhausted.
-#[derive(Clone, Default)]
-struct Cursor {
-    /// Everything below this name is known.
-    from: Bytes,
-    /// As its last [`Step`] said.
-    skipped: usize,
-    has_met_a_difference: bool,
-    /// A replica that has shown itself to be far behind. It is asked only if there is no quorum without it.
-    laggard: Option<NodeId>,
-}
-
 /// A few shards that go ahead to find most of the common prefixes, so that the others need not send them all again.
 struct Scouts {
     count: usize,
@@ -179,51 +172,56 @@ impl Table {
         let may_skip = !shows_tombstones && !query.shows_removed_copies && rule("listing_skips_dead_runs");
         let may_tell = has_sketches && rule("found_folders_are_not_sent_again");
 
-        let start = Cursor { from: from.clone(), ..Cursor::default() };
-        let mut cursors: BTreeMap<PartitionId, Cursor> =
-            partitions.iter().map(|&shard| (shard, start.clone())).collect();
+        let mut cursors = Vec::from_iter(partitions.iter().map(|&shard| Cursor::new(shard, from.clone())));
         let (mut items, mut sum, mut scouts) = (BTreeMap::<Bytes, Listed>::new(), Listing::default(), None::<Scouts>);
         let cut = loop {
-            // One item beyond the page shows that there is more.
-            let last = items.values().take(limit).next_back().filter(|_| items.len() > limit).map(Listed::name);
-            let behind = cursors.iter().filter(|(_, cursor)| last.is_none_or(|last| cursor.from < last));
-            let mut behind: Vec<_> = behind.map(|(&shard, cursor)| (shard, cursor.clone())).collect();
-            if behind.is_empty() || (limit == 0 && !items.is_empty()) {
+            let last = last_of_page(&items, limit);
+            let last = last.as_ref();
+            cursors.retain(|cursor| last.is_none_or(|last| cursor.from < last));
+            let Some(least) = cursors.iter().map(|cursor| &cursor.from).min() else { break None };
+            let times = if cursors.iter().any(|cursor| cursor.until.is_some()) { PATIENCE_WITH_GAPS } else { 1 };
+            if limit == 0 && !items.is_empty() {
                 break None;
-            } else if sum.effort > 0 && patience.is_some_and(|patience| sum.effort >= patience) {
-                break behind.into_iter().map(|(_, cursor)| cursor.from).min();
+            } else if sum.effort > 0
+                && least > from
+                && patience.is_some_and(|it| sum.effort >= it.saturating_mul(times))
+            {
+                break Some(least.clone());
             }
+            cursors.sort_by_key(|cursor| cursor.shard);
+            let mut behind = std::mem::take(&mut cursors);
             let salt = self.peers.random();
             scouts.take_if(|_| last.is_some());
             if let Some(Scouts { count, .. }) = scouts {
                 reached("listing_sent_scouts");
                 let first = salt as usize % behind.len();
                 behind.rotate_left(first);
-                behind.truncate(if behind.len() > FEW_SHARDS.get() { count } else { usize::MAX });
+                if behind.len() > FEW_SHARDS.get() {
+                    cursors = behind.split_off(count.min(behind.len()));
+                }
             }
             let is_wide = wanted.saturating_mul(behind.len()) > narrow;
-            let turn = is_wide.then(|| self.coordinator.wide_rounds.try_acquire().ok()).flatten();
-            wanted = wanted.min(if turn.is_some() { WIDE_ROWS.max(narrow) } else { narrow } / behind.len());
+            let mut turn = is_wide.then(|| self.coordinator.wide_rounds.try_acquire().ok()).flatten();
+            wanted = wanted.min(if turn.is_some() { WIDE_ROWS.max(narrow) } else { narrow } / behind.len()).max(1);
 
             let folders = Some(folders_among(&items, &query, last))
                 .filter(|it| it.names.len() >= FEWEST_FOLDERS.get() && may_tell);
             let (salt, has_folders, folders) = (salt.to_le_bytes(), folders.is_some(), &folders.unwrap_or_default());
             if has_folders {
-                self.tell_of_folders(behind.iter().map(|(shard, _)| *shard), salt, folders)?;
+                self.tell_of_folders(behind.iter().map(|cursor| cursor.shard), salt, folders)?;
             }
             let most_skipped = (SKIPPED_ROWS.get() / behind.len()).max(1);
-            let skipped_before: usize = behind.iter().map(|(_, cursor)| cursor.skipped).sum();
+            let expected: usize = behind.iter().map(Cursor::expected).sum();
             let reading_time = LONGEST_READING_TIME.min(
-                TIME_PER_SKIPPED_ROW * (skipped_before * SKIPS_FURTHER) as u32
+                TIME_PER_SKIPPED_ROW * expected.try_into().unwrap_or(u32::MAX)
                     + TIME_PER_FOLDER * (folders.names.len() * behind.len()) as u32,
             );
-            let step = |(index, (shard, cursor)): (usize, (PartitionId, Cursor))| {
-                let rows = scouts.as_ref().filter(|it| index < it.count).map_or(wanted, |it| it.rows.max(wanted));
+            let step = |mut cursor: Cursor, rows: usize, last: Option<&Bytes>| {
+                let (rows, skip) = cursor.reach(rows);
                 let ListQuery { prefix, delimiter, seal, hides_markers, .. } = &query;
-                let (limit, from) = (rows.try_into().unwrap_or(u32::MAX), cursor.from);
+                let (limit, from) = (rows.try_into().unwrap_or(u32::MAX), cursor.from.clone());
                 let range = Range { prefix: prefix.clone(), from, delimiter: delimiter.clone(), limit, seal: *seal };
-                let skip = most_skipped.min(rows.max(cursor.skipped).saturating_mul(SKIPS_FURTHER)) as u32
-                    * u32::from(may_skip);
+                let skip = most_skipped.min(skip) as u32 * u32::from(may_skip);
                 let sketch = Sketch {
                     range,
                     skip,
@@ -233,21 +231,21 @@ impl Table {
                     has_folders,
                     reading_time,
                 };
-                let query = &query;
+                let (query, until) = (&query, cursor.until.iter().chain(last).min().cloned());
                 async move {
-                    let mut laggard = cursor.laggard;
-                    let step = match has_sketches && !cursor.has_met_a_difference {
-                        true => self.list_sketches((shard, &mut laggard), &sketch, folders, query).await,
-                        false => Box::pin(self.list_pages((shard, &mut laggard), &sketch.range, query)).await,
+                    let step = match has_sketches && !cursor.needs_pages {
+                        true => self.list_sketches((&mut cursor, until.as_ref()), &sketch, folders, query).await,
+                        false => Box::pin(self.list_pages((&mut cursor, until.as_ref()), &sketch.range, query)).await,
                     };
-                    Result::<_>::Ok(((shard, laggard), step?))
+                    step.map(|mut step| (cursor.until.is_none(), cursor.after(&mut step), step))
                 }
             };
-            let mut steps: FuturesUnordered<_> = behind.into_iter().enumerate().map(step).collect();
+            let mut endless = behind.iter().chain(&cursors).filter(|cursor| cursor.until.is_none()).count();
+            let rows = |index| scouts.as_ref().filter(|it| index < it.count).map_or(wanted, |it| it.rows.max(wanted));
+            let mut steps: FuturesUnordered<_> =
+                behind.into_iter().enumerate().map(|(index, cursor)| step(cursor, rows(index), last)).collect();
             let (asked, mut received, mut new, mut dead_bytes, mut all_skipped) = (steps.len(), 0, 0_u32, 0, 0);
-            while let Some(((shard, laggard), Step { listing, skipped, cost_of_runs, has_met_a_difference })) =
-                steps.try_next().await?
-            {
+            while let Some((was_endless, left, Step { listing, skipped, cost_of_runs, .. })) = steps.try_next().await? {
                 for item in listing.items.into_iter().filter(|it| shows_tombstones || !matches!(it, Listed::Deleted(_)))
                 {
                     received += 1;
@@ -262,10 +260,22 @@ impl Table {
                 (sum.seal, sum.resolved) = (sum.seal.max(listing.seal), sum.resolved.max(listing.resolved));
                 (dead_bytes, all_skipped) = (dead_bytes + listing.passed_over, all_skipped + skipped as u64);
                 sum.passed_over += cost_of_runs;
-                match listing.next {
-                    Some(from) => cursors.insert(shard, Cursor { from, skipped, has_met_a_difference, laggard }),
-                    None => cursors.remove(&shard),
-                };
+                endless -= usize::from(was_endless && left.iter().all(|cursor| cursor.until.is_some()));
+                cursors.extend(left);
+
+                // Once nothing else is left to find, a gap need not wait for the slowest step of the round.
+                let is_last_work = (endless == 0 || items.len() > limit) && !has_folders;
+                let has_room = dead_bytes < BYTES_OF_GAPS && all_skipped < SKIPPED_ROWS.count();
+                if is_last_work && has_room && cursors.iter().any(|cursor| cursor.until.is_some()) {
+                    turn = turn.or_else(|| self.coordinator.wide_rounds.try_acquire().ok());
+                    let last = last_of_page(&items, limit);
+                    let is_due =
+                        |it: &mut Cursor| it.until.is_some() && last.as_ref().is_none_or(|last| it.from < last);
+                    let room = turn.as_ref().map_or(0, |_| GAPS_AT_ONCE.saturating_sub(steps.len()));
+                    for gap in cursors.extract_if(.., is_due).take(room) {
+                        steps.push(step(gap, ROWS_OF_A_GAP.get(), last.as_ref()));
+                    }
+                }
             }
             while items.len() > limit + 1 {
                 items.pop_last();
@@ -296,6 +306,11 @@ impl Table {
         self.peers.straggle(join_all(calls.into_values()).map(drop));
         Ok(())
     }
+}
+
+/// The last name of a whole page. One item beyond it shows that there is more.
+fn last_of_page(items: &BTreeMap<Bytes, Listed>, limit: usize) -> Option<Bytes> {
+    items.values().nth(limit.checked_sub(1).filter(|_| items.len() > limit)?).map(|item| item.name().clone())
 }
 
 /// The common prefixes among the items, as far as there is room for them. `last` is the last name of a whole page.

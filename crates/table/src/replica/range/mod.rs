@@ -1,6 +1,8 @@
 //! Voting on a range of names, for a listing.
 
 pub(crate) mod folders;
+pub(super) mod remembered;
+mod runs;
 pub(crate) mod sketch;
 
 use std::sync::Arc;
@@ -14,7 +16,10 @@ use cobble_model::{
 use cobble_peers::rpc::{Refusal, Router};
 use futures::TryFutureExt;
 
-use self::{folders::Folders, sketch::Budget};
+use self::{
+    folders::Folders,
+    sketch::{Budget, SketchUntil},
+};
 use super::{
     Replica, SyncPriority, Txn,
     calls::{At, Page, PageRow, Range, Voted, ends_its_group},
@@ -67,7 +72,10 @@ impl Range {
 
 pub(super) fn routes(router: &mut Router<Table>) {
     router.on(range);
-    router.on(sketch::answer);
+    router.on(|table, gateway, call| sketch::answer(table, gateway, call, None));
+    router.on(|table, gateway, At(at, SketchUntil(asked, until))| {
+        sketch::answer(table, gateway, At(at, asked), Some(until))
+    });
     folders::routes(router);
 }
 

@@ -1,8 +1,8 @@
 //! A **sketch** is a page in fewer bytes. A run of deleted names is one digest. The second replica sends only a hash of each
 //! item, since the gateway has the item itself from a nearer replica.
 //!
-//! Invariant: the gateway makes of each sketch only a true beginning of that replica's page, without the runs that every
-//! replica of the quorum has. Their rows would have settled as deleted, with no further read and nothing to write back.
+//! Invariant: a sketch stands for exactly the rows of that replica's pages. The gateway leaves out only the [runs](super::runs)
+//! that every replica of the quorum has. Their rows would have settled as deleted, with no further read and nothing to write back.
 
 use std::{sync::Arc, time::Duration};
 
@@ -21,6 +21,7 @@ use super::{
     BYTES_PER_ROW,
     folders::{self, Folders},
     page,
+    runs::Runs,
 };
 use crate::{
     Table,
@@ -29,12 +30,9 @@ use crate::{
 
 /// Ten megabytes of short names, which a spinning disk reads well within a call's time.
 const MOST_SKIPPED: Limit = Limit::new(1 << 17, 8);
-/// A run ends at this length, and each next one at four times the last, up to the longest. So replicas that differ somewhere
-/// skip nearly all the way there, and one page then gets past that place.
-const FIRST_RUN: Limit = Limit::new(64, 1);
-const LONGEST_RUN: Limit = Limit::new(128, 4);
-/// The same two bounds in a sketch of release 0.5. A run that ends elsewhere than the other replica's is of no use.
-const BOUNDS_OF_0_5: (usize, usize) = (1 << 15, 1 << 15);
+const MOST_SKIPPED_IN_0_5: usize = 1 << 15;
+/// So many deletions that are under way take none of the rows that were asked for, which can then show what lies beyond them.
+const MOST_UNCONFIRMED: Limit = Limit::new(1024, 2);
 /// The deleted rows that a replica holds in memory at once. Each such page takes several turns of a busy node's threads.
 const DEAD_ROWS_PER_PAGE: Limit = Limit::new(2000, 3);
 /// A gateway reads its own shard on another task if it may skip more names than this.
@@ -60,6 +58,10 @@ pub(crate) struct Sketch {
     #[serde(skip)]
     pub reading_time: Duration,
 }
+
+/// The same without the names from this one on. Since [`Format::RELEASE_0_6`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SketchUntil(pub Sketch, pub Bytes);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Sketched {
@@ -102,7 +104,17 @@ impl QuorumRequest for Sketch {
     }
 }
 
-fn shortened(hash: blake3::Hash) -> [u8; 8] {
+impl QuorumRequest for SketchUntil {
+    const ID: u8 = 94;
+    const DISK: Option<DiskWork> = None;
+    type Answer = Sketched;
+
+    fn leeway(&self) -> Duration {
+        self.0.reading_time
+    }
+}
+
+pub(super) fn shortened(hash: blake3::Hash) -> [u8; 8] {
     std::array::from_fn(|at| hash.as_bytes()[at])
 }
 
@@ -122,7 +134,12 @@ impl ItemHasher {
 }
 
 impl Item {
-    pub(crate) fn name_mut(&mut self) -> &mut Bytes {
+    pub(crate) fn name(&self) -> &Bytes {
+        let (Self::Row(PageRow { suffix: name, .. }) | Self::Run { last: name, .. } | Self::Cut(name)) = self;
+        name
+    }
+
+    fn name_mut(&mut self) -> &mut Bytes {
         let (Self::Row(PageRow { suffix: name, .. }) | Self::Run { last: name, .. } | Self::Cut(name)) = self;
         name
     }
@@ -147,10 +164,15 @@ impl Sent {
 impl Sketch {
     fn pack(&self, items: Vec<Item>, now: u64) -> Vec<Sent> {
         let is_long = items.len() > FEW_ITEMS.get() || matches!(items.last(), Some(Item::Cut(_)));
+        let has_runs =
+            items.iter().any(|item| matches!(item, Item::Run { .. } | Item::Row(PageRow { head: None, .. })));
         let (mut last, mut hasher) = (Bytes::new(), ItemHasher::new(self.salt));
         let pack = |mut item: Item| {
-            let is_unsure =
-                matches!(&item, Item::Row(row) if !row.reports_confirmed || now.abs_diff(row.stamp.time) < YOUNG);
+            let is_unsure = match &item {
+                Item::Row(row) => !row.reports_confirmed || now.abs_diff(row.stamp.time) < YOUNG,
+                // These show the gateway how far deletions have come at this replica.
+                Item::Run { .. } | Item::Cut(_) => has_runs,
+            };
             if self.wants_hashes && is_long && !is_unsure {
                 return Sent::Hash(hasher.hash(&item));
             }
@@ -164,9 +186,14 @@ impl Sketch {
 }
 
 /// A gateway's own shards would otherwise all be read by its one task.
-pub(super) async fn answer(table: Arc<Table>, gateway: NodeId, call: At<Sketch>) -> Result<Voted<Sketched>, Refusal> {
+pub(super) async fn answer(
+    table: Arc<Table>,
+    gateway: NodeId,
+    call: At<Sketch>,
+    until: Option<Bytes>,
+) -> Result<Voted<Sketched>, Refusal> {
     let is_long = gateway == table.peers.id() && (call.1.has_folders || call.1.skip as usize > LONG_SKIP.get());
-    let vote = Box::pin(vote(table, gateway, call));
+    let vote = Box::pin(vote(table, gateway, call, until));
     if is_long { cobble_peers::bulk::apart(vote).await } else { vote.await }
 }
 
@@ -174,9 +201,11 @@ async fn vote(
     table: Arc<Table>,
     gateway: NodeId,
     At(partition_epoch, asked): At<Sketch>,
+    until: Option<Bytes>,
 ) -> Result<Voted<Sketched>, Refusal> {
     let told = if asked.has_folders { folders::told(&table.replica, (gateway, asked.salt)).await } else { None };
-    let (table, asked, folders) = (&table, &asked, &*told.unwrap_or_default());
+    let folders = told.unwrap_or_else(|| Arc::new(Folders { names: Vec::new(), until }));
+    let (table, asked, folders) = (&table, &asked, &*folders);
     let prefix = &partition_epoch.key(asked.range.prefix.clone());
     let look = |resolved| async move {
         let (items, seal) = walk(table, prefix, asked, folders, resolved).await?;
@@ -194,48 +223,51 @@ async fn walk(
     resolved: Watermark,
 ) -> Result<(Vec<Item>, Seal), DiskError> {
     let (replica, is_new) = (&table.replica, table.peers.formats.state().format >= Format::RELEASE_0_6);
-    let (most_skipped, run_limit) = if is_new { (MOST_SKIPPED.get(), LONGEST_RUN.get()) } else { BOUNDS_OF_0_5 };
+    let (most_skipped, most_unconfirmed) =
+        if is_new { (MOST_SKIPPED.get(), MOST_UNCONFIRMED.get()) } else { (MOST_SKIPPED_IN_0_5, 0) };
+    // Known folders leave holes in the pages.
+    let is_whole = folders.names.is_empty() && replica.state().partition(prefix.partition).damage.is_empty();
+    let watch = (is_new && is_whole && asked.skip > 0).then(|| replica.runs.watch(prefix, &asked.range.from));
 
-    let (mut range, mut items, mut hasher) = (asked.range.clone(), Vec::new(), Box::new(blake3::Hasher::new()));
+    let (mut range, mut items) = (asked.range.clone(), Vec::new());
     let (mut rows, mut skip) = (Budget::of(range.rows()), Budget::of(most_skipped.min(asked.skip as usize)));
-    let (mut skipped, mut longest_run) = (0, FIRST_RUN.get() as u32);
+    let mut unconfirmed = Budget::of(most_unconfirmed.min(asked.skip as usize));
+    let (mut runs, mut follows_the_dead) = (Box::new(Runs::new(asked, prefix, is_new, watch)), false);
     let cut_at = |name: &[u8]| Item::Cut(Bytes::copy_from_slice(name.get(prefix.name.len()..).unwrap_or_default()));
-    loop {
-        range.limit = rows.count.max(DEAD_ROWS_PER_PAGE.get().min(4 * skipped).min(skip.count)) as u32;
-        let _turn = if skipped > 0 { replica.long_walks.acquire().await.ok() } else { None };
+    'pages: loop {
+        range.limit = rows.count.max(DEAD_ROWS_PER_PAGE.get().min(4 * runs.read).min(skip.count)) as u32;
+        let _turn = if runs.read > 0 { replica.long_walks.acquire().await.ok() } else { None };
         let page = page(replica, prefix, &range, folders, resolved).await?;
         items.reserve(page.rows.len().min(rows.count) + 1);
-        let skipped_before = skipped;
+        let left_before = skip.count + unconfirmed.count;
         for row in page.rows {
             let is_hidden = |head: &Bytes| asked.hides_markers && is_delete_marker(&range.prefix, head);
             let is_dead = asked.skip > 0 && row.reports_confirmed && row.head.as_ref().is_none_or(is_hidden);
-            let goes_on = is_dead && matches!(items.last(), Some(Item::Run { .. }));
-            if (is_dead && !skip.spend(&row)) || (!goes_on && !rows.spend(&row)) {
+            let is_dying = !is_dead && row.head.is_none() && unconfirmed.spend(&row);
+            let is_free = is_dying || (is_dead && follows_the_dead);
+            follows_the_dead = is_dead || is_dying;
+            if (is_dead && !skip.spend(&row)) || (!is_free && !rows.spend(&row)) {
                 items.push(Item::Cut(row.suffix));
                 return Ok((items, page.seal));
             } else if !is_dead {
                 items.push(Item::Row(row));
                 continue;
             }
-            if !matches!(items.last(), Some(Item::Run { count, .. }) if *count < longest_run) {
-                longest_run = if goes_on { (longest_run * 4).min(run_limit as u32) } else { FIRST_RUN.get() as u32 };
-                items.push(Item::Run { count: 0, last: Bytes::new(), digest: [0; 8] });
-            }
-            if let Some(Item::Run { count, last, digest }) = items.last_mut() {
-                hasher
-                    .reset()
-                    .update(&asked.salt)
-                    .update(digest)
-                    .update(&<[u8; 16]>::from(row.stamp))
-                    .update(&row.suffix);
-                (*count, *last, *digest, skipped) = (*count + 1, row.suffix, shortened(hasher.finalize()), skipped + 1);
+            runs.add(&mut items, row);
+            if let Some(from) = runs.recall(&mut items, &mut skip, folders.until.as_ref()) {
+                range.from = from;
+                continue 'pages;
             }
         }
         let Some(cut) = page.cut else { return Ok((items, page.seal)) };
         // Reading on into a damaged range would cost this replica its vote on the names before it.
         let is_damaged =
             replica.state().hides(&Key { name: cut.clone(), ..*prefix }) && rule("dead_run_ends_at_damage");
-        if skipped == skipped_before || skip.count == 0 || is_damaged || Some(&cut) == folders.until.as_ref() {
+        if skip.count + unconfirmed.count == left_before
+            || skip.count == 0
+            || is_damaged
+            || Some(&cut) == folders.until.as_ref()
+        {
             items.push(cut_at(&cut));
             return Ok((items, page.seal));
         }
@@ -254,10 +286,20 @@ impl Budget {
         Self { count, bytes: count * BYTES_PER_ROW }
     }
 
+    pub(super) fn size_of(row: &PageRow) -> usize {
+        PageRow::OVERHEAD + row.suffix.len() + row.head.as_ref().map_or(0, Bytes::len)
+    }
+
+    /// Spends nothing unless there is enough for all these rows.
+    pub(super) fn spend_on_all(&mut self, count: usize, size: usize) -> bool {
+        let left = self.count.checked_sub(count).zip(self.bytes.checked_sub(size));
+        left.map(|(count, bytes)| *self = Self { count, bytes }).is_some()
+    }
+
     /// Says whether anything was left.
     pub(super) fn spend(&mut self, row: &PageRow) -> bool {
         let was_left = self.count > 0 && (self.bytes > 0 || !rule("page_is_bounded_in_bytes"));
-        let size = PageRow::OVERHEAD + row.suffix.len() + row.head.as_ref().map_or(0, Bytes::len);
+        let size = Self::size_of(row);
         *self = Self { count: self.count.saturating_sub(1), bytes: self.bytes.saturating_sub(size) };
         was_left
     }
