@@ -30,11 +30,11 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [inline-size.md](decisions/inline-size.md): bodies of up to 16 KiB live in their entries, so that every small request takes one trip
 - [blocks.md](decisions/blocks.md): a block's hash names 16 partitions and the gateway picks one, so an upload crosses lines 2.1 times. It is freed only on proof
 - [homes.md](decisions/homes.md): a bucket's shards lie in and near the site through which it was made, which shortens its members' trips for about a fifth more CPU
-- [one-triple.md](decisions/one-triple.md): patterns that keep a bucket in one triple of sites cut what two lost sites stop from 14% to 2%, but lengthened the waits beside a choked site, and were taken out
+- [one-triple.md](decisions/one-triple.md): patterns that keep a bucket in one triple of sites cut what two lost sites stop from 14% to 2%, but lengthened the slowest waits, also with new prices, and were taken out twice
 - [popular-buckets.md](decisions/popular-buckets.md): a bucket that everybody uses does not leave its home by itself. A trial of that failed 1,539 requests
 - [moving-shards.md](decisions/moving-shards.md): new shards lie over the old ones until those are frozen, so a bucket moves and splits while in use
 - [dead-runs.md](decisions/dead-runs.md): a listing goes on until it has something to show, and replicas skip up to 131,072 deleted keys in a trip
-- [emptied-buckets.md](decisions/emptied-buckets.md): a listing chased the keys that were being deleted, for up to a minute. It now asks only for the gap between two sketches, which is not yet enough
+- [emptied-buckets.md](decisions/emptied-buckets.md): a listing chased the keys that were being deleted, for up to a minute. It now leaves gaps where sketches differ, and replicas remember runs of deleted names
 - [large-listings.md](decisions/large-listings.md): hashed shards and not ranges. Hashes and scouts keep a listing of 256 of them small
 - [bulk-work.md](decisions/bulk-work.md): moves, expiry and erasure travel in bundles, which took them from hundreds of entries a second to thousands
 - [objects.md](decisions/objects.md): buckets and objects are entries, so that there is one way to replicate

@@ -51,6 +51,8 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | One page of a listing costs little | `listing_ends_early`, `page_is_bounded_in_bytes` | `one_page_fetches_a_bounded_number_of_bytes_however_many_long_keys_were_deleted` |
 | Deleted keys cross no line | `listing_skips_dead_runs` | `deleted_keys_and_delete_markers_cross_no_line` |
 | But only those on which the replicas agree are skipped | `dead_run_is_agreed` | `a_deletion_that_only_one_replica_holds_is_written_back_and_not_skipped` |
+| A remembered run hides no key | `change_forgets_its_run` | `a_second_listing_recalls_runs_and_still_finds_a_key_that_was_stored_among_them` |
+| A listing that overtakes deletions misses no key among them | `listing_fills_its_gaps` | `a_listing_overtakes_keys_that_are_deleted_in_order_and_misses_none_among_them` |
 | A row crosses a line as a hash | `far_replica_sends_hashes` | `a_page_of_keys_brings_only_hashes_from_other_sites` |
 | But no hash hides a row | `sketch_ends_at_an_unknown_item` | `a_key_that_the_gateway_knows_only_by_its_hash_is_listed`, `a_key_that_one_replica_holds_as_deleted_is_not_skipped` |
 | Few shards send each folder | `found_folders_are_not_sent_again` | `each_folder_is_sent_by_few_shards_and_none_is_missed_even_if_no_replica_is_told_of_them` |

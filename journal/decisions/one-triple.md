@@ -1,6 +1,6 @@
 # One triple of sites for each bucket
 
-**It was built, and [taken out again](#why-it-was-taken-out).** Shards are still chosen one by one. The patterns' code is at `3c592933`.
+**It was built, and [taken out again](#why-it-was-taken-out), and then [tried once more](#the-second-try).** Shards are still chosen one by one, so the bar for two lost sites is missed. The patterns' code is at `3c592933`.
 
 ## The problems
 
@@ -75,8 +75,48 @@ The small p99 with a site choked is the main job's number, and it was worse in e
 In the last pair a cut gave 365 / 459 and 372 / 455, and neither failed a request. At 1.25 times the peak the patterns failed 8,214 requests in one run. Without them, and with [shorter queues](short-queues.md), three runs failed none.
 The arithmetic had warned of the disk: the busiest home node has 1.15 times its share and not 1.08, and a cold disk has less than that to spare.
 
-For 120 nodes the same arithmetic favours the patterns, 1.33 against 1.50, so they may be right at full size. The next try should raise `NODE_PRICE` until the home's nodes are even, and run both in turn on an idle machine.
-Until then known issue 1260 is open again, and two lost sites stop as many buckets as before. [The floods](floods.md) were measured with the patterns, and not again since.
+For 120 nodes the same arithmetic favours the patterns, 1.33 against 1.50, so they may be right at full size.
+
+## The second try
+
+We gave the arithmetic queues. A disk's and a line's waits are exponential, with means that grow as 1 / (1 - load), and each of the 12 sites is lost in turn. It uses the real choice of shards and an imitation of the planner.
+*Disk* is the busiest node's reads a second, *line* the fullest line in %, *p99* the mean over the lost sites of GET / PUT, and *rows* the most that a node has of all replicas over its share. All are on the world map, as means of 32 layouts of 24 nodes, 16 of 36 and 4 of 120.
+
+| | Pairs: mean, worst, % | Disk | Line | p99, ms | Rows |
+|---|---|---|---|---|---|
+| **24 nodes:** one by one, at once | 17.0, 76 | 106 | 78 | 269 / 363 | 1.56 |
+| one by one, in turn | 15.4, 65 | 110 | 74 | 268 / 367 | 1.33 |
+| the first patterns | 3.2, 14 | **118** | 78 | 275 / **404** | 1.29 |
+| with new prices | 3.8, 14 | 103 | 79 | 272 / 362 | 1.44 |
+| the same without the price of seeks | 3.5, 12 | 114 | 74 | 272 / 389 | 1.32 |
+| the same without the price of a smaller site | 3.6, 14 | 104 | 78 | 271 / 363 | 1.42 |
+| **36 nodes:** one by one, at once | 14.1, 62 | 102 | 82 | 261 / 352 | 1.55 |
+| with new prices | **2.1, 10** | 95 | 79 | 268 / 342 | 1.30 |
+| **120 nodes:** one by one, at once | 9.3, 62 | 121 | 74 | 249 / 357 | 1.95 |
+| one by one, in turn | 5.8, 30 | 102 | 81 | 256 / 333 | 1.36 |
+| with new prices | 2.1, 8 | 102 | 74 | 261 / 334 | 1.35 |
+
+**A wrong guess: uneven nodes in the home.** A `NODE_PRICE` of 1 changed nothing, and a cap on each home node's shards spared the busiest disk 2%. That disk is Pune's only one, with 1.4 times the mean node's size.
+As the neighbour of Perth, Osaka and Nairobi, it also serves Europe's reads of their buckets. So the new prices charged a site for its nodes' seeks, whatever their size, and for being smaller than the home.
+Charging each node for its seeks instead parted a site's nodes into those with home shards and those with others', and the busiest disk of 120 rose to 152.
+
+**Real nodes did not agree.** `cobblenet` ran with `--load-only`, in turn with `15418f02`, on an idle machine of 32 cores. No request failed. A third pair was void.
+
+| GET / PUT p99, ms | Healthy | Cut | Choked | The busiest disk, healthy |
+|---|---|---|---|---|
+| One by one | 318 / 424, 316 / 415 | 340 / 410, 342 / 409 | 310 / 406, 308 / 404 | 143, 142 |
+| Patterns with new prices | 332 / 430, 329 / 437 | 357 / **465**, 385 / **506** | 340 / 443, 338 / 426 | 144, 147 |
+
+**So a sixth as many stopped buckets costs 55 to 97 ms of the main figure,** and we kept the main figure. The code is in the history, just before the commit "Choose a bucket's shards one by one, as the timed runs ask".
+The arithmetic ranked the first patterns rightly, and missed this. We did not trace why. It lets a third copy weigh little on a line, and a bucket in one triple sends all of its writes over one other line once a site is lost.
+
+## What is left of 1260
+
+It is open. On 120 nodes with 40,008 buckets made in 67 s, Lyon and Gdansk had 1.4 times their shares of the replicas, and Lyon's disks were full.
+We take that for 1260, and did not check it: the lab makes its busiest buckets first, and those of the first two seconds get about 60% of the objects.
+By arithmetic, 2,880 buckets that each see all but the last 300 leave the fullest node 1.23 times its share. A steep price from 1.05 times on makes that 1.18, but takes the fullest line from 90 to 98% and the p99 from 258 / 330 to 266 / 338 ms. It was not built.
+
+**The next try** is to play out the present choice in turn, and to deal its imagined buckets as patterns. That gives the rows "in turn" above, which are far better for 120 nodes and about the same for 24. It changes `cobblenet`, so it needs timed runs.
 
 ## What each price does
 
