@@ -114,7 +114,7 @@ fn a_listing_overtakes_keys_that_are_deleted_in_order_and_misses_none_among_them
             stream::iter(0..KEYS).for_each_concurrent(200, put).await;
             w.wait(60).await;
             let deleting = async {
-                let delete = async |number| _ = w.delete(nodes[0], &name(number)).await.unwrap();
+                let delete = async |number| w.delete(nodes[0], &name(number)).await.unwrap();
                 stream::iter((0..KEYS).filter(|&number| !stays(number))).for_each_concurrent(200, delete).await;
                 is_over.set(true);
             };
