@@ -6,10 +6,8 @@ They are in microseconds for a request, or for a megabyte where a row says so. E
 """
 
 import argparse
-import json
 import os
 import re
-import subprocess
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -19,7 +17,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
 
-from clients import MIB, Client, Endpoint, md5, tags
+from clients import MIB, Client, Endpoint, Refusal, md5, tags
+from stores import OTHERS, Store, cobble
 
 NOISE = os.urandom(MIB)
 SMALL, PHOTO, LARGE = 5000, 450_000, 64 * MIB
@@ -28,6 +27,7 @@ PAGE = 1000
 IDLE = 0.06
 # In seconds. On a crowded machine an idle node may use more.
 LONGEST_WAIT = 6
+START_TIME = 60
 
 
 @dataclass
@@ -77,15 +77,24 @@ ROWS = [
 ]
 
 
-@dataclass
-class Cluster:
-    addresses: list[str]
-    pids: list[int]
-    key: dict[str, str]
-
+class Cluster(Store):
     def client(self, number: int) -> Client:
         endpoint = Endpoint("", "", self.addresses[number % len(self.addresses)])
         return Client(SimpleNamespace(key=self.key, timeout=60), endpoint)
+
+    def wait_until_ready(self) -> None:
+        """Makes the bucket, and writes an object through each node."""
+        steps = [(0, ""), *((node, "ready") for node in range(len(self.addresses)))]
+        deadline = time.monotonic() + START_TIME
+        while steps:
+            node, key = steps[0]
+            try:
+                self.client(node).send("PUT", key, body=key.encode())
+                steps.pop(0)
+            except (OSError, Refusal):
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(0.5)
 
     def cpu(self) -> float:
         # Linux numbers the CPU clock of a process so.
@@ -111,35 +120,25 @@ class Cluster:
         return (self.cpu_once_idle() - before) * 1e6 / row.requests / row.units
 
     def memory(self) -> int:
-        """The most that any node has held, in MiB."""
+        """The most that any process has held, in MiB."""
         states = [Path(f"/proc/{pid}/status").read_text() for pid in self.pids]
         return max(int(state.split("VmHWM:")[1].split()[0]) for state in states) >> 10
 
 
 @contextmanager
 def start(program: Path, scratch: Path, port: int) -> Iterator[Cluster]:
-    with tempfile.TemporaryDirectory(dir=scratch) as folder:
-        command = [str(program), "dev", "--dir", folder, "--port", str(port)]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
-            try:
-                nodes: list[tuple[str, str]] = []
-                for line in dev.stdout or []:
-                    nodes += re.findall(r"http://(\S+)  \(pid (\d+)\)", line)
-                    if "Ctrl-C" in line:
-                        break
-                key = json.loads(Path(folder, "key.json").read_text())
-                cluster = Cluster([address for address, _ in nodes], [int(pid) for _, pid in nodes], key)
-                cluster.client(0).send("PUT", "")
-                cluster.cpu_once_idle()
-                yield cluster
-            finally:
-                dev.terminate()
-                dev.communicate()
+    with ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=scratch)))
+        store = OTHERS.get(program.name, cobble)(stack, str(program.absolute()), folder, port)
+        cluster = Cluster(store.addresses, store.pids, store.key)
+        cluster.wait_until_ready()
+        cluster.cpu_once_idle()
+        yield cluster
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("programs", nargs="+", type=Path, help="builds of cobble")
+    parser.add_argument("programs", nargs="+", type=Path, help="builds of cobble, and perhaps minio and weed")
     parser.add_argument("--scratch", type=Path, default=Path("/dev/shm"), help="needs 1.6 GB for each program")
     parser.add_argument("--port", type=int, default=19000, help="the first of 20 for each program")
     parser.add_argument("--only", default="", help="a regular expression for rows. A read needs the row of its PUT")
