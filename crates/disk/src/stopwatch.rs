@@ -6,7 +6,8 @@
 
 use std::{
     cell::Cell,
-    fs,
+    fs::File,
+    os::unix::fs::FileExt,
     time::{Duration, Instant},
 };
 
@@ -22,9 +23,14 @@ pub fn timed<T>(work: impl FnOnce() -> T) -> (T, Duration) {
 /// Since this thread last asked. On a slow disk that was at its last operation. Elsewhere it may be too much, which
 /// makes a fast disk look faster.
 fn waited_for_a_core() -> Duration {
-    thread_local!(static KNOWN: Cell<u64> = const { Cell::new(0) });
-    // Nanoseconds on a core, nanoseconds in its queue, and the number of turns.
-    let counters = fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default();
+    thread_local! {
+        static KNOWN: Cell<u64> = const { Cell::new(0) };
+        /// Nanoseconds on a core, nanoseconds in its queue, and the number of turns, written anew for each read.
+        static COUNTERS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
+    }
+    let mut text = [0; 64];
+    let len = COUNTERS.with(|file| file.as_ref()?.read_at(&mut text, 0).ok()).unwrap_or(0);
+    let counters = str::from_utf8(&text[..len]).unwrap_or_default();
     let Some(waited) = counters.split(' ').nth(1).and_then(|waited| waited.parse::<u64>().ok()) else {
         return Duration::ZERO;
     };

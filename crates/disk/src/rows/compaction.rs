@@ -301,7 +301,7 @@ fn switch<I: Index>(engine: &Engine<I>, moves: &[(Bytes, Place, Place)]) -> Resu
             moved.push((key, Some(*to)));
         }
     }
-    engine.places.around(&[], moved.into_iter(), || engine.index.write(changes))
+    engine.places.around(&[], moved.into_iter(), || engine.lookups.around(Some(keys()), || engine.index.write(changes)))
 }
 
 #[test]

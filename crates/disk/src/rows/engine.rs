@@ -55,7 +55,7 @@ pub struct Engine<I = RocksIndex> {
     pub writes: Arc<Watchdog>,
     pub disk: Arc<Scheduler>,
     pub values: ValueCache,
-    /// Only for small rows, which nothing but a commit changes once the store is open.
+    /// Once the store is open, only a commit or a compaction changes the rows that are looked up in it.
     pub lookups: LookupCache,
     pub places: PlaceTable,
     pub memory: Mutex<Memory>,

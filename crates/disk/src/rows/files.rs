@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use cobble_host::DiskError;
+use cobble_host::{Buffer, DiskError};
 use cobble_model::mutation::rule;
 use crc_fast::{CrcAlgorithm, Digest};
 use parking_lot::Mutex;
@@ -164,7 +164,7 @@ impl ValueFile {
     }
 
     pub fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
-        let mut bytes = vec![0; len];
+        let mut bytes = Buffer::zeroed(len);
         self.file.read_exact(&mut bytes, offset)?;
         Ok(bytes.into())
     }

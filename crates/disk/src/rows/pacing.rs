@@ -9,7 +9,7 @@ use std::{
     ffi::CStr,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, Ordering::Relaxed},
     },
 };
 
@@ -27,20 +27,26 @@ const NAME: &CStr = c"pacing";
 const BETWEEN_RESTS: usize = CHUNK / 2;
 /// RocksDB begins to compact at 4 tables in its first level, and slows writes down at 20.
 const BEHIND_AT: u64 = 8;
+/// Asking RocksDB costs a fifth of a small write, and so many commits add few tables if any.
+const WRITES_PER_LOOK: u32 = 8;
 
 #[derive(Clone)]
 pub struct Pacing {
     disk: Arc<Scheduler>,
     is_behind: Arc<AtomicBool>,
+    writes: Arc<AtomicU32>,
 }
 
 impl Pacing {
     pub fn new(disk: Arc<Scheduler>) -> Self {
-        Self { disk, is_behind: Arc::default() }
+        Self { disk, is_behind: Arc::default(), writes: Arc::default() }
     }
 
     /// Call it with every write.
     pub fn follow(&self, db: &DB) {
+        if !self.writes.fetch_add(1, Relaxed).is_multiple_of(WRITES_PER_LOOK) {
+            return;
+        }
         let tables = db.property_int_value("rocksdb.num-files-at-level0").ok().flatten();
         self.is_behind.store(tables.is_none_or(|tables| tables >= BEHIND_AT), Relaxed);
     }

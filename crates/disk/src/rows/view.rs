@@ -140,18 +140,26 @@ impl View {
             let value = self.engine().index.db.get_pinned_opt(key, &self.options(tier))?;
             Ok(value.map(|value| Bytes::copy_from_slice(&value)))
         };
-        let is_cached = self.at.borrow_dependent().is_none() && !is_large(key);
-        if is_cached { self.engine().lookups.get_or(key, in_index) } else { in_index() }
+        if self.is_live() { self.engine().lookups.get_or(key, in_index) } else { in_index() }
+    }
+
+    fn is_live(&self) -> bool {
+        self.at.borrow_dependent().is_none()
     }
 
     fn place_in_table(&self, key: &[u8]) -> Option<Place> {
-        (is_large(key) && self.at.borrow_dependent().is_none()).then(|| self.engine().places.get(key))?
+        (is_large(key) && self.is_live()).then(|| self.engine().places.get(key))?
     }
 
-    /// The places of all these rows, with files that hold them, if the place table has them.
-    fn places_in_table(&self, keys: &[Bytes]) -> Option<(Vec<Option<Bytes>>, FileSet)> {
-        let places: Vec<Place> =
-            keys.iter().take(MAX_INLINE_KEYS).map(|key| self.place_in_table(key)).collect::<Option<_>>()?;
+    /// The places of all these rows, with files that hold them, if they are in memory. A member's read has just looked
+    /// for its value in the cache, and so finds the place among the recent lookups.
+    fn places_in_memory(&self, keys: &[Bytes]) -> Option<(Vec<Option<Bytes>>, FileSet)> {
+        let looked_up = |key: &Bytes| {
+            let may_look = is_large(key) && self.is_live() && !self.is_background;
+            Place::decode(&may_look.then(|| self.look_up(key, ReadTier::BlockCache))?.ok()??).ok()
+        };
+        let places = keys.iter().take(MAX_INLINE_KEYS).map(|key| self.place_in_table(key).or_else(|| looked_up(key)));
+        let places: Vec<Place> = places.collect::<Option<_>>()?;
         let files = self.engine().files.current();
         // Compaction may have moved a value since, and deleted its file.
         let is_whole = places.len() == keys.len() && places.iter().all(|place| files.contains_key(&place.file));
@@ -170,7 +178,7 @@ impl View {
     }
 
     async fn get_from_disk(self, keys: Vec<Bytes>) -> Result<Vec<Option<Bytes>>, DiskError> {
-        if let Some((places, files)) = self.places_in_table(&keys) {
+        if let Some((places, files)) = self.places_in_memory(&keys) {
             return self.with_values(keys, places, files).await;
         }
         let (view, files) = keys.iter().any(|key| is_large(key)).then(|| self.for_large_rows()).unzip();
