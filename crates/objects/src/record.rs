@@ -1,6 +1,6 @@
 //! The registers that hold the records which every node keeps.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use bytes::Bytes;
 use cobble_cluster::DELETED;
@@ -37,7 +37,14 @@ pub(crate) trait Registered: Sized {
 
 /// Records that were lately in use, each with the bytes that it was decoded from. A request looks at its bucket's and its
 /// account's several times. One is used only while the gossip map holds those very bytes.
-pub(crate) struct Decoded<T>(Mutex<Cache<String, (Bytes, Arc<T>), Size>>);
+pub(crate) struct Decoded<T>(Mutex<Cache<String, Held<T>, Size>>);
+
+struct Held<T> {
+    bytes: Bytes,
+    record: Arc<T>,
+    /// The edition of the gossip map in which the bytes were last found.
+    edition: Cell<u64>,
+}
 
 #[derive(Clone)]
 struct Size;
@@ -48,9 +55,9 @@ impl Size {
     const OVERHEAD: u64 = 1 << 10;
 }
 
-impl<T> Weighter<String, (Bytes, T)> for Size {
-    fn weight(&self, _: &String, (bytes, _): &(Bytes, T)) -> u64 {
-        Self::OVERHEAD + 3 * bytes.len() as u64
+impl<T> Weighter<String, Held<T>> for Size {
+    fn weight(&self, _: &String, held: &Held<T>) -> u64 {
+        Self::OVERHEAD + 3 * held.bytes.len() as u64
     }
 }
 
@@ -63,12 +70,18 @@ impl<T> Default for Decoded<T> {
 impl Objects {
     /// As [`Self::cached`], for the records that every request needs.
     pub(crate) fn shared<R: Registered, T: From<R>>(&self, decoded: &Decoded<T>, name: &str) -> Option<Arc<T>> {
-        let value = self.cluster.gossip().get(&R::register(name))?;
-        if let Some((_, record)) = decoded.0.lock().get(name).filter(|(bytes, _)| *bytes == value) {
-            return Some(record.clone());
+        // It is read before the bytes, so that they are never older than it says.
+        let edition = self.cluster.gossip().edition();
+        if let Some(held) = decoded.0.lock().get(name).filter(|held| held.edition.get() == edition) {
+            return Some(held.record.clone());
         }
-        let record = Arc::new(T::from(R::from_value(&value).ok()?));
-        decoded.0.lock().insert(name.into(), (value, record.clone()));
+        let bytes = self.cluster.gossip().get(&R::register(name))?;
+        if let Some(held) = decoded.0.lock().get(name).filter(|held| held.bytes == bytes) {
+            held.edition.set(edition);
+            return Some(held.record.clone());
+        }
+        let record = Arc::new(T::from(R::from_value(&bytes).ok()?));
+        decoded.0.lock().insert(name.into(), Held { bytes, record: record.clone(), edition: edition.into() });
         Some(record)
     }
 

@@ -109,6 +109,8 @@ pub(super) struct Map {
     /// No tombstone with a later version has been dropped.
     pub dropped_through: u64,
     pub changes: Changes,
+    /// Rises with every change of a record.
+    pub edition: u64,
 }
 
 impl Map {
@@ -127,6 +129,7 @@ impl Map {
             bytes: 0,
             dropped_through,
             changes: Changes::default(),
+            edition: 0,
         }
     }
 
@@ -223,6 +226,7 @@ impl Map {
     }
 
     fn add_to_sums(&mut self, leaf: u16, change: u64) {
+        self.edition += 1;
         let sum = &mut self.leaf_sums[usize::from(leaf)];
         (*sum, self.digest) = (sum.wrapping_add(change), self.digest.wrapping_add(change));
     }

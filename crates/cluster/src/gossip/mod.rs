@@ -93,6 +93,11 @@ impl Gossip {
         self.map.read().get(name).map(|record| record.value.clone())
     }
 
+    /// While this number stays the same, so does every record.
+    pub fn edition(&self) -> u64 {
+        self.map.read().edition
+    }
+
     /// The version of a name's record, or 0 if there is none.
     pub fn version(&self, name: &[u8]) -> u64 {
         self.map.read().get(name).map_or(0, |record| record.version)
