@@ -22,11 +22,25 @@ thread_local! {
 
 /// The body as it is, unless compression saves a sixteenth.
 pub(crate) fn compress(body: &[u8]) -> Cow<'_, [u8]> {
-    if body.len() < SHORTEST {
+    if body.len() < SHORTEST || looks_like_noise(body) {
         return body.into();
     }
     let compressed = COMPRESSOR.with_borrow_mut(|compressor| compressor.as_mut()?.compress(body).ok());
     compressed.filter(|compressed| compressed.len() < body.len() - body.len() / 16).map_or(body.into(), Cow::Owned)
+}
+
+/// Whether samples from its start to its end all have as many different bytes as encrypted data does. Of 64, that has
+/// about 57, base64 has 41, and text has 25. To look costs a tenth of what a vain attempt does.
+fn looks_like_noise(body: &[u8]) -> bool {
+    const SAMPLES: usize = 4;
+    const SAMPLE_SIZE: usize = SHORTEST / SAMPLES;
+    const VARIETY: u32 = 48;
+    (0..SAMPLES).all(|number| {
+        let mut seen = [0_u64; 4];
+        let sample = &body[(body.len() - SAMPLE_SIZE) * number / (SAMPLES - 1)..][..SAMPLE_SIZE];
+        sample.iter().for_each(|byte| seen[usize::from(byte / 64)] |= 1 << (byte % 64));
+        seen.into_iter().map(u64::count_ones).sum::<u32>() >= VARIETY
+    })
 }
 
 pub(crate) fn decompress(stored: Bytes, size: u64) -> Result<Bytes> {
@@ -52,6 +66,17 @@ mod tests {
         assert_eq!(decompress(stored.clone(), text.len() as u64).unwrap(), text[..]);
         for size in [0, text.len() as u64 - 1, text.len() as u64 + 1, u64::MAX] {
             assert!(decompress(stored.clone(), size).is_err());
+        }
+    }
+
+    #[test]
+    fn noise_is_not_tried_unless_a_part_of_the_body_is_something_else() {
+        let mut noise = vec![0; 6000];
+        blake3::Hasher::new().finalize_xof().fill(&mut noise);
+        assert!(looks_like_noise(&noise) && looks_like_noise(&noise[..SHORTEST]));
+        let text = &include_bytes!("compression.rs")[..2000];
+        for body in [[text, &noise].concat(), [&noise, text].concat(), data_encoding::BASE64.encode(&noise).into()] {
+            assert!(compress(&body).len() < body.len());
         }
     }
 
