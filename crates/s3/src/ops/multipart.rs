@@ -45,9 +45,14 @@ pub(super) fn checksum_names(plan: Option<ChecksumPlan>) -> (Option<dto::Checksu
     plan.map(|plan| (checksum::name(plan.algorithm), ChecksumType::from_static(checksum::kind(plan.composite)))).unzip()
 }
 
-async fn find(call: &Call<'_>, action: Action, (bucket, key): (&str, &str), id: &str) -> Result<Multipart> {
-    let bucket = call.bucket(bucket, action, Some(key)).await?;
-    permitted(call, call.objects().multipart(&bucket, key, id.parse()?).await?)
+/// Also says whether it has read the upload. One that this node has lately seen costs no trip, but may have ended.
+async fn find(call: &Call<'_>, action: Action, (bucket, key): (&str, &str), id: &str) -> Result<(Multipart, bool)> {
+    let (bucket, id) = (call.bucket(bucket, action, Some(key)).await?, id.parse()?);
+    let (upload, is_read) = match call.objects().recent_multipart(&bucket, key, id) {
+        Some(upload) => (upload, false),
+        None => (call.objects().multipart(&bucket, key, id).await?, true),
+    };
+    Ok((permitted(call, upload)?, is_read))
 }
 
 /// An add-only key can touch no upload but its own, or it could spoil those of its account's other keys.
@@ -115,12 +120,7 @@ pub(super) struct PartDestination {
 
 impl PartDestination {
     pub(super) async fn new(call: &Call<'_>, (bucket, key): (&str, &str), id: &str, number: i32) -> Result<Self> {
-        let (bucket, id) = (call.bucket(bucket, Action::PUT, Some(key)).await?, id.parse()?);
-        let (upload, is_read) = match call.objects().recent_multipart(&bucket, key, id) {
-            Some(upload) => (upload, false),
-            None => (call.objects().multipart(&bucket, key, id).await?, true),
-        };
-        let upload = permitted(call, upload)?;
+        let (upload, is_read) = find(call, Action::PUT, (bucket, key), id).await?;
         let customer_key = encryption::OF_OBJECT.unlock(&call.headers, upload.attributes.encryption)?;
         Ok(Self { upload, is_read, number: part_number(number)?, customer_key })
     }
@@ -163,7 +163,7 @@ pub(crate) async fn upload_part(call: &Call<'_>, input: UploadPartInput) -> Repl
 }
 
 pub(crate) async fn list_parts(call: &Call<'_>, input: ListPartsInput) -> Reply<ListPartsOutput> {
-    let upload = find(call, Action::LIST_PARTS, (&input.bucket, &input.key), &input.upload_id).await?;
+    let (upload, _) = find(call, Action::LIST_PARTS, (&input.bucket, &input.key), &input.upload_id).await?;
     let (limit, after) = (page_size(input.max_parts)?, input.part_number_marker.unwrap_or(0));
     let first = after.clamp(0, MAX_PARTS.into()) as u16 + 1;
     let _turn = call.hold(limit as u64 * BYTES_PER_PART)?;
