@@ -7,7 +7,7 @@ use cobble_names::Names;
 use cobble_objects::{AccessKey, Account, Bucket, Error, Objects, Scope, Signer, Spender};
 use hyper::{
     HeaderMap,
-    header::{AsHeaderName, CONTENT_TYPE, HeaderName, HeaderValue},
+    header::{CONTENT_TYPE, HeaderName, HeaderValue},
 };
 
 use crate::{
@@ -157,7 +157,7 @@ impl<'a> Call<'a> {
         self.context.admission.admit(&self.payer, Some(bytes))
     }
 
-    pub(crate) fn header(&self, name: impl AsHeaderName) -> Option<&str> {
+    pub(crate) fn header(&self, name: impl AsRef<str>) -> Option<&str> {
         text(&self.headers, name)
     }
 

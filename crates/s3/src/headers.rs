@@ -2,7 +2,7 @@
 
 use hyper::{
     HeaderMap,
-    header::{AsHeaderName, CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LANGUAGE, HOST, HeaderName, HeaderValue},
+    header::{CACHE_CONTROL, CONTENT_ENCODING, CONTENT_LANGUAGE, HOST, HeaderName, HeaderValue},
 };
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use s3s::header::X_AMZ_CONTENT_SHA256;
@@ -13,8 +13,15 @@ const ESCAPED_IN_PATH: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').r
 pub(crate) const CHUNKED_PAYLOAD: &str = "STREAMING-";
 
 /// A header's value. One that is not UTF-8 reads as a replacement character, so that it is refused and not overlooked.
-pub(crate) fn text(headers: &HeaderMap, name: impl AsHeaderName) -> Option<&str> {
-    headers.get(name).map(|value| str::from_utf8(value.as_bytes()).unwrap_or("\u{fffd}"))
+pub(crate) fn text(headers: &HeaderMap, name: impl AsRef<str>) -> Option<&str> {
+    find_text(headers, name.as_ref())
+}
+
+/// A request has few headers and is asked for many. To compare their lengths costs less than to parse and hash a name.
+#[inline(never)]
+fn find_text<'h>(headers: &'h HeaderMap, name: &str) -> Option<&'h str> {
+    let (_, value) = headers.iter().find(|(held, _)| held.as_str().eq_ignore_ascii_case(name))?;
+    Some(str::from_utf8(value.as_bytes()).unwrap_or("\u{fffd}"))
 }
 
 pub(crate) fn header_value(value: impl AsRef<[u8]>) -> Result<HeaderValue> {

@@ -14,7 +14,7 @@ mod metrics;
 pub(crate) mod names;
 mod old_links;
 mod page;
-mod plain_read;
+mod plain;
 mod request_id;
 pub(crate) mod signature;
 mod small_waits;
@@ -45,7 +45,7 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 use self::{
-    changes::LogOnDrop, connection::Client, exchange::RequestBody, metrics::Metrics, plain_read::PlainRead,
+    changes::LogOnDrop, connection::Client, exchange::RequestBody, metrics::Metrics, plain::PlainRequest,
     request_id::RequestIds, signature::Keyring,
 };
 use crate::{
@@ -261,9 +261,10 @@ impl Shared {
         join_lists(&mut head.headers)?;
         unsupported::check(&head.method, &head.headers)?;
         let source = client.source(&head.headers);
-        if let Some(read) = PlainRead::recognise(&self.context, &head, &query) {
+        let plain = PlainRequest::recognise(&self.context, &head, &query);
+        if let Some(plain) = plain.as_ref().filter(|_| head.method == Method::GET) {
             let mut response =
-                read.serve(Call::plain(&self.context, payer, key, source, head.headers), exchange).await?;
+                plain.get(Call::plain(&self.context, payer, key, source, head.headers), exchange).await?;
             confine(response.headers_mut());
             return Ok(response);
         }
@@ -284,6 +285,10 @@ impl Shared {
             may_only_create = is_old_link && old_links::confine_change(operation.name, &mut head.headers)?;
             if matches!(operation.payload, Payload::Streamed) {
                 strict::check_framing(&head, &body)?;
+                if let Some(plain) = plain {
+                    let call = Call::plain(&self.context, sender.payer, sender.key, sender.source, head.headers);
+                    return Box::pin(plain.put(Call { stream: sender.stream, ..call }, body)).await;
+                }
                 if is_chunked(&head.headers) {
                     sender.trailer = Some(chunks::decode(&mut head.headers, &mut body, head.extensions.remove())?);
                 }

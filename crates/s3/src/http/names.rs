@@ -34,7 +34,7 @@ pub(super) fn is_name(host: &str) -> bool {
 
 /// What stands before the longest of `domains` that the Host header ends in.
 pub(crate) fn bucket_in_host(host: &str, domains: &[String]) -> Option<String> {
-    let host = without_port(host).to_ascii_lowercase();
+    let host = (!domains.is_empty()).then(|| without_port(host).to_ascii_lowercase())?;
     let fronts = domains.iter().filter_map(|domain| host.strip_suffix(&domain.to_ascii_lowercase()));
     let front = fronts.filter(|front| front.is_empty() || front.ends_with('.')).min_by_key(|front| front.len())?;
     front.strip_suffix('.').map(str::to_owned)

@@ -101,9 +101,19 @@ impl<'a> Destination<'a> {
 }
 
 pub(crate) async fn put_object(call: &Call<'_>, input: PutObjectInput) -> Reply<PutObjectOutput> {
-    let mut destination = Destination::new(call, &input.bucket, &input.key).await?;
-    let summary = destination.store(call, Claims::read(&call.headers)?, intake::pieces(input.body)).await?;
-    Ok(S3Response::with_headers(PutObjectOutput::default(), destination.headers(&summary)?))
+    let headers = put(call, (&input.bucket, &input.key), input.body).await?;
+    Ok(S3Response::with_headers(PutObjectOutput::default(), headers))
+}
+
+/// Returns the headers of the response.
+pub(crate) async fn put(
+    call: &Call<'_>,
+    (bucket, key): (&str, &str),
+    body: Option<StreamingBlob>,
+) -> Result<HeaderMap> {
+    let mut destination = Destination::new(call, bucket, key).await?;
+    let summary = destination.store(call, Claims::read(&call.headers)?, intake::pieces(body)).await?;
+    destination.headers(&summary)
 }
 
 async fn read<T>(
