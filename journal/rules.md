@@ -114,6 +114,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A restart gives no new room | `last_room_needs_a_count` | `a_restart_gives_no_new_room_and_a_deletion_does` |
 | A replica that is behind takes no room | `disputed_count_asks_the_third_replica` | `a_replica_that_misses_deletions_is_outvoted_in_a_count` |
 | A bound refuses no upload | `quota_refuses_by_an_exact_count` | `deleting_makes_room_while_one_replica_is_behind_and_another_away`, `deleting_makes_just_as_much_room_amid_a_stalled_move` |
+| Room that is being freed refuses no upload | `refusal_waits_for_room_that_is_being_freed` | `only_a_tight_quota_costs_a_completion_trips_and_the_room_of_its_parts_can_be_used_at_once` |
 | A quota holds while a move waits to copy | `quota_adds_the_sets_until_copying` | `a_quota_holds_amid_a_stalled_move` |
 | A deletion's question names all that goes | `operator_is_shown_all_that_is_there` | `an_operator_is_shown_both_sets_of_a_stalled_move`, `an_operator_is_shown_all_objects_although_each_replica_lacks_others` |
 | A first pass outlasts its node | `first_pass_is_resumed` | `new_rules_are_applied_although_their_node_restarts_or_dies` |

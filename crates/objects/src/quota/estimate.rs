@@ -124,6 +124,18 @@ impl Estimate {
         !self.wanted(quota, published, more, now).exceeds(quota, |limit| limit)
     }
 
+    /// Whether over half of the quota is used. Only then does an answer wait for the room that its request frees.
+    pub(super) fn is_tight(&self, quota: Quota, published: Published, now: Instant) -> bool {
+        self.stored(published, now).exceeds(quota, |limit| limit / 2)
+    }
+
+    /// Whether a write may lack only room that is about to be freed, for a request that has its answer already. That
+    /// request's gateway may have been two steps behind.
+    pub(super) fn may_get_room(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
+        !self.stored(published, now).exceeds(quota, |limit| limit / 2 + 2 * (limit / STEPS))
+            && !self.reserved.plus(more).exceeds(quota, |limit| limit)
+    }
+
     /// Whether it would have room but for writes that the last count may have missed.
     pub(super) fn may_have_room(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
         let doubt = self.counted.map(|counted| counted.doubt).unwrap_or_default();

@@ -39,6 +39,8 @@ const DOUBT_PAUSE: Duration = Duration::from_millis(250);
 /// Replicas that differ only by writes on their way mostly agree within this time, which saves a walk.
 const WALK_AFTER: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// How long anybody waits for an upload's parts to go: a listing and two rounds of removals over the longest links.
+pub(crate) const FREEING_TIME: Duration = Duration::from_secs(2);
 
 /// A bucket or an account that has a quota.
 #[derive(Clone)]
@@ -92,8 +94,23 @@ pub(crate) struct Reservation {
 }
 
 impl Reservation {
-    pub(crate) fn has_quota(&self) -> bool {
-        !self.limits.is_empty()
+    /// Whether a request that frees room should be answered only after that. Otherwise a write that needs this room waits
+    /// for it.
+    pub(crate) fn is_tight(&self) -> bool {
+        !self.holds_for_all(|estimate, quota, published, now| !estimate.is_tight(quota, published, now))
+    }
+
+    fn holds_for_all(&self, test: impl Fn(&Estimate, Quota, Published, Instant) -> bool) -> bool {
+        self.limits.iter().all(|QuotaLimit { quota, book, .. }| {
+            let published = self.objects.published(book);
+            test(&book.estimate.lock(), *quota, published, Instant::now())
+        })
+    }
+
+    fn may_get_room(&self, more: Charge) -> bool {
+        self.holds_for_all(|it, quota, published, now| {
+            it.has_room(quota, published, more, now) || it.may_get_room(quota, published, more, now)
+        }) && rule("refusal_waits_for_room_that_is_being_freed")
     }
 
     /// Makes it cover `usage`, if it does not yet.
@@ -138,6 +155,9 @@ impl Reservation {
             match self.take(more, Estimate::has_room) {
                 Err(_) if may_fit && Instant::now() < deadline => sleep(DOUBT_PAUSE).await,
                 Err(_) if may_fit => return Err(cobble_cluster::Error::Overloaded.into()),
+                Err(_) if asked.elapsed() < FREEING_TIME && self.may_get_room(more) => {
+                    sleep_until(asked + FREEING_TIME).await;
+                }
                 taken => return taken,
             }
             self.count_where_short(more).await;

@@ -1,6 +1,6 @@
 //! Reading an upload's parts, and removing them once it has ended.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use cobble_cluster::requester::{self, note_progress};
 use cobble_model::{
@@ -13,6 +13,7 @@ use tokio::{sync::oneshot, time::timeout};
 use crate::{
     Bucket, Multipart, Objects, Result,
     entries::change::Change,
+    quota::FREEING_TIME,
     schema::{
         names::PART,
         part::{BLOCKS, MultipartId, Part},
@@ -24,11 +25,8 @@ const PARTS_IN_RUN: Limit = Limit::new(512, 1);
 /// For whatever takes a call for each part.
 pub(crate) const PARTS_AT_ONCE: usize = 128;
 
-/// How long an answer waits for its upload's parts to go: a listing and two rounds of removals over the longest links.
-const REMOVAL_PATIENCE: Duration = Duration::from_secs(2);
-
 impl Objects {
-    /// Up to `limit` parts, from number `first` on.
+    /// Up to `limit` parts, from number `first` on. It fails if the upload has ended.
     pub async fn list_parts(&self, upload: &Multipart, first: u16, limit: usize) -> Result<Vec<Part>> {
         let parts = self.scan_parts(&upload.bucket, upload.summary.id, first, limit).await?;
         self.confirm_under_way(&upload.bucket, (&upload.key, upload.summary.id)).await.map(|()| parts)
@@ -86,8 +84,8 @@ impl Objects {
         self.clear_up(&bucket.clone(), async move { objects.remove_parts(&bucket, id).await }).await;
     }
 
-    /// An upload's parts count toward a quota until they are gone, so there its answer waits for the work that removes
-    /// them, if that is quick. What this node fails to remove is left to housekeeping.
+    /// An upload's parts count toward a quota until they are gone, so under a tight one its answer waits for the work
+    /// that removes them, if that is quick. What this node fails to remove is left to housekeeping.
     pub(super) async fn clear_up(
         self: &Arc<Self>,
         bucket: &Bucket,
@@ -100,8 +98,8 @@ impl Objects {
             }
             drop(ends);
         });
-        if self.reservation(bucket).has_quota() {
-            _ = timeout(REMOVAL_PATIENCE, ended).await;
+        if self.reservation(bucket).is_tight() {
+            _ = timeout(FREEING_TIME, ended).await;
         }
     }
 

@@ -266,7 +266,7 @@ impl Objects {
         Ok(outcomes)
     }
 
-    /// The same for a member who waits. Only under a quota does the answer wait for the room to be freed.
+    /// The same for a member who waits. Only under a tight quota does the answer wait for the room to be freed.
     pub(crate) async fn remove_versions_soon(
         self: &Arc<Self>,
         bucket: &Bucket,
@@ -283,9 +283,9 @@ impl Objects {
         };
         if may_take_room(&outcomes) {
             let (objects, bucket, key) = (self.clone(), bucket.clone(), key.to_owned());
-            let has_quota = self.reservation(&bucket).has_quota();
+            let is_tight = self.reservation(&bucket).is_tight();
             let follow_up = Box::pin(async move { objects.follow_up(&bucket, &key).await });
-            if has_quota { follow_up.await } else { self.cluster.spawn(follow_up) }
+            if is_tight { follow_up.await } else { self.cluster.spawn(follow_up) }
         }
         Ok(outcomes)
     }
