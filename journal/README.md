@@ -47,6 +47,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [dropping-0.4.md](decisions/dropping-0.4.md): a folder of format 8 goes by way of 0.5, which ended seven known issues
 - [sightings.md](decisions/sightings.md): whoever sees a provisional object records it, so an interrupted completion always gets its answer
 - [gossip.md](decisions/gossip.md): gossip travels in pages, and each member's share is bounded, so no member can burden every node
+- [real-work.md](decisions/real-work.md): restic, a registry and `aws s3 sync` beside their limits. A roomy quota no longer costs a completion five trips
 - [fewer-trips.md](decisions/fewer-trips.md): the prepare is the read, and the ballot the token. A versioned PUT of an old key takes 3 trips and not 7.8
 - [versions.md](decisions/versions.md): the head dictates every write to the archive, so reads of versioned keys cost nothing more
 - [fresh-start.md](decisions/fresh-start.md): an empty bucket gets new shards, so that it can have versioning while a site is away

@@ -133,3 +133,48 @@ What is left of a large GET is half system calls and BLAKE3. The rest is two cha
 - That copies were the cost of a large body. They were a fifteenth. The fresh pages that they went into were a third.
 - That a program of 70 MB in pages of 4 KiB loses its time in page walks. Huge pages changed nothing here, though the host may not back them.
 - That many small savings of 0.5% would add up to a quarter. All that we could name add up to about a tenth.
+
+## A second pass over small requests
+
+The profile of six nodes of `cobblenet`, each at its share, was as flat as before: 170 callers make up three quarters of it. A request takes 2.5 million cycles. If that is the cost of
+fetching cold code, as the gain of PGO suggests, then only code that does not run at all is a saving. So we looked for whole paths to leave out.
+
+Shares are of `homes` on six nodes, in one profile of each build on a crowded machine, unless they say otherwise.
+
+| Change | Before, % | After | It costs |
+|---|---|---|---|
+| A PUT with ordinary headers does not pass through `s3s` | 1.5 | 0.1 | A second way from `strict` to the same function. One with metadata, a lock or chunks takes the old way |
+| A small body is not compressed if four samples look like noise | 0.8 | 0.1 | Noise that repeats itself within 16 KiB is no longer compressed |
+| A bucket or account is not looked up in the gossip map while that has not changed | 1.1 | 0.5 | A counter |
+| RocksDB's first level is counted at every eighth commit | 0.45 | 0.1 | |
+| Headers are found by comparing names, not by hashing them | 1.05 | 0.8 | |
+| Places of bodies go into the lookup cache, and a miss of the value's cache does not look its place up again | 6.0 | 5.75 | They share its 4 MiB with the heads. The cold reads of `cobblenet` should gain more |
+| The stopwatch keeps its file open, and long reads of values use the pool | 1.0 and 0.4 in `cobblenet` | not profiled | A descriptor for each disk thread |
+
+Side by side, all but the pool took `homes` from 711 to 677 µs and from 742 to 719. They took the small `cobblenet` from 754 to 715 and from 792 to 751, but both builds failed requests there, at a load average of 100.
+
+**That is 4 or 5%, and the bar needs 14.** What is left of `homes`:
+
+| | % | Why it stays |
+|---|---|---|
+| The kernel: datagrams, the client's connection, naps | 12 | 5.2 packets and one HTTP exchange |
+| Handing commits and reads to threads | 5 | The serving thread must not wait for a disk |
+| RocksDB's lookups and writes | 8 | Many are a new key's three lookups that find nothing |
+| Commits and the store's upkeep | 7 | |
+| Everything else | 68 | No caller has over 2.5% |
+
+Naps of 3 or 4 ms would [save 7 to 12%](cpu.md#a-second-round-the-whole-peak-on-one-machine), and about meet the bar. They add to every request's wait, so we left them as they are.
+
+## Beside the peers
+
+`costs.py` now runs MinIO and SeaweedFS too. [The benchmarks](../../docs/benchmarks.md#cpu) have the figures. The listing meets its bar, which the ratio from older runs had denied.
+
+**A large GET cannot cost half of MinIO's here.** Of its 1,200 µs a MB, the kernel takes 43% to send it, 14% to read it, and BLAKE3 11%. That is 820 µs, and the bar was 630 in that run.
+
+| Not built | Gain at most, % | Why not |
+|---|---|---|
+| Verifying a block on the thread that has read it | 7 | `BlockStore` would have to run its caller's code, inside the disk's turn |
+| Splicing verified pages into the socket | 28 | HTTPS, which members use, cannot gain |
+| Writing a listing's rows without the XML library | 5 | The bar is met without it |
+
+A photo's PUT still costs more than MinIO's, which writes half the bytes and encrypts none.
