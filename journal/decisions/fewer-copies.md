@@ -136,7 +136,7 @@ What is left of a large GET is half system calls and BLAKE3. The rest is two cha
 
 ## A second pass over small requests
 
-The profile of six nodes of `cobblenet`, each at its share, was as flat as before: 170 callers make up three quarters of it. A request takes 2.5 million cycles. If that is the cost of
+The profile of six nodes of `cobblenet`, each at its share, was as flat as before: 170 callers make up three quarters of it. A request takes over two million cycles. If that is the cost of
 fetching cold code, as the gain of PGO suggests, then only code that does not run at all is a saving. So we looked for whole paths to leave out.
 
 Shares are of `homes` on six nodes, in one profile of each build on a crowded machine, unless they say otherwise.
