@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::{capacity::STANDING_QUEUE, gauge::Reading};
+
 /// There is a budget while small calls take this share of the line. Below that, most of its load follows the queue by itself.
 const LEAST_SMALL_SHARE: f64 = 0.15;
 /// Beside less than this, a queue is of somebody else's making.
@@ -23,6 +25,8 @@ pub(super) const LEAST_REPAIR_SHARE: f64 = 0.1;
 const FULLEST: f64 = 0.92;
 /// Of what repair has, for [moves](super::moves). Late copies keep the rest.
 const MOST_FOR_MOVES: f64 = 0.8;
+/// Moves come at a steady pace and have an end, so they also get the room for bursts, until the line is this full.
+const FULLEST_WITH_MOVES: f64 = 0.96;
 /// For all long messages together: a share of the line, and 1 Mbit/s in case its capacity is underrated.
 const LEAST_LONG_SHARE: f64 = 0.25;
 const LEAST_LONG: f64 = 125e3;
@@ -82,13 +86,15 @@ impl Budget {
         let (members, for_repair) = (small + blocks, capacity - room - small - blocks);
         let least = (capacity - room).max(capacity / 2.0) * LEAST_REPAIR_SHARE;
         let assured = (capacity * FULLEST - members).clamp(least / 5.0, least);
-        let for_moves = for_repair.max(assured) * MOST_FOR_MOVES;
+        let shared = for_repair.max(assured);
+        let kept_for_late_copies = shared * (1.0 - MOST_FOR_MOVES);
+        let for_moves = shared.max(capacity * FULLEST_WITH_MOVES - members) - kept_for_late_copies;
         // Members wait for their blocks, so those may use most of the room.
         let for_long = (capacity - room / 4.0 - small).max(capacity * LEAST_LONG_SHARE).max(LEAST_LONG);
         (small > LEAST_SMALL.max(capacity * LEAST_SMALL_SHARE)).then(|| Self {
             long: own_part(for_long, loads.iter().map(|load| load.blocks + load.repair).collect()),
             repair: own_part(
-                for_repair.max(assured) - moved.min(for_moves),
+                (shared - moved).max(kept_for_late_copies),
                 loads.iter().map(|load| load.repair).collect(),
             ),
             moves: own_part(for_moves, moves),
@@ -98,15 +104,21 @@ impl Budget {
         })
     }
 
-    /// With the rates that others keep to moved only part of the way from those of the `earlier` budget. On a line
-    /// that `is_queued` they fall at once.
-    pub(super) fn eased(self, earlier: Option<Self>, is_queued: bool, elapsed: Duration) -> Self {
-        let ease = |rate: fn(Self) -> f64| {
+    /// With the rates that others keep to moved only part of the way from those of the `earlier` budget. Behind a queue they
+    /// fall at once, but that of moves only if the line overflows. It would otherwise stay near the lowest of its swings.
+    pub(super) fn eased(self, earlier: Option<Self>, reading: Reading, elapsed: Duration) -> Self {
+        let ease = |rate: fn(Self) -> f64, falls: bool| {
             let from = rate(earlier.unwrap_or(self));
-            let from = if is_queued { from.min(rate(self)) } else { from };
+            let from = if falls { from.min(rate(self)) } else { from };
             from + (rate(self) - from) * elapsed.div_duration_f64(EASING).min(1.0)
         };
-        Self { repair: ease(|it| it.repair), moves: ease(|it| it.moves), block: ease(|it| it.block), ..self }
+        let is_queued = reading.standing > STANDING_QUEUE;
+        Self {
+            repair: ease(|it| it.repair, is_queued),
+            moves: ease(|it| it.moves, reading.overflows()),
+            block: ease(|it| it.block, is_queued),
+            ..self
+        }
     }
 }
 
@@ -147,14 +159,24 @@ fn a_node_grows_into_what_the_others_leave_and_gives_it_back() {
 }
 
 #[test]
-fn moves_have_most_of_what_the_whole_site_has_for_repair_and_take_nothing_else() {
+fn moves_have_the_room_for_bursts_and_most_of_what_the_whole_site_has_for_repair() {
     let budget = |own: f64, neighbours: &[f64]| {
         let moves = [&[own], neighbours].concat();
         let load = |node: usize| Load { small: 0.7e6, blocks: moves.get(node).copied().unwrap_or(0.0), repair: 1e6 };
         Budget::of(10e6, &std::array::from_fn::<_, 10, _>(load), moves.clone()).unwrap()
     };
-    let (before, alone, beside) = (budget(0.0, &[]), budget(1.28e6, &[]), budget(0.64e6, &[0.64e6]));
+    let (before, alone, beside) = (budget(0.0, &[]), budget(2.28e6, &[]), budget(1.14e6, &[1.14e6]));
     assert_eq!([before.repair, alone.repair, beside.repair].map(f64::round), [160e3, 32e3, 32e3]);
-    assert_eq!([before.moves, alone.moves, beside.moves].map(f64::round), [1.28e6, 1.28e6, 0.64e6]);
+    assert_eq!([before.moves, alone.moves, beside.moves].map(f64::round), [2.28e6, 2.28e6, 1.14e6]);
     assert_eq!([alone.excess, alone.members], [before.excess, before.members]);
+}
+
+#[test]
+fn a_burst_with_a_queue_cuts_the_rate_of_repair_at_once_and_that_of_moves_only_if_the_line_overflows() {
+    let budget = |small| Budget::of(10e6, &[Load { small, ..Load::default() }], vec![0.0]).unwrap();
+    let (usual, burst, queue) = (budget(6e6), budget(9e6), Duration::from_millis(100));
+    let after =
+        |loss| burst.eased(Some(usual), Reading { queue, standing: queue, loss, ..Reading::default() }, EASING / 20);
+    assert_eq!([after(0.0).repair, after(0.5).moves], [burst.repair, burst.moves]);
+    assert!(after(0.0).moves > usual.moves * 0.9);
 }

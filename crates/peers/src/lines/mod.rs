@@ -59,7 +59,7 @@ use crate::{
 
 pub use self::loads::ReportLoad;
 pub use self::moves::ReportMoves;
-pub use self::pages::MAX_PAGE;
+pub use self::pages::{MAX_PAGE, Page};
 pub use self::throttle::Need;
 
 const TICK: Duration = Duration::from_millis(100);
@@ -141,9 +141,8 @@ impl LinesState {
         let rate = mean(reports.clone().filter_map(|report| report.capacity.map(f64::from)).chain(capacity.rate()))?;
         mean(reports.map(|report| report.level.into()))
             .inspect(|&level| self.levels[direction as usize].approach(level));
-        let is_queued = reading.standing > capacity::STANDING_QUEUE;
         Budget::of(rate, &loads, self.moves.beside(moved, direction))
-            .map(|budget| budget.eased(self.budgets[direction as usize], is_queued, elapsed))
+            .map(|budget| budget.eased(self.budgets[direction as usize], reading, elapsed))
     }
 
     /// For the neighbours, if it matters and it is time to tell them.

@@ -1,8 +1,8 @@
 //! The share of this site's line for **moves**: the entries of whole partitions, for stand-ins, refills, returns and newcomers.
 //!
 //! Repair's part of a busy line is divided among all of a site's nodes, and at each source among all who pull from it, where
-//! each flow yields to every queue. A whole partition would take an hour on that. So moves have most of repair's
-//! [budget](super::budget) for the whole site, at both ends, and its nodes tell each other what they use of that. Since both ends
+//! each flow yields to every queue. A whole partition would take an hour on that. So moves have most of what members leave of the
+//! whole site's [budget](super::budget), at both ends, and its nodes tell each other what they use of that. Since both ends
 //! space the pages out, those travel as members' blocks do.
 
 use std::{collections::BTreeMap, time::Duration};

@@ -21,8 +21,10 @@ use super::{Direction, Lines, Need, throttle::Throttle, waiting::Waiting};
 
 pub const MAX_PAGE: usize = 256 << 10;
 const MIN_PAGE: usize = 16 << 10;
-/// The least page of a whole partition that comes over a line. Eight seeks a second then carry more than repair gets of most lines.
-pub(super) const MIN_COPIED_PAGE: Limit = Limit::new(128 << 10, MIN_PAGE);
+/// The least page of a whole partition that comes over a line. Four seeks a second then carry what one source gets of a busy line.
+pub(super) const MIN_COPIED_PAGE: Limit = Limit::new(64 << 10, MIN_PAGE);
+/// So many of those fit into any window, so that the source reads one while another travels.
+const LEAST_COPIED_PAGES: usize = 2;
 /// Pages in a window, where they are not at their largest or smallest.
 const PAGES_IN_FLIGHT: usize = 8;
 const FIRST_WINDOW: usize = PAGES_IN_FLIGHT * MIN_PAGE;
@@ -41,11 +43,13 @@ struct Window {
     in_flight: usize,
     fastest: Duration,
     least_page: usize,
+    least: usize,
 }
 
 impl Window {
-    fn new(least_page: usize) -> Self {
-        Self { bytes: FIRST_WINDOW.max(least_page), in_flight: 0, fastest: Duration::MAX, least_page }
+    fn new(least_page: usize, least_pages: usize) -> Self {
+        let least = least_page * least_pages;
+        Self { bytes: FIRST_WINDOW.max(least), in_flight: 0, fastest: Duration::MAX, least_page, least }
     }
 
     fn page(&self) -> usize {
@@ -62,7 +66,7 @@ impl Window {
     fn arrived(&mut self, bytes: usize, took: Duration) {
         self.fastest = self.fastest.min(took);
         if took > self.fastest + TOLERATED {
-            self.bytes = self.bytes.saturating_sub(bytes / 2).max(self.least_page);
+            self.bytes = self.bytes.saturating_sub(bytes / 2).max(self.least);
         } else if self.in_flight * 2 > self.bytes {
             self.bytes = (self.bytes + bytes).min(MAX_UNAPPLIED);
         }
@@ -92,28 +96,36 @@ impl Default for Pacer {
 
 /// Leave to fetch a page. Keep it until the page is on disk.
 pub struct Page<'a> {
+    /// The most that it may hold.
     pub bytes: usize,
+    /// What it counts as until it has arrived.
+    expected: usize,
     began: Instant,
     /// Until the page has arrived.
     line: Option<Arc<Source>>,
     memory: Option<SemaphorePermit<'a>>,
-    /// The one that has been paid for a full page.
+    /// The one that has been paid for the expected bytes.
     throttle: Option<&'a Throttle>,
 }
 
 impl Page<'_> {
     pub fn arrived(&mut self, len: usize) {
-        self.throttle.take().inspect(|throttle| throttle.pay(len as f64 - self.bytes as f64));
+        self.throttle.take().inspect(|throttle| throttle.pay(len as f64 - self.expected as f64));
         if let Some(line) = &self.line {
-            line.window.lock().0.arrived(self.bytes, self.began.elapsed());
+            line.window.lock().0.arrived(self.expected, self.began.elapsed());
         }
         self.leave_line();
+    }
+
+    /// Nothing was asked for after all.
+    pub fn give_back(mut self) {
+        self.throttle.take().inspect(|throttle| throttle.pay(-(self.expected as f64)));
     }
 
     fn leave_line(&mut self) {
         if let Some(line) = self.line.take() {
             let (window, used) = &mut *line.window.lock();
-            (window.in_flight, *used) = (window.in_flight - self.bytes, Instant::now());
+            (window.in_flight, *used) = (window.in_flight - self.expected, Instant::now());
             line.fetches.wake_first();
         }
     }
@@ -126,21 +138,26 @@ impl Drop for Page<'_> {
 }
 
 impl Lines {
-    /// Waits until a page of at most `wanted` bytes may be fetched from `source`.
-    pub async fn admit_page(&self, source: NodeId, wanted: usize, need: Need) -> Page<'_> {
-        let whole = if self.is_in_site(source) { MAX_PAGE } else { MIN_COPIED_PAGE.get() };
-        let (need, kind, least_page) = match need {
+    /// Waits until a page of at most `wanted` bytes may be fetched from `source`. Pages that are `expected` to come back
+    /// nearly empty travel side by side.
+    pub async fn admit_page(&self, source: NodeId, wanted: usize, expected: usize, need: Need) -> Page<'_> {
+        let whole = match self.is_in_site(source) {
+            true => Window::new(MAX_PAGE, 1),
+            false => Window::new(MIN_COPIED_PAGE.get(), LEAST_COPIED_PAGES),
+        };
+        let (need, kind, first) = match need {
             Need::Join { .. } => (need, 0, whole),
             Need::Copy(_) => (need, 1, whole),
-            Need::Late(_) if rule("oldest_copy_comes_first") => (need, 2, MIN_PAGE),
-            Need::Late(_) => (Need::Late(Instant::now()), 2, MIN_PAGE),
+            Need::Help => (need, 2, whole),
+            Need::Late(_) if rule("oldest_copy_comes_first") => (need, 3, Window::new(MIN_PAGE, 1)),
+            Need::Late(_) => (Need::Late(Instant::now()), 3, Window::new(MIN_PAGE, 1)),
         };
-        let line = self.pacer.line_to((source, kind), least_page);
-        let mut page = self.pacer.turn(line, wanted, need).await;
+        let line = self.pacer.line_to((source, kind), first);
+        let mut page = self.pacer.turn(line, wanted, expected, need).await;
         if self.is_rationed() && !self.is_in_site(source) {
             let throttles = if matches!(need, Need::Late(_)) { &self.throttles } else { &self.moves };
             let throttle = &throttles[Direction::In as usize];
-            throttle.turn(need, || self.cost_of_repair(page.bytes as u32)).await;
+            throttle.turn(need, || self.cost_of_repair(page.expected as u32)).await;
             page.throttle = Some(throttle);
         }
         // Only now, or a backlog of late copies that waits for the line would keep the memory from a move.
@@ -151,20 +168,20 @@ impl Lines {
 }
 
 impl Pacer {
-    async fn turn(&self, line: Arc<Source>, wanted: usize, need: Need) -> Page<'_> {
+    async fn turn(&self, line: Arc<Source>, wanted: usize, expected: usize, need: Need) -> Page<'_> {
         let ask = || {
             let (window, _) = &mut *line.window.lock();
-            Some(wanted.min(window.page())).filter(|&bytes| window.try_ask(bytes))
+            Some(wanted.min(window.page())).filter(|&bytes| window.try_ask(expected.min(bytes)))
         };
         let bytes = line.fetches.until(need, ask).await;
-        Page { bytes, began: Instant::now(), line: Some(line.clone()), memory: None, throttle: None }
+        let expected = expected.min(bytes);
+        Page { bytes, expected, began: Instant::now(), line: Some(line.clone()), memory: None, throttle: None }
     }
 
-    fn line_to(&self, source: Flow, least_page: usize) -> Arc<Source> {
+    fn line_to(&self, source: Flow, first: Window) -> Arc<Source> {
         let mut lines = self.lines.lock();
         lines.retain(|_, line| Arc::strong_count(line) > 1 || line.window.lock().1.elapsed() < STALE);
-        let new =
-            || Source { window: Mutex::new((Window::new(least_page), Instant::now())), fetches: Waiting::default() };
+        let new = || Source { window: Mutex::new((first, Instant::now())), fetches: Waiting::default() };
         lines.entry(source).or_insert_with(|| Arc::new(new())).clone()
     }
 }
@@ -180,7 +197,7 @@ mod tests {
     /// Fetches for a minute over a line of this many bytes a second. Returns the share of the line that was used, and
     /// the seconds that the slowest page took.
     fn fetch_over(rate: f64) -> (f64, f64) {
-        let (mut window, mut pages) = (Window::new(MIN_PAGE), VecDeque::new());
+        let (mut window, mut pages) = (Window::new(MIN_PAGE, 1), VecDeque::new());
         let (mut now, mut busy_until, mut fetched, mut slowest) = (0.0, 0.0f64, 0, 0.0f64);
         while now < 60.0 {
             while let Some(bytes) = Some(window.page()).filter(|&bytes| window.try_ask(bytes)) {
@@ -205,10 +222,10 @@ mod tests {
 
     #[test]
     fn late_pages_of_a_whole_partition_become_fewer_and_stay_large() {
-        let mut window = Window::new(MIN_COPIED_PAGE.real);
+        let mut window = Window::new(MIN_COPIED_PAGE.real, LEAST_COPIED_PAGES);
         window.arrived(window.page(), Duration::ZERO);
         (0..100).for_each(|_| window.arrived(window.page(), TOLERATED * 2));
         assert_eq!(window.page(), MIN_COPIED_PAGE.real);
-        assert!(window.try_ask(MIN_COPIED_PAGE.real) && !window.try_ask(1));
+        assert!(window.try_ask(MIN_COPIED_PAGE.real * LEAST_COPIED_PAGES) && !window.try_ask(1));
     }
 }

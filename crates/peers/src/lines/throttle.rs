@@ -32,8 +32,10 @@ pub enum Need {
     /// The entries of a partition whose quorums include this node already: a stand-in, a learner, or one that refills.
     /// The partition that lacks the fewest goes first, so that they end one after another.
     Join { lacking: u64, since: Instant },
-    /// Those of a partition in which it does not vote yet.
+    /// Those of a partition in which it does not vote yet, and when that pass began.
     Copy(Instant),
+    /// Either kind, from another owner than the one that was chosen. It gets what the chosen ones leave of the line.
+    Help,
     /// A block, or entries that this replica has missed.
     Late(Instant),
 }

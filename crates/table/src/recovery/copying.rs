@@ -10,7 +10,7 @@ use std::{
 };
 
 use cobble_model::{
-    Layout, PartitionId, Placement,
+    Layout, NodeId, PartitionId, Placement,
     mutation::{Limit, reached},
 };
 use parking_lot::Mutex;
@@ -23,8 +23,11 @@ const TICK: Duration = Duration::from_millis(250);
 const MAX_RUNNING: Limit = Limit::new(8, 1);
 /// A copy is brought up to date until its move begins, which costs a fourth copy of each write. So a node keeps only a few.
 const LEAST_KEPT: usize = 2;
-/// A copy whose last pass began longer ago gets another.
-const FRESH: Duration = Duration::from_secs(20);
+/// A copy whose last pass began longer ago gets another. The join then lacks about a megabyte of a partition at the peak. Passes
+/// are no cheaper than the join, and a busy partition on a thin line would never be ready if they had to be short.
+const FRESH: Duration = Duration::from_secs(120);
+/// A pass that fails only after this long does not count.
+const PROMPT: Duration = Duration::from_secs(20);
 /// After this many passes a move may begin however they went. A join can do with damaged sources, and a mirror cannot.
 const MAX_PASSES: usize = 4;
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
@@ -36,6 +39,8 @@ struct Progress {
     passes: usize,
     /// When the last pass began that succeeded.
     taken_at: Option<Instant>,
+    /// The owner that it has mirrored, until the next pass or the prune begins.
+    source: Option<NodeId>,
 }
 
 impl Progress {
@@ -54,6 +59,14 @@ pub(crate) struct Copies(Mutex<BTreeMap<PartitionId, Progress>>);
 impl Copies {
     pub(super) fn has_begun(&self, partition: PartitionId) -> bool {
         self.0.lock().contains_key(&partition)
+    }
+
+    pub(super) fn source_of(&self, partition: PartitionId) -> Option<NodeId> {
+        self.0.lock().get(&partition)?.source
+    }
+
+    pub(super) fn note_source(&self, partition: PartitionId, source: Option<NodeId>) {
+        self.0.lock().entry(partition).and_modify(|copy| copy.source = source);
     }
 }
 
@@ -76,16 +89,19 @@ impl Table {
         has_room && self.replica.state().is_sound() && self.replica.has_trees()
     }
 
-    /// The planned moves to this node that may begin. Those that are not worth a copy come after all others.
+    /// The planned moves to this node that may begin. One with a second newcomer needs no copy. One that is not worth a copy
+    /// because an owner is away comes after all others.
     pub fn moves_that_may_begin(&self) -> BTreeSet<PartitionId> {
         let Some(layout) = self.layout().filter(|_| self.can_take_partitions()) else { return BTreeSet::new() };
-        let copied = self.worth_copying(&layout);
-        if copied.is_empty() {
-            let has_sources = |it: &Placement| it.replicas.iter().filter(|&&node| self.peers.is_up(node)).count() >= 2;
-            return self.planned_here(&layout).filter(|(_, it)| has_sources(it)).map(|it| it.0).collect();
-        }
-        let copies = self.copies.0.lock();
-        copied.into_iter().filter(|partition| copies.get(partition).is_some_and(Progress::is_ready)).collect()
+        let (copied, copies) = (BTreeSet::from_iter(self.worth_copying(&layout)), self.copies.0.lock());
+        let may_begin = |(partition, placement): &(PartitionId, &Placement)| {
+            if copied.contains(partition) {
+                return copies.get(partition).is_some_and(Progress::is_ready);
+            }
+            let sources = placement.replicas.iter().filter(|&&node| self.peers.is_up(node)).count();
+            sources == placement.replicas.len() || (sources >= 2 && copied.is_empty())
+        };
+        self.planned_here(&layout).filter(may_begin).map(|(partition, _)| partition).collect()
     }
 }
 
@@ -130,7 +146,7 @@ fn start_passes(table: &Arc<Table>, layout: &Layout) {
 async fn pass(table: Arc<Table>, partition: PartitionId) {
     let began = Instant::now();
     let is_copied = !table.catch_up_without_a_vote(&[partition].into()).await.is_empty();
-    let counts = is_copied || began.elapsed() < FRESH;
+    let counts = is_copied || began.elapsed() < PROMPT;
     tracing::debug!(partition = partition.0, is_copied, took = ?began.elapsed(), "a pass of a copy has ended");
     if is_copied {
         reached("partition_is_copied_first");
@@ -139,6 +155,6 @@ async fn pass(table: Arc<Table>, partition: PartitionId) {
     }
     table.copies.0.lock().entry(partition).and_modify(|copy| {
         let taken_at = is_copied.then_some(began).or(copy.taken_at);
-        *copy = Progress { is_running: false, passes: copy.passes + usize::from(counts), taken_at };
+        *copy = Progress { is_running: false, passes: copy.passes + usize::from(counts), taken_at, ..*copy };
     });
 }

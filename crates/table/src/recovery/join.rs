@@ -32,7 +32,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{
     settling::Settling,
-    sources::{ENQUIRY_LIMIT, are_two_sound, find_sources, until_outpaced},
+    sources::{ENQUIRY_LIMIT, are_two_sound, find_sources, owners_of, until_outpaced},
 };
 use crate::{
     Table,
@@ -352,9 +352,13 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
             announces: join.forgot,
         };
         let orders: Vec<PullOrder> = pulled.values().map(order).collect();
+        // An old disk's strays are what neither of its two sources holds, so it takes nothing from a third.
+        let has_forgotten = pulled.values().any(|join| join.forgot);
+        let mut helpers = if has_forgotten { sources.to_vec() } else { owners_of(table, &orders) };
+        helpers.retain(|node| !sources[..=rank].contains(node) && sources.len() > 1);
         let pulls = tokio::select! {
             biased;
-            pulls = pull_all(table, source, &orders) => pulls?,
+            pulls = pull_all(table, source, &orders, &helpers) => pulls?,
             () = table.until_away(source) => return Ok(()),
             () = until_outpaced(table, source, rank, orders.first().map(|it| it.partition_epoch)) => return Ok(()),
         };

@@ -22,7 +22,7 @@ use futures::future::{join, join_all};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-use super::sources::{are_two_sound, find_sources, until_outpaced};
+use super::sources::{are_two_sound, find_sources, owners_of, until_outpaced};
 use crate::{
     Table,
     repair::{
@@ -226,6 +226,7 @@ impl Table {
         pass: Pass,
     ) -> Option<Vec<PartitionId>> {
         let now = Stamp { time: self.peers.now().micros(), writer: 0 };
+        some.iter().for_each(|it| self.copies.note_source(it.partition, None));
         let begin = move |txn: &mut Txn| {
             some.retain(|&it| txn.state().may_mirror(it));
             for PartitionEpoch { partition, .. } in &some {
@@ -243,16 +244,19 @@ impl Table {
             Vec::from_iter(some.into_iter().map(|it| PullOrder { partition_epoch: it, mode, announces: false }));
         // Pruning fetches nothing, and so has no pace.
         let sample = orders.first().filter(|_| !matches!(mode, Mode::Prune)).map(|it| it.partition_epoch);
+        let helpers = if matches!(mode, Mode::Mirror) { owners_of(self, &orders) } else { Vec::new() };
         let pulls = tokio::select! {
             biased;
-            pulls = pull_all(self, source, &orders) => pulls.ok()?,
+            pulls = pull_all(self, source, &orders, &helpers) => pulls.ok()?,
             () = self.until_away(source) => return None,
             () = until_outpaced(self, source, 0, sample) => return None,
         };
         for pull in &pulls {
             self.drop_uncompared(pull).await.ok()?;
-            if matches!(pass, Pass::Last) {
-                self.drop_displaced(pull.terms.partition_epoch.partition, Ranges::default()).await.ok()?;
+            let partition = pull.terms.partition_epoch.partition;
+            match pass {
+                Pass::Early => self.copies.note_source(partition, Some(source)),
+                Pass::Last => self.drop_displaced(partition, Ranges::default()).await.ok()?,
             }
         }
         Some(pulls.iter().map(|pull| pull.terms.partition_epoch.partition).collect())

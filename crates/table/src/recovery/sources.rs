@@ -1,15 +1,18 @@
 //! Choosing the replicas from which a node joins a partition, and choosing again if they turn out to be slow.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use cobble_host::net::Congestion;
-use cobble_model::NodeId;
+use cobble_model::{NodeId, mutation::rule};
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::time::{sleep, timeout};
 
 use crate::{
     Table,
-    repair::calls::{AskStatus, ReplicaStatus},
+    repair::{
+        calls::{AskStatus, ReplicaStatus},
+        round::PullOrder,
+    },
     replica::calls::PartitionEpoch,
 };
 
@@ -19,7 +22,8 @@ pub(super) const ENQUIRY_LIMIT: Duration = Duration::from_secs(4);
 const WAIT_FOR_FASTER: Duration = Duration::from_secs(1);
 
 /// Finds two sources for each partition where it can: undamaged ones if there are, or one site's damage would spread to
-/// a second. The faster comes first, and otherwise one in this node's own site, or else the one with the freer uplink.
+/// a second. First comes the one that a newcomer has copied, since its prune drops whatever that source lacks. Then the faster, and
+/// otherwise one in this node's own site, or else the one with the freer uplink.
 pub(crate) async fn find_sources(
     table: &Arc<Table>,
     mut candidates: Vec<NodeId>,
@@ -36,18 +40,23 @@ pub(crate) async fn find_sources(
         strain.is_some_and(|strain| distance(rival) < Some(strain * 3 / 4))
             && !table.peers.health.status(rival).is_suspect()
     };
+    let copied = Vec::from_iter(partition_epochs.iter().map(|it| table.copies.source_of(it.partition)));
     loop {
         let has_enough = sources.iter().all(|found| are_two_sound(found));
         let is_best = |&node: &NodeId| {
             faster_among(table, &candidates, node) == 0 && !candidates.iter().any(|&it| is_much_freer(it, node))
         };
-        if has_enough && answered.iter().all(is_best) {
-            break;
-        }
-        let next = if has_enough {
-            timeout(WAIT_FOR_FASTER, replies.next()).await.ok().flatten()
-        } else {
+        let next = if !has_enough {
             replies.next().await
+        } else if !answered.iter().all(is_best) {
+            timeout(WAIT_FOR_FASTER, replies.next()).await.ok().flatten()
+        } else if let Some(&node) = candidates.iter().find(|&&node| copied.contains(&Some(node))) {
+            timeout(WAIT_FOR_FASTER.min(table.peers.health.round_trip(node) * 3 / 2), replies.next())
+                .await
+                .ok()
+                .flatten()
+        } else {
+            None
         };
         let Some((node, reply)) = next else { break };
         candidates.retain(|&other| other != node);
@@ -57,13 +66,14 @@ pub(crate) async fn find_sources(
             found.extend(status.map(|status| (node, status)));
         }
     }
-    for found in &mut sources {
+    for (found, copied) in sources.iter_mut().zip(&copied) {
+        let is_other = |node| Some(node) != *copied || !rule("newcomer_prunes_by_the_source_that_it_copied");
         let freer = |node| answered.iter().filter(|&&it| is_much_freer(it, node)).count();
         found.sort_by_cached_key(|(node, status)| {
-            (status.is_damaged, faster_among(table, &answered, *node), freer(*node))
+            (status.is_damaged, is_other(*node), faster_among(table, &answered, *node), freer(*node))
         });
         found.truncate(2);
-        found.sort_by_cached_key(|&(node, _)| (faster_among(table, &answered, node), distance(node)));
+        found.sort_by_cached_key(|&(node, _)| (is_other(node), faster_among(table, &answered, node), distance(node)));
     }
     sources
 }
@@ -91,7 +101,7 @@ pub(super) async fn until_outpaced(table: &Arc<Table>, source: NodeId, rank: usi
     loop {
         sleep(stint.length).await;
         // What arrives then says nothing of the source, and another would be no faster.
-        if table.peers.lines.holds_back_moves() && is_remote(table, source) {
+        if (table.peers.lines.holds_back_moves() && is_remote(table, source)) || paces.was_helped(&stint) {
             stint = paces.begin(source);
             continue;
         }
@@ -107,6 +117,13 @@ pub(super) async fn until_outpaced(table: &Arc<Table>, source: NodeId, rank: usi
             return paces.leave(&stint);
         }
     }
+}
+
+/// Those of any of these partitions.
+pub(super) fn owners_of(table: &Table, orders: &[PullOrder]) -> Vec<NodeId> {
+    let state = table.replica.state();
+    let placements = orders.iter().filter_map(|order| state.placement(order.partition_epoch.partition));
+    Vec::from_iter(BTreeSet::from_iter(placements.flat_map(|placement| placement.owners())))
 }
 
 pub(super) fn are_two_sound(sources: &[(NodeId, ReplicaStatus)]) -> bool {

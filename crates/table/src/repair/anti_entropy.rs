@@ -377,7 +377,7 @@ async fn pull_differing(
     spare_a_full_uplink(table, &state, peer, &mut orders);
     let mut finished = true;
     for orders in orders.chunks(MAX_PARTITIONS.get()) {
-        let pulls = pull_all(table, peer, orders).await?;
+        let pulls = pull_all(table, peer, orders, &[]).await?;
         finished &= pulls.len() == orders.len();
         note_pulls(table, &state, pulls).await?;
     }

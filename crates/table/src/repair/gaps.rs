@@ -121,8 +121,8 @@ async fn fetch_page(
 ) -> Result<usize, PullError> {
     let since =
         bundle.iter().map(|terms| table.repair.late.since(terms.partition_epoch.partition, Duration::MAX)).min();
-    let mut turn =
-        table.peers.lines.admit_page(source, PAGE_BYTES.get(), since.unwrap_or_else(Instant::now).into()).await;
+    let need = since.unwrap_or_else(Instant::now).into();
+    let mut turn = table.peers.lines.admit_page(source, PAGE_BYTES.get(), PAGE_BYTES.get(), need).await;
     if claims.iter().any(Claim::is_lost) {
         return Err(PullError::Outpaced);
     }

@@ -5,6 +5,7 @@
 //!
 //! - An [`anti_entropy`] session with a peer finds the shared partitions that differ. A [`round`] then has that
 //!   [`source`] take a snapshot, and makes one [`pull`] for each partition, as fast as the line allows.
+//! - A pull fetches each span that differs as a [`stream`] of pages. For a join, the other owners [`prefetch`] too.
 //! - After an outage, filling the [`gaps`] comes first, and leaves little for that to find.
 //! - Each partition comes from the one source that [`claims`] it. Their [`paces`] decide when another takes over.
 //! - Finished pulls raise the [`watermarks`], below which tombstones are purged.
@@ -19,10 +20,12 @@ mod late;
 pub(crate) mod leftovers;
 mod overwrites;
 mod paces;
+mod prefetch;
 pub(crate) mod pull;
 pub(crate) mod round;
 pub(crate) mod source;
 mod span_queue;
+mod stream;
 mod uncompared;
 mod watermarks;
 

@@ -31,6 +31,8 @@ struct Source {
     bytes: u64,
     pace: Option<Pace>,
     failed_at: Option<Instant>,
+    /// When another owner last sent a page of what was being pulled from it.
+    helped_at: Option<Instant>,
     /// The longest stint after which a join has left it.
     left_after: Duration,
 }
@@ -63,6 +65,14 @@ impl Paces {
 
     pub(super) fn failed(&self, source: NodeId) {
         self.with(source, |source| source.failed_at = Some(Instant::now()));
+    }
+
+    pub(super) fn helped(&self, source: NodeId) {
+        self.with(source, |source| source.helped_at = Some(Instant::now()));
+    }
+
+    pub(crate) fn was_helped(&self, stint: &Stint) -> bool {
+        self.with(stint.source, |source| source.helped_at > Some(stint.began))
     }
 
     /// Doubles the source's later stints, so that a join ends however often it changes its mind.

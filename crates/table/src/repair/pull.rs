@@ -13,44 +13,36 @@ use std::{
 
 use cobble_host::{Class, DiskError};
 use cobble_model::{
-    Entry, Key, NodeId, Stamp, Watermark,
+    Key, NodeId, Stamp, Watermark,
     mutation::{Limit, rule},
     tree::{Fingerprint, Item, Span},
 };
-use cobble_peers::{
-    lines::Need,
-    rpc::{Failure, Refusal},
-};
+use cobble_peers::rpc::{Failure, Refusal};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::{
-    PAGE_BYTES,
-    apply::Untaken,
-    calls::{
-        Compressed, Descend, EntryPage, Fetch, Outline, ReplicaStatus, ReportBadTree, SnapshotSpan, SourceDamage,
-        SourceView,
-    },
+    calls::{Descend, Outline, ReplicaStatus, ReportBadTree, SnapshotSpan, SourceDamage, SourceView},
     claims::Claim,
     leftovers::{Extras, Leftovers},
     span_queue::{ComparedSpan, SpanQueue},
+    stream::{MAX_NAMED, Stream},
 };
 use crate::{
     Table,
-    replica::{State, View, calls::PartitionEpoch, index},
+    replica::{State, View, calls::PartitionEpoch},
 };
 
 /// If this replica holds at most this many items of a span, it lists them to the source. Descending once more would
 /// cost as many bytes.
 const FEW_ITEMS: Limit = Limit::new(24, 12);
+/// The same in a join. Its partition needs both quorums meanwhile, so trips count for more than bytes.
+const FEW_ITEMS_OF_A_JOIN: Limit = Limit::new(128, 12);
 /// It lists up to this many if at least twice as many are missing.
 const MANY_ITEMS: Limit = Limit::new(512, 32);
-/// No request lists more. Spans are split by the source's items, so this replica may have any number in one.
-const MAX_NAMED: Limit = Limit::new(100_000, 4);
 /// A span with more entries than this is split even if all are missing, so that several pages can travel at once.
 const MAX_STREAM: Limit = Limit::new(4096, 48);
-/// What a missing entry is taken to weigh when the first page of a span is sized.
-const ENTRY_BYTES: usize = 1024;
 /// A source that lacks this many of the newest entries is behind, and not merely waiting for writes in flight.
 const FAR_BEHIND: i128 = 64;
 
@@ -88,6 +80,10 @@ impl Mode {
     /// In which its calls go to `source`.
     pub(super) fn class(self, table: &Table, source: NodeId) -> Class {
         if matches!(self, Self::Merge) { Class::Repair } else { table.peers.lines.class_of_moves(source) }
+    }
+
+    fn few_items(self) -> u64 {
+        if matches!(self, Self::Join { .. }) { FEW_ITEMS_OF_A_JOIN.count() } else { FEW_ITEMS.count() }
     }
 
     /// Whether it undoes whatever is newer than the source's snapshot.
@@ -133,7 +129,7 @@ pub(crate) struct Pull {
     pub damage: SourceDamage,
     pub surplus: Mutex<Surplus>,
     /// Whether an entry was left out for lack of room. The pull then goes on, and fails at its end.
-    is_incomplete: AtomicBool,
+    pub(super) is_incomplete: AtomicBool,
     pub(super) leftovers: Mutex<Leftovers>,
     pub(super) mode: Mode,
     snapshot: u64,
@@ -142,7 +138,8 @@ pub(crate) struct Pull {
     weight: u128,
     pub(super) outline: Vec<(Span, Fingerprint)>,
     /// How many more entries the source had when the pull began.
-    lacking: u64,
+    pub(super) lacking: u64,
+    pub(super) began: Instant,
 }
 
 /// What a joiner turned out to have beyond its source.
@@ -187,6 +184,7 @@ impl Pull {
             weight: 0,
             outline: Vec::new(),
             lacking: 0,
+            began: Instant::now(),
         };
         if let Some(Outline { cleared, weight, parts }) = outline {
             (pull.cleared, pull.weight, pull.outline) = (cleared, weight, parts.within(Span::ALL)?);
@@ -204,7 +202,7 @@ impl Pull {
         self.table.replica.live_view(self.terms.partition_epoch.partition).ok_or(PullError::Overtaken)
     }
 
-    fn place(&self, span: Span) -> SnapshotSpan {
+    pub(super) fn place(&self, span: Span) -> SnapshotSpan {
         SnapshotSpan { snapshot: self.snapshot, partition: self.terms.partition_epoch.partition, span }
     }
 
@@ -223,7 +221,7 @@ impl Pull {
             let part = ComparedSpan { span, theirs, mine };
             let is_one_fetch = |both: &ComparedSpan| {
                 !matches!(self.mode, Mode::Prune)
-                    && both.mine.count <= FEW_ITEMS.count()
+                    && both.mine.count <= self.mode.few_items()
                     && both.theirs.count <= MAX_STREAM.count()
             };
             match differing.last_mut().and_then(|older| Some((older.joined_to(part).filter(is_one_fetch)?, older))) {
@@ -305,7 +303,8 @@ impl Pull {
         if matches!(self.mode, Mode::Prune) {
             return self.prune(ComparedSpan { span, theirs, mine }).await;
         }
-        let worth_naming = (theirs.count.saturating_sub(mine.count) / 2).clamp(FEW_ITEMS.count(), MANY_ITEMS.count());
+        let worth_naming =
+            (theirs.count.saturating_sub(mine.count) / 2).clamp(self.mode.few_items(), MANY_ITEMS.count());
         if mine.count > worth_naming || theirs.count > MAX_STREAM.count() {
             let parts = self.descend(span).await?;
             if parts.len() > 1 {
@@ -315,7 +314,7 @@ impl Pull {
                 }
             }
         }
-        self.fetch(span, theirs, claim).await?;
+        self.fetch(ComparedSpan { span, theirs, mine }, claim).await?;
         Ok(Vec::new())
     }
 
@@ -325,64 +324,20 @@ impl Pull {
         parts.within(span).ok_or(PullError::Inconsistent)
     }
 
-    fn need(&self, span: Span) -> Need {
-        let (table, partition) = (&self.table, self.terms.partition_epoch.partition);
-        let since = table.repair.late.since(partition, table.age_of_time(span.first));
-        if matches!(self.mode, Mode::Merge) {
-            Need::Late(since)
-        } else if table.replica.state().has_joined(partition) {
-            Need::Copy(since)
-        } else {
-            Need::Join { lacking: self.lacking, since }
-        }
-    }
-
-    async fn fetch(&self, span: Span, theirs: Fingerprint, claim: Option<&Claim>) -> Result<(), PullError> {
+    async fn fetch(&self, part: ComparedSpan, claim: Option<&Claim>) -> Result<(), PullError> {
         let (table, Terms { source, partition_epoch, .. }) = (&self.table, self.terms);
-        let mut unmatched: Vec<Item> = Vec::new();
-        self.view()?.visit(span, self.cleared, |item| unmatched.push(item)).await?;
-        let (mut seen, mut bookmark) = (Fingerprint::default(), None);
-        let mut wanted_bytes = usize::try_from(theirs.count).unwrap_or(usize::MAX).saturating_mul(ENTRY_BYTES);
-        let need = self.need(span);
-        loop {
-            let mut turn = table.peers.lines.admit_page(source, wanted_bytes, need).await;
+        let (ComparedSpan { span, theirs, .. }, need) = (part, self.need(part.span));
+        let mut stream = Stream::new(part);
+        stream.name_own_items(self).await?;
+        while !stream.has_ended() {
+            let turn = self.admit_page(&stream, need).await;
             if claim.is_some_and(Claim::is_lost) {
                 return Err(PullError::Outpaced);
             }
-            let have = unmatched.iter().take(MAX_NAMED.get()).map(|item| item.id).collect();
-            let call = Fetch { place: self.place(span), bookmark, have, max_bytes: turn.bytes as u32 };
-            let fetched = table.peers.call_as(self.mode.class(table, source), source, &call).await?;
-            turn.arrived(fetched.page.len());
-            table.repair.paces.arrived(source, fetched.page.len());
-
-            let _unpacked = table.repair.unpacked_bytes.acquire_many(table.permits_for(turn.bytes)).await;
-            let page = table.work_on_page(move || unpack(partition_epoch, &fetched.page)).await.flatten();
-            let (mut entries, sent) = page.ok_or(PullError::Inconsistent)?;
-            let has_unnamed = unmatched.len() > MAX_NAMED.get();
-            let shared: BTreeSet<usize> = fetched.shared.into_iter().map(|position| position as usize).collect();
-            let (matched, rest): (Vec<_>, Vec<_>) = (0..).zip(unmatched).partition(|(at, _)| shared.contains(at));
-            seen = seen + sent + matched.iter().map(|(_, item)| item.fingerprint()).sum();
-            unmatched = rest.into_iter().map(|(_, item)| item).collect();
-            if has_unnamed && rule("what_was_sent_is_no_extra") {
-                leave_out_what_both_hold(&mut entries, &mut unmatched);
-            }
-            entries.retain(|(key, _)| {
-                !self.damage.damaged_ranges.contains(&key.name) || !rule("untrusted_entries_are_not_pulled")
-            });
-            let Untaken { refused, unfit } = table.take_pulled(self.terms, self.mode, entries).await?;
-            self.surplus.lock().outranked.extend(refused);
-            if !unfit.is_empty() {
-                // Other pages may have tombstones, which make room.
-                rule("pull_goes_on_without_room").then_some(()).ok_or(Refusal::DiskFull)?;
-                self.is_incomplete.store(true, Relaxed);
-                self.keep_predecessors_of(unfit).await?;
-            }
-
-            (bookmark, wanted_bytes) = (fetched.bookmark, PAGE_BYTES.get());
-            if bookmark.is_none() {
-                break;
-            }
+            let page = self.ask_for_page(&stream, turn).await?;
+            self.take_page(&mut stream, page).await?;
         }
+        let Stream { seen, mut unmatched, .. } = stream;
         if seen != theirs && rule("pull_reads_one_snapshot") {
             // The source has lost a row. Whether or not it hears of it, this pull must not count.
             let _ = table.peers.call(source, &ReportBadTree(partition_epoch.partition)).await;
@@ -406,20 +361,4 @@ fn are_gaps_everywhere(differing: &[ComparedSpan], theirs: Fingerprint, mine: Fi
         && lacking().map(ComparedSpan::missing).sum::<u64>() * FEW_ITEMS.count() >= mine.count
         && mine.count <= MANY_ITEMS.count()
         && theirs.count <= MAX_STREAM.count()
-}
-
-/// The source also sends what this replica holds and had no room to name.
-fn leave_out_what_both_hold(sent: &mut Vec<(Key, Entry)>, unmatched: &mut Vec<Item>) {
-    let id = |(key, entry): &(Key, Entry)| index::item(key, entry.stamp, entry.head()).id;
-    let mut news: BTreeSet<_> = sent.iter().map(id).collect();
-    unmatched.retain(|item| !news.remove(&item.id));
-    sent.retain(|sent| news.contains(&id(sent)));
-}
-
-fn unpack(partition_epoch: PartitionEpoch, packed: &Compressed<EntryPage>) -> Option<(Vec<(Key, Entry)>, Fingerprint)> {
-    let page = packed.unpack()?;
-    let entries: Vec<_> = page.into_iter().map(|(name, entry)| (partition_epoch.key(name), entry)).collect();
-    let items = entries.iter().map(|(key, entry)| index::item(key, entry.stamp, entry.head()));
-    let sum = items.map(|item| item.fingerprint()).sum();
-    Some((entries, sum))
 }

@@ -17,6 +17,7 @@ use super::{
     anti_entropy::FULL_NODES_REST,
     calls::{Open, SnapshotRequest},
     overwrites,
+    prefetch::prefetch,
     pull::{Mode, Pull, PullError, Terms},
 };
 use crate::{
@@ -64,7 +65,13 @@ pub(crate) struct PullOrder {
 }
 
 /// Returns the pulls that were finished. The others failed or were put off, and are for the caller to try again.
-pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullOrder]) -> Result<Vec<Pull>, PullError> {
+/// The `helpers` may [send a part](super::prefetch) of the partitions that they own.
+pub(crate) async fn pull_all(
+    table: &Arc<Table>,
+    source: NodeId,
+    orders: &[PullOrder],
+    helpers: &[NodeId],
+) -> Result<Vec<Pull>, PullError> {
     let partitions: Vec<PartitionId> = orders.iter().map(|order| order.partition_epoch.partition).collect();
     let takes_all = orders.iter().any(|order| matches!(order.mode, Mode::Join { .. } | Mode::Mirror));
     let is_in_vain = || takes_all && table.room().rows.free == 0;
@@ -81,7 +88,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
         async move { (order, pull.survey(earlier).await, pull) }
     });
     let surveyed: Vec<_> = stream::iter(surveys).buffered(MAX_WALKS.get()).collect().await;
-    let mut walks = Vec::with_capacity(surveyed.len());
+    let (mut walks, mut kept_orders) = (Vec::with_capacity(surveyed.len()), Vec::new());
     for (order, survey, pull) in surveyed {
         let is_repair = matches!(order.mode, Mode::Merge);
         if let Some(survey) = survey.as_ref().ok().filter(|_| is_repair) {
@@ -91,6 +98,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
         if let Some(survey) = survey.ok().filter(|survey| !waits(survey.source_is_behind)) {
             table.repair.backlog.lacks(order.partition_epoch.partition, survey.missing);
             walks.push((survey.missing, is_repair, pull));
+            kept_orders.push(order);
         }
     }
     let repairs = || walks.iter().filter(|walk| walk.1).map(|(missing, _, pull)| (*missing, pull));
@@ -99,6 +107,8 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
             table.repair.backlog.expects(pull.terms.partition_epoch.partition, (missing as f64 * factor) as u64);
         }
     }
+    let pulls = kept_orders.into_iter().zip(walks.iter().map(|walk| &walk.2)).collect();
+    Box::pin(prefetch(table, source, pulls, helpers)).await;
     walks.sort_by_key(|&(missing, ..)| missing);
 
     let heavy_turns = &Semaphore::new(MAX_HEAVY_WALKS.get());
@@ -131,7 +141,7 @@ pub(crate) async fn pull_all(table: &Arc<Table>, source: NodeId, orders: &[PullO
 }
 
 /// The pulls' terms are those of `state`, so they fail if the replica has forgotten anything since.
-async fn open(
+pub(super) async fn open(
     table: &Arc<Table>,
     state: Arc<State>,
     source: NodeId,

@@ -9,7 +9,7 @@ use cobble_host::DiskError;
 use cobble_model::{
     NodeId, PartitionId,
     mutation::{Limit, reached, rule},
-    tree::{self, Fingerprint, Span, Split, Stretch},
+    tree::{self, Fingerprint, Item, ItemId, Span, Split, Stretch},
 };
 use cobble_peers::rpc::{Refusal, Router};
 use futures::{StreamExt, future::join, stream};
@@ -240,14 +240,44 @@ async fn descend(table: Arc<Table>, puller: NodeId, Descend(place): Descend) -> 
     Ok(table.doubt_if_damaged(place.partition, split(&view, place.span, cleared, Split::Even).await)?)
 }
 
+/// The part of a span from the first entry that a puller lacks to the last, and the positions of its items on either side.
+#[derive(Default)]
+struct Trimmed {
+    missing: Option<Span>,
+    before: Vec<u32>,
+    after: Vec<u32>,
+}
+
+/// Reads only the index, so that no disk seeks the bodies that the puller has already.
+async fn trim(view: &View, span: Span, cleared: u64, have: &BTreeMap<ItemId, u32>) -> Result<Trimmed, DiskError> {
+    let (mut missing, mut shared) = (None::<Span>, Vec::new());
+    let sort = |item: Item| match have.get(&item.id) {
+        Some(&position) => shared.push((item.time, position)),
+        None => missing = Some(Span { last: item.time, ..missing.unwrap_or(Span::at(item.time)) }),
+    };
+    view.visit(span, cleared, sort).await?;
+    shared.retain(|&(time, _)| missing.is_none_or(|it| !it.contains(time)));
+    let (before, after) =
+        shared.split_at(shared.partition_point(|&(time, _)| missing.is_none_or(|it| time < it.first)));
+    let [before, after] = [before, after].map(|some| some.iter().map(|&(_, position)| position).collect());
+    Ok(Trimmed { missing, before, after })
+}
+
 async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<FetchedPage, Refusal> {
     let (view, cleared) = view_at(&table, puller, call.place)?;
-    let mut entries = Entries::new(view.partition, call.place.span);
+    let have: BTreeMap<_, u32> = call.have.into_iter().zip(0..).collect();
+    let trims = call.bookmark.is_none() && !have.is_empty();
+    let Trimmed { missing, before: mut shared, after } = match trims {
+        true => table.doubt_if_damaged(view.partition, trim(&view, call.place.span, cleared, &have).await)?,
+        false => Trimmed { missing: Some(call.place.span), ..Trimmed::default() },
+    };
+    let Some(missing) = missing else {
+        return Ok(FetchedPage { page: Compressed::new(&EntryPage::new())?, shared, bookmark: None });
+    };
+    let (mut entries, mut page) = (Entries::new(view.partition, missing), EntryPage::new());
     if let Some(bookmark) = &call.bookmark {
         entries.resume(bookmark);
     }
-    let have: BTreeMap<_, u32> = call.have.into_iter().zip(0..).collect();
-    let (mut page, mut shared) = (EntryPage::new(), Vec::new());
     let mut room = (call.max_bytes as usize).clamp(1, PAGE_BYTES.get());
     // What the puller has takes no room on the line, so as much again is read in its place.
     for _ in 0..MAX_READS_PER_PAGE.get() {
@@ -268,6 +298,8 @@ async fn fetch(table: Arc<Table>, puller: NodeId, call: Fetch) -> Result<Fetched
             break;
         }
     }
+    // A further page goes to the end of the whole span, and meets them itself.
+    shared.extend(after.into_iter().filter(|_| entries.bookmark().is_none()));
     let page = table.work_on_page(move || Compressed::new(&page)).await.ok_or(Refusal::Busy)??;
     if table.repair.snapshots.is_for_join(puller, call.place) {
         table.peers.lines.admit_move_to(puller, page.len()).await;

@@ -219,3 +219,20 @@ fn a_copy_that_is_not_checked_brings_back_a_put_that_a_lost_disk_had() {
     let model = Moves::new(&[[A, B, D]], Some(Rule::CopyIsChecked));
     assert_broken(model.returning(&[D]).collecting().losing_a_disk());
 }
+
+#[test]
+fn all_owners_help_a_learner_while_tombstones_are_collected() {
+    assert_safe(Moves::new(&[[A, B, D]], None).prefetching().collecting());
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn all_owners_help_a_newcomer_and_an_empty_disk_while_tombstones_are_collected() {
+    assert_safe(Moves::new(&[[A, B, D]], None).prefetching().returning(&[D]).collecting().losing_a_disk());
+}
+
+#[test]
+#[ignore = "millions of states"]
+fn all_owners_help_a_learner_that_is_redirected_while_tombstones_are_collected() {
+    assert_safe(Moves::new(&[[A, B, D], [A, C, D]], None).prefetching().collecting());
+}

@@ -167,6 +167,11 @@ enum Action {
         node: usize,
         source: usize,
     },
+    /// Takes what an owner holds, drops nothing, and does not count toward the join.
+    Prefetch {
+        node: usize,
+        source: usize,
+    },
     Mirror {
         node: usize,
         source: usize,
@@ -202,18 +207,30 @@ struct Moves {
     loses_disk: bool,
     /// The nodes that catch up while others stand in for them.
     returning: Set,
+    prefetches: bool,
     without: Option<Rule>,
 }
 
 impl Moves {
     fn new(targets: &[[usize; 3]], without: Option<Rule>) -> Self {
-        let mut model = Self { views: Vec::new(), collects: false, loses_disk: false, returning: Set(0), without };
+        let mut model = Self {
+            views: Vec::new(),
+            collects: false,
+            loses_disk: false,
+            returning: Set(0),
+            prefetches: false,
+            without,
+        };
         model.add_view(Placement::settled(Epoch(0), ids([A, B, C])), Vec::new(), targets);
         model
     }
 
     fn collecting(self) -> Self {
         Self { collects: true, ..self }
+    }
+
+    fn prefetching(self) -> Self {
+        Self { prefetches: true, ..self }
     }
 
     fn losing_a_disk(self) -> Self {
@@ -408,6 +425,11 @@ impl Moves {
             if self.serves(state, source, me.view) {
                 let is_returning = is_known_node(&me.view) && me.status == FastWriteState::Returning;
                 actions.extend(is_returning.then_some(Action::Prune { node, source, keeps: false }));
+                let joins = matches!(me.status, FastWriteState::Catching | FastWriteState::Forgot);
+                let may_prefetch = if is_known_node(&me.view) { joins } else { self.returning.has(node) };
+                if self.prefetches && may_prefetch && !me.pulled.has(source) {
+                    actions.push(Action::Prefetch { node, source });
+                }
                 actions.extend(match me.status {
                     _ if !is_known_node(&me.view) => {
                         self.returning.has(node).then_some(Action::Mirror { node, source })
@@ -475,6 +497,12 @@ impl Model for Moves {
                 state.nodes[node].status = FastWriteState::Catching;
             }
             Action::Pull { node, source } => self.pull(&mut state, node, source),
+            Action::Prefetch { node, source } => {
+                let (from, node) = (state.nodes[source], &mut state.nodes[node]);
+                if node.holds != Version::Nothing || !node.resolved {
+                    node.holds = node.holds.max(from.holds);
+                }
+            }
             Action::Mirror { node, source } => {
                 let (from, node) = (state.nodes[source], &mut state.nodes[node]);
                 node.holds = if self.obeys(Rule::MirrorDrops) { from.holds } else { from.holds.max(node.holds) };

@@ -10,8 +10,8 @@ use tokio::time::sleep;
 
 use crate::fast_writes::fast_write_below_a_rival;
 use crate::staging::{
-    accept_loss, add_successor, assert_held_nowhere, put_unknown_to, recover, set_round_trip, stop_anti_entropy,
-    until_purged, write_in_bulk, write_only_to,
+    accept_loss, add_successor, assert_held_nowhere, place, put_unknown_to, recover, set_round_trip, stop_anti_entropy,
+    unknown_to, until_purged, write_in_bulk, write_only_to,
 };
 
 fn copying_first(partitions: u16) -> Setup {
@@ -116,6 +116,29 @@ fn a_newcomer_fetches_each_entry_once_although_others_are_rewritten_before_it_en
             w.settle().await;
             assert!(pulled() < 1100, "it has fetched {} entries", pulled());
             w.converge().await;
+        })
+    });
+}
+
+#[test]
+fn a_newcomer_keeps_the_entries_that_another_owner_than_its_source_has_missed() {
+    needs_rule("newcomer_prunes_by_the_source_that_it_copied", || {
+        Setup { sites: 3, ..copying_first(1) }.run(async |w| {
+            let [leaver, whole, late] = w.replicas("k");
+            let newcomer = add(w, 3).await;
+            let _no_repair = (stop_anti_entropy(w), w.net().lose(Calls::named("Fill")));
+            unknown_to(w, late, async || write_in_bulk(w, whole, 0..1000, true).await).await;
+            place(w, newcomer, whole, late);
+            set_round_trip(w, newcomer, leaver, 100);
+            w.wait(30).await;
+            let later = plan(w, newcomer, &[leaver]).await;
+            let pulled = || w.cluster(newcomer).entry_backlog().pulled;
+            w.until("it has copied", async || pulled() >= 1000).await;
+            place(w, newcomer, late, whole);
+            w.wait(5).await;
+            later.release();
+            w.entries_have_moved().await;
+            assert!(pulled() < 1100, "it has fetched {} entries", pulled());
         })
     });
 }

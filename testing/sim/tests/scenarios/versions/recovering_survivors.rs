@@ -97,7 +97,7 @@ fn an_old_version_outlasts_a_loss_although_the_survivor_was_joining_when_its_hea
 /// The sources' resolved watermarks have passed the entry that the backup holds, and they hold another.
 #[test]
 fn a_backup_that_joins_drops_no_entry_before_it_has_the_one_to_which_its_version_has_moved() {
-    needs_rule("joiner_drops_last", || {
+    let scenario = || {
         for is_archived in [false, true] {
             scene_in(Setup { small_limits: true, ..collecting() }, async |s| {
                 let (old, marker) = s.old_version(is_archived).await;
@@ -112,7 +112,11 @@ fn a_backup_that_joins_drops_no_entry_before_it_has_the_one_to_which_its_version
                 s.assert_whole(old).await;
             })
         }
-    });
+    };
+    scenario();
+    // A prefetch brings the successors before anything could be dropped.
+    let _alone = cobble_model::mutation::without("all_owners_help_a_join");
+    needs_rule("joiner_drops_last", scenario);
 }
 
 #[test]
