@@ -459,6 +459,8 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | Few partitions change hands at a time | `few_partitions_change_hands` | `few_partitions_need_both_quorums_at_a_time` |
 | A handover waits for the fast writes that are open | `handover_outlasts_open_fast_writes` | `a_fast_write_from_just_before_a_handover_is_aborted_with_a_replica_down` |
 | A newcomer fetches each entry once | `newcomer_keeps_its_copy` | `a_newcomer_fetches_each_entry_once_although_others_are_rewritten_before_it_enters` |
+| Also where an owner has late copies | `newcomer_prunes_by_the_source_that_it_copied` | `a_newcomer_keeps_the_entries_that_another_owner_than_its_source_has_missed` |
+| A join gets what all owners' lines carry | `all_owners_help_a_join` | `a_new_node_gets_what_all_three_lines_carry_together` |
 | No quorum waits for it beside a stalled disk | `replica_with_a_stalled_disk_is_no_vote` | `a_newcomer_gives_up_its_copy_and_votes_if_the_disk_of_a_staying_replica_stalls` |
 | Handovers starve no new version | `handovers_make_way_for_a_version` | `a_second_change_gets_through_although_it_takes_longer_than_a_handover` |
 | A redirected learner erases nothing | `redirected_learner_keeps_its_entries` | `a_redirected_learner_has_the_last_copy_when_two_disks_die_before_it_has_pulled_again` |

@@ -175,8 +175,7 @@ fn moves_have_the_room_for_bursts_and_most_of_what_the_whole_site_has_for_repair
 fn a_burst_with_a_queue_cuts_the_rate_of_repair_at_once_and_that_of_moves_only_if_the_line_overflows() {
     let budget = |small| Budget::of(10e6, &[Load { small, ..Load::default() }], vec![0.0]).unwrap();
     let (usual, burst, queue) = (budget(6e6), budget(9e6), Duration::from_millis(100));
-    let after =
-        |loss| burst.eased(Some(usual), Reading { queue, standing: queue, loss, ..Reading::default() }, EASING / 20);
+    let after = |loss| burst.eased(Some(usual), Reading { queue, standing: queue, loss }, EASING / 20);
     assert_eq!([after(0.0).repair, after(0.5).moves], [burst.repair, burst.moves]);
     assert!(after(0.0).moves > usual.moves * 0.9);
 }
