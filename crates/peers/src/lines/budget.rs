@@ -23,10 +23,9 @@ const MOST_FOR_BURSTS: f64 = 0.25;
 /// Of what the line carries. Where that and members' load would fill more than the second, repair keeps as little as a fifth of it.
 pub(super) const LEAST_REPAIR_SHARE: f64 = 0.1;
 const FULLEST: f64 = 0.92;
-/// Of what repair has, for [moves](super::moves). Late copies keep the rest.
+/// Of what repair has, for [moves](super::moves). Late copies keep the rest. Moves come at a steady pace and have an end, so they
+/// also get the room for bursts, up to [`FULLEST`].
 const MOST_FOR_MOVES: f64 = 0.8;
-/// Moves come at a steady pace and have an end, so they also get the room for bursts, until the line is this full.
-const FULLEST_WITH_MOVES: f64 = 0.96;
 /// For all long messages together: a share of the line, and 1 Mbit/s in case its capacity is underrated.
 const LEAST_LONG_SHARE: f64 = 0.25;
 const LEAST_LONG: f64 = 125e3;
@@ -88,7 +87,7 @@ impl Budget {
         let assured = (capacity * FULLEST - members).clamp(least / 5.0, least);
         let shared = for_repair.max(assured);
         let kept_for_late_copies = shared * (1.0 - MOST_FOR_MOVES);
-        let for_moves = shared.max(capacity * FULLEST_WITH_MOVES - members) - kept_for_late_copies;
+        let for_moves = shared.max(capacity * FULLEST - members) - kept_for_late_copies;
         // Members wait for their blocks, so those may use most of the room.
         let for_long = (capacity - room / 4.0 - small).max(capacity * LEAST_LONG_SHARE).max(LEAST_LONG);
         (small > LEAST_SMALL.max(capacity * LEAST_SMALL_SHARE)).then(|| Self {
@@ -165,9 +164,9 @@ fn moves_have_the_room_for_bursts_and_most_of_what_the_whole_site_has_for_repair
         let load = |node: usize| Load { small: 0.7e6, blocks: moves.get(node).copied().unwrap_or(0.0), repair: 1e6 };
         Budget::of(10e6, &std::array::from_fn::<_, 10, _>(load), moves.clone()).unwrap()
     };
-    let (before, alone, beside) = (budget(0.0, &[]), budget(2.28e6, &[]), budget(1.14e6, &[1.14e6]));
+    let (before, alone, beside) = (budget(0.0, &[]), budget(1.88e6, &[]), budget(0.94e6, &[0.94e6]));
     assert_eq!([before.repair, alone.repair, beside.repair].map(f64::round), [160e3, 32e3, 32e3]);
-    assert_eq!([before.moves, alone.moves, beside.moves].map(f64::round), [2.28e6, 2.28e6, 1.14e6]);
+    assert_eq!([before.moves, alone.moves, beside.moves].map(f64::round), [1.88e6, 1.88e6, 0.94e6]);
     assert_eq!([alone.excess, alone.members], [before.excess, before.members]);
 }
 
