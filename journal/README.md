@@ -80,6 +80,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [planner.md](decisions/planner.md): a layout that moves the least, planned for 120 nodes in 11 ms
 - [moves.md](decisions/moves.md): a majority of voters in a majority of sites agrees on each move, and requests reach both quorums meanwhile
 - [moves-on-busy-lines.md](decisions/moves-on-busy-lines.md): moves get four fifths of a site's repair, stand-ins spread over all lines, and a handover takes 3 s, not 6
+- [moves-at-the-peak.md](decisions/moves-at-the-peak.md): moves get the room for bursts, and fetch from all owners. A move at the peak takes about twice its limit
 - [copy-first.md](decisions/copy-first.md): a newcomer copies a partition before it changes hands. Growing at the peak fails no request, where 18% failed
 - [floods.md](decisions/floods.md): new accounts and buckets spread in batches, and leases name them only to the nodes that they have missed
 - [leases.md](decisions/leases.md): rights are held on leases of 3.5 s, so that no cut or delay lets a node obey a revoked key
