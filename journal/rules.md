@@ -213,8 +213,6 @@ None of these guards an answer, only a wait or a line's bytes.
 | An overflowing line refuses the excess | `full_line_refuses` | `a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and_recovers` |
 | Also what it has let in already | `excess_requests_are_given_up` | `requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_clients` |
 | It refuses no backlog that it works off in seconds | `backlog_that_fits_is_served` | `a_backlog_that_the_line_works_off_in_seconds_is_only_delayed` |
-| A burst waits before it overflows the line | `burst_is_held_to_what_fits` | `a_burst_waits_at_the_door_and_not_on_the_line` |
-| Other sites' traffic leaves members their usual part | `cut_leaves_what_is_usual` | `members_keep_their_usual_part_of_a_downlink_that_other_sites_overflow` |
 | Requests do not pile up for their rights | `lookups_of_rights_are_admitted` | `requests_do_not_pile_up_for_their_rights_in_a_choke_and_none_fails_soon_after_it` |
 | Refusals end with a choke | `widened_line_starts_afresh` | `refusals_end_within_a_second_of_a_choke` |
 | And transfers, behind a backlog | `backlog_refuses_transfers` | `a_line_that_is_far_behind_with_its_blocks_refuses_new_transfers_at_once` |
@@ -324,7 +322,6 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A read turns to a free disk at any attempt | `any_attempt_turns_to_a_free_disk` | `so_does_one_through_a_gateway_that_remembers_an_older_version` |
 | A read is refused only when no replica has time | `third_disk_is_tried` | `a_read_succeeds_while_any_one_disk_has_time` |
 | Also if two refuse before the third has answered | `third_disk_is_tried_unheard` | `a_read_succeeds_although_two_disks_refuse_it_before_the_third_replica_has_answered` |
-| A round that waits for a late replica asks one again that had no time | `busy_replica_is_asked_again` | `a_read_that_waits_for_a_late_replica_turns_to_a_disk_that_has_time_again` |
 | A long queue refuses work | `long_queue_refuses` | `under_a_flood_work_waits_for_seconds_unless_a_long_queue_refuses` |
 | A spent budget holds back no hedge around a silent site | `hedge_for_a_silent_site_is_free` | `a_spent_budget_holds_back_no_hedge_once_a_site_is_silent_or_another_node_has_time` |
 | Overloaded disks do no work twice, and refuse within a second | `extra_calls_have_a_budget` | `overloaded_disks_refuse_a_read_within_a_second_over_any_links` |

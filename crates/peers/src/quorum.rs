@@ -14,10 +14,7 @@ use tokio::{
     time::{Instant, timeout_at},
 };
 
-use crate::{
-    Error, Peers, Result,
-    rpc::{Failure, Refusal},
-};
+use crate::{Error, Peers, Result, rpc::Failure};
 
 /// What has become of the latest call to a node.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,10 +32,6 @@ pub enum CallState {
 impl CallState {
     pub fn is_lagging(&self) -> bool {
         matches!(self, Self::Late | Self::InDoubt)
-    }
-
-    pub fn had_no_time(&self) -> bool {
-        matches!(self, Self::Failed(Failure::Refused(Refusal::Busy | Refusal::DiskBusy)))
     }
 }
 

@@ -112,12 +112,6 @@ impl Health {
         });
     }
 
-    /// When a node that `refused` a call no longer counts as overloaded, unless it refuses more by then.
-    pub fn overload_ends_at(&self, node: NodeId, refused: Instant) -> Instant {
-        self.with(node, |peer| peer.node.refusals.last).flatten().map_or(refused, |last| last.max(refused))
-            + REFUSAL_LIFE
-    }
-
     /// Those of the nodes that would refuse a call with this priority, so that it need not be sent.
     pub fn would_refuse(&self, nodes: impl Iterator<Item = NodeId>, priority: Priority) -> Vec<NodeId> {
         let (tracks, now) = self.tracks();

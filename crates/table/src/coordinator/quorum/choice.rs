@@ -20,8 +20,6 @@ pub(super) struct RoundVoter {
     pub shunned: bool,
     /// When its call is late, if the round [looks after it](QuorumRound::looks_again) before then.
     pub late_at: Option<Instant>,
-    /// It had no time at first, and has been given its [second try](QuorumRound::second_try_at).
-    pub was_busy: bool,
 }
 
 impl Table {
@@ -47,7 +45,7 @@ impl Table {
         }
         let voters = ranked.into_iter().map(|(node, status)| {
             let shunned = votes.shunned.contains(&node);
-            RoundVoter { node, suspect: status.is_suspect() || shunned, shunned, late_at: None, was_busy: false }
+            RoundVoter { node, suspect: status.is_suspect() || shunned, shunned, late_at: None }
         });
         voters.collect()
     }
@@ -90,8 +88,7 @@ impl<Q: QuorumRequest> QuorumRound<'_, Q> {
         let wanted = |voter: &RoundVoter| match (self.calls.state(voter.node), &chosen) {
             (CallState::Unasked, None) => true,
             (CallState::Failed(_), None) => {
-                let again_at = |call| self.retry_at(call, now).or_else(|| self.second_try_at(call, now));
-                self.calls.record(voter.node).and_then(again_at).is_some_and(|at| at <= now)
+                self.calls.record(voter.node).and_then(|call| self.retry_at(call, now)).is_some_and(|at| at <= now)
             }
             (CallState::Unasked, Some(chosen)) => {
                 chosen.contains(&voter.node)

@@ -46,28 +46,19 @@ impl<Q: QuorumRequest> QuorumRound<'_, Q> {
         (!is_lasting && self.timeout(call, now).is_some()).then_some(call.since + RETRY_PAUSE)
     }
 
-    /// When a node that had no time may be asked once more. That is no hope to wait for, and counts only beside a late call.
-    pub(super) fn second_try_at(&self, call: &CallRecord, now: Instant) -> Option<Instant> {
-        let is_worth_it = call.state.had_no_time()
-            && self.voters.iter().any(|voter| voter.node == call.node && !voter.was_busy)
-            && self.calls.nodes(CallState::is_lagging).next().is_some()
-            && self.timeout(call, now).is_some()
-            && rule("busy_replica_is_asked_again");
-        is_worth_it.then(|| self.table.peers.health.overload_ends_at(call.node, call.since))
-    }
-
     /// When there is next something to do unless a call ends, or the error if no quorum can be hoped for any more.
     pub(super) fn next_wake(&self, now: Instant) -> Result<Option<Instant>> {
         let (mut wake, mut hopeless) = (None::<Instant>, Vec::new());
-        let ahead = |at| if at > now { at } else { now + RETRY_PAUSE };
         for call in self.voters.iter().filter_map(|voter| self.calls.record(voter.node)) {
             let next = match call.state {
                 CallState::Unasked | CallState::Awaited | CallState::Answered => continue,
                 CallState::Late | CallState::InDoubt => self.timeout(call, now),
-                CallState::Failed(_) => self.retry_at(call, now).map(ahead),
+                CallState::Failed(_) => {
+                    self.retry_at(call, now).map(|at| if at > now { at } else { now + RETRY_PAUSE })
+                }
             };
             hopeless.extend(next.is_none().then_some(call.node));
-            wake = wake.into_iter().chain(next).chain(self.second_try_at(call, now).map(ahead)).min();
+            wake = wake.into_iter().chain(next).min();
         }
         let hopeful = |node| self.voters.iter().any(|voter| voter.node == node) && !hopeless.contains(&node);
         if self.votes.would_suffice::<Q>(hopeful) { Ok(wake) } else { Err(self.cause_of_failure()) }
@@ -86,10 +77,7 @@ impl<Q: QuorumRequest> QuorumRound<'_, Q> {
             // A long queue on this site's own line refuses calls, and also makes the other sites look away.
             let is_own_line = telling == Refusal::Busy && self.table.peers.lines.is_full();
             let is_believed = |node| is_own_line || !self.table.peers.is_away(node);
-            let said_so = |voter: &RoundVoter| {
-                *self.calls.state(voter.node) == refused || (telling == Refusal::Busy && voter.was_busy)
-            };
-            if missing().any(|voter| said_so(voter) && is_believed(voter.node)) {
+            if missing().any(|voter| *self.calls.state(voter.node) == refused && is_believed(voter.node)) {
                 return telling.into();
             }
         }

@@ -248,7 +248,6 @@ impl<'a, Q: QuorumRequest> QuorumRound<'a, Q> {
             }
             let relay = relay.filter(|_| request.has_long_body());
             let detour = relay.map_or(Duration::ZERO, |relay| self.route_body(relay, node, &mut request));
-            self.voters[index].was_busy |= self.calls.state(node).had_no_time();
             self.asked += usize::from(*self.calls.state(node) == CallState::Unasked);
             self.votes.asked.push(node);
             self.ask(node, At(self.votes.partition_epoch(), request), detour, now);
