@@ -3,8 +3,11 @@
 use std::time::Duration;
 
 use cobble_cluster::Error;
-use cobble_sim::{Calls, Failure, Setup, World, needs_rule};
-use futures::future::join_all;
+use cobble_sim::{Calls, Failure, Setup, Shows, World, known_issue, needs_rule};
+use futures::{
+    FutureExt,
+    future::{join, join_all},
+};
 use tokio::time::sleep;
 
 use crate::staging::{place, set_round_trip};
@@ -134,4 +137,21 @@ fn a_read_is_one_seek_and_overloaded_disks_keep_working_and_refuse_the_rest_at_o
 #[test]
 fn overloaded_disks_refuse_a_read_within_a_second_over_any_links() {
     needs_rule("extra_calls_have_a_budget", || Setup::default().run(overload_the_disks));
+}
+
+/// Known issue 1521.
+#[test]
+fn a_read_that_waits_for_a_late_replica_turns_to_a_disk_that_has_time_again() {
+    known_issue(Shows::Always, "the read ended after", || {
+        Setup::default().run(async |w| {
+            let [gateway, near, far] = [0, 1, 2].map(|site| w.site(site)[0]);
+            place(w, gateway, near, far);
+            fill(w, 1).await;
+            w.disk(gateway).refuse_seeks();
+            let (_late, began) = (w.net().hold(Calls::named("Read").to(far).replies()), w.elapsed());
+            let (refused, ()) = join(read(w, 0..1, 1), w.wait(1).map(|()| w.disk(gateway).spin(SEEK))).await;
+            let took = w.elapsed() - began;
+            assert!(refused.is_empty() && took < Duration::from_secs(3), "the read ended after {took:?}");
+        })
+    });
 }
