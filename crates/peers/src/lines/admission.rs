@@ -2,8 +2,7 @@
 //!
 //! A small request leaves at once and has no congestion window, so a line that is given too many drops packets of all
 //! of them. While the line overflows, each node therefore lowers a limit on its members' requests in progress. The limit
-//! grows back ever faster once the queue has gone. On a line with a budget, what is [usual](super::usual) says how many
-//! fit. A burst is held to that at once, and a cut goes below the usual number only for ruinous loss.
+//! grows back ever faster once the queue has gone.
 //!
 //! A request over the limit waits for a permit. It is refused only if the line is **behind**: it is full, and
 //! more are waiting than it works off in a few seconds. Waiting does not cure that, so while refusals go on, new requests
@@ -20,11 +19,7 @@ use cobble_model::mutation::{reached, rule};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
-use super::{
-    Reading,
-    congestion::TOO_FULL,
-    usual::{Fit, Usual},
-};
+use super::Reading;
 use crate::{Error, Result};
 
 /// The lowest limit, for a whole site. So many requests about fill 2 Mbit/s. If the line overflows with fewer, they are
@@ -47,8 +42,6 @@ const FADING: f64 = 0.95;
 const GROWTH: f64 = 0.01;
 /// While requests wait, each step lets more onto the line, and an overflow shows only five ticks later.
 const MOST_GROWTH_UNDER_LOAD: f64 = 0.08;
-/// So many times the requests that fit are no chance, and are held back before any packet is known to be lost.
-const BURST: f64 = 1.25;
 /// When the line widens, the limit is at least this many times its lowest.
 const JUMP: f64 = 3.0;
 /// The line is behind if the requests that wait would take it longer than this.
@@ -83,10 +76,8 @@ struct AdmissionState {
     arrivals: u64,
     admitted: u64,
     last_cut: Option<Instant>,
-    /// By direction: the loss in the last tick, and whether it is what members are being held back for.
+    /// Of the last tick, by direction.
     losses: [f64; 2],
-    causes: [bool; 2],
-    usual: [Usual; 2],
     calm_ticks: u32,
     /// Ticks of overflow since the last calm one.
     full_ticks: u32,
@@ -124,41 +115,6 @@ impl AdmissionState {
     fn is_refusing(&self) -> bool {
         self.last_refusal.is_some_and(|at| at.elapsed() < WAIT) && self.is_full()
     }
-
-    fn may_cut(&self) -> bool {
-        self.last_cut.is_none_or(|at| at.elapsed() >= BETWEEN_CUTS)
-    }
-
-    fn has_waiters(&self) -> bool {
-        !self.waiting.is_empty() || self.is_refusing()
-    }
-
-    /// Learns from a calm tick, and says what fits into each direction that has a budget.
-    fn fits(&mut self, fills: [Option<f64>; 2]) -> [Option<Fit>; 2] {
-        std::array::from_fn(|way| {
-            let (fill, usual) = (fills[way]?, &mut self.usual[way]);
-            if self.calm_ticks > 0 {
-                usual.note(self.in_progress, fill);
-            }
-            usual.fit()
-        })
-    }
-
-    /// Lowers the limit to the `most` that fit one direction, if that is full and more are wanted. It is no more
-    /// than a deep cut, since this node may be the only one of its site with a burst.
-    fn hold_to(&mut self, most: f64, way: usize, reading: Reading) {
-        let wanted = (self.in_progress + self.waiting.len()) as f64;
-        let is_burst = self.has_waiters() || wanted > most * BURST;
-        let is_full = reading.overflows() || (reading.is_long() && is_burst);
-        let most = most.max(self.in_progress as f64 * DEEP_CUT);
-        if is_full
-            && self.may_cut()
-            && most < wanted.min(self.limit.unwrap_or(MOST))
-            && rule("burst_is_held_to_what_fits")
-        {
-            (self.limit, self.last_cut, self.causes[way]) = (Some(most), Some(Instant::now()), true);
-        }
-    }
 }
 
 /// A request's place in the queue, and then its permit to use the line.
@@ -192,9 +148,9 @@ fn least_limit(nodes_in_site: usize) -> f64 {
 }
 
 impl Admission {
-    /// Takes both directions' readings, once in each tick, and the share that members take of each that has a budget.
-    pub(super) fn follow(&self, mut readings: [Reading; 2], fills: [Option<f64>; 2], nodes_in_site: usize) {
-        let (state, least) = (&mut *self.0.lock(), least_limit(nodes_in_site));
+    /// Takes both directions' readings, once in each tick.
+    pub(super) fn follow(&self, mut readings: [Reading; 2], nodes_in_site: usize) {
+        let state = &mut *self.0.lock();
         for (reading, last) in readings.iter_mut().zip(&mut state.losses) {
             if reading.loss < std::mem::replace(last, reading.loss) * FADING {
                 reading.loss = 0.0;
@@ -203,28 +159,18 @@ impl Admission {
         let any = |test: fn(Reading) -> bool| readings.into_iter().any(test);
         state.calm_ticks = if any(Reading::is_long) || any(Reading::overflows) { 0 } else { state.calm_ticks + 1 };
         state.full_ticks = if state.calm_ticks > 0 { 0 } else { state.full_ticks + u32::from(any(Reading::overflows)) };
-        let fits = state.fits(fills);
-        if state.limit.is_none() {
-            state.causes = [false; 2];
-        }
         let is_past_grace = state.limit.is_some() || state.full_ticks > GRACE_TICKS || any(Reading::is_ruinous);
         if !(any(Reading::overflows) && is_past_grace && rule("full_line_refuses")) {
             let most = if state.waiting.is_empty() { f64::MAX } else { MOST_GROWTH_UNDER_LOAD };
             let growth = 1.0 + most.min(GROWTH * f64::from(state.calm_ticks + 1));
             state.limit = state.limit.map(|limit| limit * growth).filter(|&limit| limit < MOST);
-        } else if state.may_cut() {
-            let limit = state.limit.unwrap_or(MOST);
+        } else if state.last_cut.is_none_or(|at| at.elapsed() >= BETWEEN_CUTS) {
+            let (limit, least) = (state.limit.unwrap_or(MOST), least_limit(nodes_in_site));
             let used = (state.in_progress as f64).min(if any(Reading::is_endless) { limit } else { MOST });
             let cut = used * if any(Reading::is_ruinous) { DEEP_CUT } else { CUT };
-            let usual = fits.into_iter().flatten().map(|fit| fit.usual).reduce(f64::min);
-            let floor = usual.filter(|_| !any(Reading::is_ruinous) && rule("cut_leaves_what_is_usual"));
-            state.limit = Some(cut.max(floor.unwrap_or(0.0)).min(limit).max(least));
-            state.causes = readings.map(|reading| reading.is_long() || reading.overflows());
+            state.limit = Some(cut.min(limit).max(least));
             state.last_cut = Some(Instant::now());
             state.is_saturated |= any(Reading::is_ruinous) || (state.is_refusing() && used <= least);
-        }
-        for (way, fit) in fits.into_iter().enumerate().filter(|&(way, _)| fills[way] > Some(TOO_FULL)) {
-            fit.inspect(|fit| state.hold_to(fit.full.max(least), way, readings[way]));
         }
         state.is_saturated &= any(Reading::overflows) || state.is_refusing();
         state.let_in();
@@ -246,10 +192,9 @@ impl Admission {
         self.0.lock().is_saturated
     }
 
-    /// For each direction, whether members wait because of it.
-    pub(super) fn waits_for(&self) -> [bool; 2] {
+    pub(super) fn has_waiters(&self) -> bool {
         let state = self.0.lock();
-        state.causes.map(|is_cause| is_cause && state.has_waiters())
+        !state.waiting.is_empty() || state.is_refusing()
     }
 
     /// With whether it has to wait.
@@ -339,7 +284,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_line_is_saturated_from_ruinous_loss_until_nobody_is_refused() {
         let admission = Admission::default();
-        let tick = |loss| admission.follow(losing(loss), [None; 2], 1);
+        let tick = |loss| admission.follow(losing(loss), 1);
         tick(0.5);
         assert!(admission.is_saturated());
         let permits = all_permits(&admission);
@@ -357,7 +302,7 @@ mod tests {
         let admission = Admission::default();
         let overflow = async {
             loop {
-                admission.follow(losing(0.5), [None; 2], 1);
+                admission.follow(losing(0.5), 1);
                 sleep(BETWEEN_CUTS).await;
             }
         };
@@ -395,7 +340,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_line_that_has_widened_refuses_nobody_for_what_came_before() {
         let admission = Admission::default();
-        admission.follow(losing(0.5), [None; 2], 1);
+        admission.follow(losing(0.5), 1);
         let _before = all_permits(&admission);
         assert!(admission.small(async { Ok(()) }).await.is_err());
         admission.note_widening(1);
@@ -407,7 +352,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_step_of_a_request_needs_no_second_permit() {
         let admission = Admission::default();
-        admission.follow(losing(0.5), [None; 2], 1);
+        admission.follow(losing(0.5), 1);
         let mut permits = all_permits(&admission);
         permits.pop();
         admission.small(admission.small(async { Ok(()) })).await.unwrap();
@@ -418,7 +363,7 @@ mod tests {
         let admission = Admission::default();
         let mut permits: Vec<_> = (0..400).map(|_| admission.ticket()).collect();
         for tick in 0..10 {
-            admission.follow(losing(0.9 * 0.87_f64.powi(tick)), [None; 2], 1);
+            admission.follow(losing(0.9 * 0.87_f64.powi(tick)), 1);
             permits.truncate(200);
             sleep(Duration::from_millis(100)).await;
         }

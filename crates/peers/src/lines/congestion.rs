@@ -34,7 +34,7 @@ const DETOURS_END_SOONER: f64 = 3.0;
 const GAIN: f64 = 10.0;
 const GAIN_BEHIND_A_QUEUE: f64 = 50.0;
 /// Members go out of their way only for a line that their own calls and blocks fill beyond this.
-pub(super) const TOO_FULL: f64 = 0.85;
+const TOO_FULL: f64 = 0.85;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Level(f64);

@@ -29,7 +29,6 @@ mod pages;
 mod tests;
 mod throttle;
 mod transfers;
-mod usual;
 mod waiting;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -204,9 +203,9 @@ impl Lines {
             self.admission.note_widening(nodes_in_site);
         }
         state.readings = state.gauges.each_mut().map(|gauge| gauge.read(elapsed, now));
-        self.admission.follow(state.readings, state.budgets.map(|it| it.map(|it| it.members)), nodes_in_site);
+        self.admission.follow(state.readings, nodes_in_site);
         state.is_saturated = self.admission.is_saturated();
-        let members_wait = self.admission.waits_for();
+        let members_wait = self.admission.has_waiters();
         state.loads.note(carried, nodes_in_site, now);
         if state.budgets[Direction::In as usize].is_some() {
             state.rationed_until = Some(now + RATIONED_FOR);
@@ -220,7 +219,7 @@ impl Lines {
             state.budgets[direction as usize] = budget;
             let (reading, level) = (state.readings[direction as usize], &mut state.levels[direction as usize]);
             // Holding members back shortens the queue, which must not be taken for room.
-            let is_short_of_room = members_wait[direction as usize] && level.is_shedding();
+            let is_short_of_room = members_wait && level.is_shedding();
             match budget {
                 _ if is_short_of_room => level.follow(Duration::MAX, elapsed),
                 Some(budget) if !reading.is_ruinous() => level.follow_budget(budget, reading, elapsed),
