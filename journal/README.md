@@ -148,6 +148,7 @@ Older entries use words that the code has since dropped. [words.md](words.md) tr
 - [lab.md](decisions/lab.md): an emulated WAN on one machine, so that a benchmark needs no cluster
 - [senders.md](decisions/senders.md): the replica in a bucket's home sends the body. That ended `cobblenet`'s failures while healthy, cut or choked
 - [after-a-choke.md](decisions/after-a-choke.md): why a site went on refusing its members for four seconds after its line had come back, and how no pile forms any more
+- [bursts.md](decisions/bursts.md): why a burst overflows thin lines and fails requests after its end, and a limit that remembers what fits
 - [resting-nodes.md](decisions/resting-nodes.md): why restarts at the peak failed requests. A node now tells its peers to spare it while it stops and starts
 - [cobblenet.md](decisions/cobblenet.md): the target at a fifth on one machine, which fails as 120 machines did, in five minutes
 - [rules.md](rules.md): every rule, and the story that fails without it

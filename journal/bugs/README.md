@@ -315,5 +315,6 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-1440-1442-restoring-again.md](bug-1440-1442-restoring-again.md): a restore put back removed settings or left a closed bucket open, and an export left out a key whose version was replaced
 - [bug-1400-sent-after-the-client-left.md](bug-1400-sent-after-the-client-left.md): the end of a connection waited behind an abandoned upload's unsent bytes
 - [bug-1520-members-taken-for-strangers.md](bug-1520-members-taken-for-strangers.md): a node without leases closed the connections that had piled up
+- [bug-1521-busy-replica-is-not-asked-again.md](bug-1521-busy-replica-is-not-asked-again.md): open. A round waits for a late replica although a busy one has time again
 - [bug-1441-1443-1446-getting-objects-back.md](bug-1441-1443-1446-getting-objects-back.md): a restore could not replace a lost or deleted object and left closed things open, and a restart lost a SIGTERM
 - [bug-1400-sent-after-the-client-left.md](bug-1400-sent-after-the-client-left.md): open. A thin line sometimes still carries 3 MiB of an abandoned upload

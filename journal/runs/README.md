@@ -37,3 +37,4 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [cost-of-the-fixes-of-0.5.md](cost-of-the-fixes-of-0.5.md): what the fixes cost small requests
 - [attempts-to-break-0.6.md](attempts-to-break-0.6.md): copied folders, accepted losses and second imports, each beside other faults on real nodes
 - [cobblenet-passes.md](cobblenet-passes.md): the first whole run in which old desktops fail no request, restarts and growth included
+- [untuned-traffic.md](untuned-traffic.md): the other map, real drives, versions, bursts and members away from home; late copies after a peak; why restarts lengthen the p99
