@@ -83,14 +83,13 @@ fn of_missing_blocks(status: &Status, vitals: &BTreeMap<String, Vitals>, refusin
 /// For a node whose disk is its limit. `docs/operators/lines-and-machines.md` has the same figures.
 fn what_it_needs(vitals: &Vitals) -> String {
     const GB: u64 = 1_000_000_000;
-    // Memory is sold by the gibibyte, and the systemd unit gives the node 85% of it.
-    let memory = vitals.entries.saturating_mul(150).saturating_add(512 << 20).div_ceil(1 << 30);
+    let memory = (GB / 3 + vitals.entries.saturating_mul(150)).div_ceil(GB);
     // Up to a third of the files may be dead, and they need room to be written again.
     let ssd = (2 * vitals.disks.first().map_or(0, |meta| meta.used)).div_ceil(GB).max(4);
     format!(
         "Other replicas take what reads they can, and the rest are refused with SlowDown. After a start this passes as \
-         the caches fill. On a spinning disk its entries need {memory} GB of memory in the machine, or more if keys are \
-         long or it has other work. If it has that and this lasts, move `meta/` to an SSD \
+         the caches fill. On a spinning disk its entries need {memory} GB of memory, or more if keys are long, and \
+         its systemd unit gives it only 85% of the machine's. If it has that and this lasts, move `meta/` to an SSD \
          of at least {ssd} GB, or add nodes."
     )
 }
