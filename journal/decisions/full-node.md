@@ -2,6 +2,7 @@
 
 **The problem.** At the brief's size a node has 10 million objects, and an index of 150 to 170 bytes for each. The page cache gets half of the memory, so the index no longer fits, and votes seek.
 The bar is that the node carries its share through its upkeep with no rise in waits, and that a vote costs no seek.
+The sections are in the order of the work. [The latest figures](#a-machine-of-2-gib) meet both that bar and the one on catching up, for a node that has 1,740 MiB.
 
 ## The rig
 
@@ -123,11 +124,59 @@ Three changes shorten its turn, and were not measured apart:
 
 The source needs a third to a half of the time that it has, mostly for small reads of the index.
 
+## A machine of 2 GiB
+
+**Both misses above were mostly the crowded machine's.** With cores, and the 2,048 MiB of those runs, `15418f02` caught up in 293 s without a stall, and failed no request until we attached a profiler to it.
+But a machine of 2 GiB leaves its node 1,740 at most, so that is now the benchmarks' size. They also get Debian 12's read-ahead of 128 kB. The lab's 2 MB came from this kernel,
+which raises the read-ahead whenever the largest request is set. The other scenarios keep it, so that `cobblenet` stays what it was.
+
+Each row is one run of 200 or 240 s. A node that waits for a core for over half of the time has no usable waits, and its failures are partly the machine's.
+
+| At its share | MiB | Waits for a core | Failed | Reads a second: bodies, index | Disk busy | p99 of bodies, votes and PUTs in ms: at rest; in upkeep |
+|---|---|---|---|---|---|---|
+| `15418f02`, its first 150 s | 2,048 | 25% | 0 | 75, 9 | 84% | |
+| `15418f02` | 1,740 | 127% | 6,375 | 73, 39 | 97% | |
+| Probably the same: its program was replaced during the run | 1,740 | 142% | 25,603 | 61, 45 | 91% | |
+| **The five changes below,** as of `0a38a31c` | 1,740 | 0% | **0** | 94, 8 | 95% | 112, 6, 225; 116, 6, 241 |
+| The same | 1,740 | 113% | 0 | 88, 10 | 91% | 142, 72, 285; 186, 187, 360 |
+| And keeping items' pages, `0cb44d32` | 1,740 | 119% | 36 | 93, 7 | 93% | |
+| The five changes | 1,660 | 139% | 1,033 | 87, 16 | 94% | |
+
+The old code read fewer bodies only because it left more to its peer. The votes' p99 of 6 ms is less than one seek. **The disk has no more to give:** bodies take 94 of its 150 operations, commits 30 and upkeep 15.
+**So the least memory that is shown is 1,740 MiB.** Linux keeps part of a real machine's 2 GiB for itself, and 85% of the rest is about 1,660. The node also leaves an eighth of the machine free beside other programs.
+If those take 150 MiB, 1,740 need a machine of 2.3 GB. `doctor` and the guide give the node's own figure.
+A drive of 7,200 rpm whose data is spread over its platter does fewer, and was not run. Nor was the old code on idle cores at 1,740 MiB.
+
+| Catching up on 4 million changes | MiB | Waits for a core | Seconds | Disk busy |
+|---|---|---|---|---|
+| `15418f02` | 2,048 | 31% | 293 | 63% |
+| The first two changes below | 1,740 | 80% | 436 | 48% |
+| **All five,** and keeping items' pages | 1,740 | 0% | **271** | 72% |
+
+The bytes alone take 220 s. In each run no deleted object had returned among 20,000 changes that were read back. The desktop's turn as the source was not run to its end.
+The last run still stalled for 10 s, at 3.7 million changes and 107 reads of the index a second. The store then has 12.5 million entries, which is more than its memory is meant for.
+
+The changes were measured only together, so the last column is what each can be credited with by other evidence.
+
+| Change | Why | By itself |
+|---|---|---|
+| The store divides caches and page cache together, by the size of its heads (`rows/memory.rs`). That replaces a fixed half, and a share that was left to heads | At 1,740 MiB the place table was cut short, by arithmetic to 92%, and each body without a place seeks for that too | It holds all places, and about 190 MB of values. A node may now hold five eighths of its memory |
+| The patrol reads new tables of heads at once, replaced tables leave the page cache, and room is made after every 48 MB | Linux evicts a page that was only written before one that was read twice, and a survey keeps deleted tables open | Not known. It costs reading each such table from memory twice |
+| A repair walks only the spans that differed before it opened the source's snapshot | It compared that snapshot with its live rows, so every overwrite during the pull sent it down to an old leaf, at some 15 seeks. A slow disk made pulls longer, and so found more of them. A profile put a fifth of the seeks into repair's scans | With the first and the next, small reads of the index fell from 20 to 40 a second to about 6 |
+| Background reads rest for each seek and not for each megabyte, and other background work then waits for an idle moment | A scan seeks in every level, so repair could take several times the 8 operations that it is promised | On a disk that is never idle, upkeep goes at half the pace |
+| A survey notes the keys of logs and small files while it counts | It read all places twice, which is 1.2 GB | Half of a survey's reads, unless it finds a wasteful file |
+
+What did not work, or was not built:
+
+- **Keeping items' pages.** We guessed that the remaining small reads were each partition's newest items, dropped from the page cache every 4 s. So old tables were dropped only after long scans. That left 7 reads a second against 8 and 10, which is within the noise. It was committed and reverted.
+- **A place in 12 bytes and not 16** would save 42 MB, or two to three seeks, by arithmetic.
+- **A small limit on a survey's keys** in the crash simulation drew all its runs anew, and two rare rules were no longer found. Now the small limit makes a survey read twice, as it did, and a further test has the real limits.
+
 ## What is left
 
-- **Both benchmarks on an idle machine.**
 - **Compactions that are behind** need a bound on what they put into the page cache.
-- **A catch-up leaves its logs unsorted,** 650 bytes for each change, since preparing the next log takes all of the background's share. Each survey then sorts 250,000 keys after reading all places twice: by arithmetic, 45 minutes for 4 million changes under load.
+- **A catch-up leaves its logs unsorted,** 650 bytes for each change, since preparing the next log takes all of the background's share. Each survey then sorts 250,000 keys after reading all places: by arithmetic, half an hour or more for 4 million changes under load.
+  For the same reason most tables that it writes get their parity only minutes later.
 - **A start after a reboot** reads 1.6 GB, which is 14 s of the whole disk, and loads the table in about 12 s of one core (at `opt-level = 1`). On the rig that took 50 to 120 s, three quarters of it waiting for a core, and a fifth to four fifths of the requests were refused meanwhile.
   Saving the table like the cache would spare the CPU, but would have to prove each place current.
 - **Blocks pass through the page cache too,** and are not dropped. They had 58 MB of it after 90 s.

@@ -18,6 +18,11 @@ The script has since taken 200 MiB of that for the rest of a node. The machine w
 **With the file, all refusals fall in the first 12 s or so,** in which the disk reads 200 MB of index and 448 MB of cache. A third of the requests are refused then, with the file or without, and
 the other two replicas must take them. A refused read is not counted as a miss.
 
+## On a whole node
+
+`cobble-lab bench desktop-reboot` does the same to a real node with blocks and a peer, after two hours' reads. In one run on crowded cores it was healthy 7 s after its start, and failed no request.
+It missed **27 times a second** in the minute that followed. That flatters it: for the first 10 s it was reading its saved cache, left nearly all bodies to its peer, and had a p99 of 5 s. From then on it missed 32 times a second.
+
 ## What to save
 
 | Option | Verdict |
