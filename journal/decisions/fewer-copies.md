@@ -169,7 +169,8 @@ Naps of 3 or 4 ms would [save 7 to 12%](cpu.md#a-second-round-the-whole-peak-on-
 
 `costs.py` now runs MinIO and SeaweedFS too. [The benchmarks](../../docs/benchmarks.md#cpu) have the figures. The listing meets its bar, which the ratio from older runs had denied.
 
-**A large GET cannot cost half of MinIO's here.** Of its 1,200 µs a MB, the kernel takes 43% to send it, 14% to read it, and BLAKE3 11%. That is 820 µs, and the bar was 630 in that run.
+**A large GET at half of MinIO's is at our floor, or below it.** Of its 1,200 µs a MB, the kernel takes 43% to send it, 14% to read it, and BLAKE3 11%. That is 820 µs, and the bar was 630 in a run of the same build, where Cobble took 0.96 of MinIO's.
+MinIO was slower in the two later runs, whose bars of 930 and 1,040 this floor would allow, though only just.
 
 | Not built | Gain at most, % | Why not |
 |---|---|---|
