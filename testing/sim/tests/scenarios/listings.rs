@@ -40,9 +40,10 @@ fn what_a_listing_showed_a_later_read_returns() {
     });
 }
 
+/// A run or a hash would leave a gap there, which is a second guard.
 #[test]
 fn a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page() {
-    needs_rule_without("listing_skips_dead_runs", "list_stops_at_lowest_cut", || {
+    let scenario = || {
         in_one_shard(async |w, [a, b, c]| {
             let only_a_and_c_know = async || {
                 for n in 0..10 {
@@ -58,7 +59,10 @@ fn a_listing_skips_no_key_behind_tombstones_that_fill_one_replicas_page() {
             let page = without(w, c, async || w.list_page(a, "", None, None, 2).await).await.unwrap();
             assert_eq!(page.found.iter().map(|(key, _)| key).collect::<Vec<_>>(), ["b", "c0"]);
         })
-    });
+    };
+    scenario();
+    let _no_hashes = cobble_model::mutation::without("far_replica_sends_hashes");
+    needs_rule_without("listing_skips_dead_runs", "list_stops_at_lowest_cut", scenario);
 }
 
 #[test]
