@@ -1,9 +1,9 @@
 //! A replica fetches what it lacks at the pace of its best source.
 
-use cobble_model::{NodeId, mutation};
+use cobble_model::NodeId;
 use cobble_sim::{Calls, Setup, World, needs_rule};
 
-use crate::staging::{place, set_round_trip, write_in_bulk};
+use crate::staging::{needs_rule_without, place, set_round_trip, write_in_bulk};
 
 /// The choked line takes over three minutes for them.
 const ENTRIES: u64 = 16_000;
@@ -41,8 +41,7 @@ fn a_replica_that_returns_leaves_a_choked_source_that_was_the_first_to_answer() 
 
 #[test]
 fn an_empty_disk_takes_its_entries_from_the_faster_of_its_two_sources() {
-    let _alone = mutation::without("all_owners_help_a_join");
-    needs_rule("slow_source_gives_way", || {
+    needs_rule_without("all_owners_help_a_join", "slow_source_gives_way", || {
         Setup { partitions: 1, ..Setup::default() }.run(async |w| {
             let [sound, choked, empty] = w.replicas("k");
             write_in_bulk(w, sound, 0..ENTRIES, true).await;
@@ -61,8 +60,7 @@ fn an_empty_disk_takes_its_entries_from_the_faster_of_its_two_sources() {
 
 #[test]
 fn a_new_node_leaves_the_nearest_source_if_that_is_choked() {
-    let _alone = mutation::without("all_owners_help_a_join");
-    needs_rule("slow_source_gives_way", || {
+    needs_rule_without("all_owners_help_a_join", "slow_source_gives_way", || {
         Setup { partitions: 1, ..Setup::default() }.run(async |w| {
             let [sound, other, choked] = w.replicas("k");
             write_in_bulk(w, sound, 0..ENTRIES, true).await;
