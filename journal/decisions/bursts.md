@@ -1,6 +1,6 @@
 # Bursts on busy lines
 
-**With "Hold a burst to what fits the line", a burst waits at the door and not on the line, and fails about a third fewer requests.** That commit is only in the history, since its last form has not been run in the lab.
+**With "Hold a burst to what fits the line", a burst waits at the door and not on the line, and fails about a tenth as many requests, or fewer.** That commit is only in the history. It waits until two failures just after a choke have been explained.
 
 ## The problem
 
@@ -39,9 +39,24 @@ Each row is one run on 14 cores of a crowded machine. No answer was wrong. **The
 | Held from the first long queue | 6,251, void | 3,504, void | 1.7; 1.5 | 877 / 1,086 |
 
 With the second row's build, `cobblenet` failed nothing, and its p99 was 348 / 436 ms with a site cut and 313 / 394 choked, as before.
-The third row's build ran once more, without versions and not void. It had 335 / 408 cut and 321 / 427 choked, and **both bursts together failed 62 requests**. No older build ran that load, so we cannot say how much of that is the absence of versions.
+The third row's build ran once more, without versions and not void. It had 335 / 408 cut and 321 / 427 choked, and **both bursts together failed 62 requests**.
 
 **The cost.** In the third row's burst, lines were only 83% full. Requests now wait in the node, so nodes of 1.5 GB run out of room for them, and wide sites refused some that they had served before.
-Two guards were added afterwards: members must fill 85% of the line, and one hold at most halves what is in progress, since a burst may come to one node of ten. They have passed only the unit tests and the simulator's scenarios of lines.
+Two guards were added afterwards: members must fill 85% of the line, and one hold at most halves what is in progress, since a burst may come to one node of ten.
+
+With those guards, and with [the second try of bug 1521](../bugs/bug-1521-busy-replica-is-not-asked-again.md), it took turns with `aa73cfd0` on an idle machine of 32 cores. The load had no versions, and no run was void.
+
+| | Before | After |
+|---|---|---|
+| Failed in and after both bursts | 11,628; 10,477; 12,441 | 0; 1,125; 0 |
+| Cut: GET p99, ms | 337, 346, 345 | 353, 345, 352 |
+| PUT p99 | 417, 436, 438 | 452, 436, 431 |
+| Choked: GET p99 | 306, 305, 303 | **315, 318, 312** |
+| PUT p99 | 381, 388, 389 | **415, 413, 392** |
+| Failed just after the choke | 0, 0, 0 | **2**, 0, 0 |
+
+Without that second try it ran once, on a crowded machine and partly void: 3,514 failed in and after the burst of twice the peak and none elsewhere, with 376 / 475 ms cut and 348 / 480 choked.
+
+**The two failures were not traced.** A guess: what a node has learnt to be usual outlives the choke, so a hold on the widened line may lower the limit and mark the line as full again. A widening could forget it.
 
 **Our wrong guess** was that a burst of 3 s would fail nothing, since its backlog is under 4 s of a full line. But in the first runs thin sites served no more in a burst than at the peak: reads left the busy disks, and took half again as much of the line.
