@@ -76,7 +76,7 @@ mod tests {
         assert!(looks_like_noise(&noise) && looks_like_noise(&noise[..SHORTEST]));
         let text = &include_bytes!("compression.rs")[..2000];
         for body in [[text, &noise].concat(), [&noise, text].concat(), data_encoding::BASE64.encode(&noise).into()] {
-            assert!(compress(&body).len() < body.len());
+            assert!(!looks_like_noise(&body));
         }
     }
 
