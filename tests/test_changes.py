@@ -314,3 +314,14 @@ def test_every_accounts_usage_and_traffic_is_reported(new_cluster):
     alone = lyon.cli("account", "usage", "--csv", check=False)
     assert alone.returncode == 1 and "206 accounts could not be counted" in alone.stderr
     assert {(row["bytes"], row["count"]) for row in rows(alone.stdout)[:-1]} == {("", "not counted")}
+
+
+@pytest.mark.known_issue(1683, "the log names no version")
+def test_the_log_names_the_version_whose_hold_was_lifted(cluster, s3):
+    it = {"Bucket": "evidence", "Key": "minutes"}
+    s3.create_bucket(Bucket="evidence", ObjectLockEnabledForBucket=True)
+    first, _ = (s3.put_object(**it, ObjectLockLegalHoldStatus="ON")["VersionId"] for _ in range(2))
+    s3.put_object_legal_hold(**it, VersionId=first, LegalHold={"Status": "OFF"})
+    last, *_ = cluster.nodes[0].json("changes", "evidence")["items"]
+    assert last["action"] == "PutObjectLegalHold"
+    assert last["version"] == first, "the log names no version"

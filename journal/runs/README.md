@@ -25,6 +25,7 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [attempts-to-break-locks-and-stand-ins.md](attempts-to-break-locks-and-stand-ins.md): what broke and what held among object lock, rivals, bulk work, stand-ins and disks
 - [breaking-the-peaks-features.md](breaking-the-peaks-features.md): what broke and what held among fewer trips, commits of one sync, moves that copy first and imported keys
 - [breaking-exports-and-restarts.md](breaking-exports-and-restarts.md): what broke and what held among exports, restores, restarts in turn, batches of new accounts and faster moves
+- [breaking-the-watch-and-the-plain-put.md](breaking-the-watch-and-the-plain-put.md): what broke and what held among the plain PUT, freed room, listings among deletions, partial restores and the log of changes
 - [benchmark-history.md](benchmark-history.md): every published run before release 0.2, beside the first version and Garage
 - [release-0.2.md](release-0.2.md): the runs of that release, which is commit `a237037`
 - [release-0.4.md](release-0.4.md): the runs of that release, against 0.3, the baseline and Garage
