@@ -56,7 +56,7 @@ We traced each round of each listing. There were four causes.
 
 | Change | What it is for | What it costs |
 |---|---|---|
-| Each **gap** has a cursor of its own, and the listing goes on from the furthest replica's end. This replaces filling one gap inside a step | 1 | Up to four sketches before a gap's names are read. A listing with gaps has three times the patience |
+| Each **gap** has a cursor of its own, and the listing goes on from the furthest replica's end. This replaces filling one gap inside a step | 1 | Up to four sketches before a gap's names are read. Listings with gaps had three times the patience in the runs below. That went again, since it broke the stated limit on what a page passes over |
 | Deletions under way take none of a sketch's rows, and runs are sent whole | 1. The gateway also sees a laggard without asking for pages | Up to 1,024 rows more for each shard, and about 22 bytes for a run, where its hash took 9 |
 | Stamps decide where runs end, and digests have no salt. Replicas **remember** runs | 2. Sketches also agree again right after a difference | 4 MiB, and a look at each commit's names. The first listing after a restart still reads all |
 | `SketchUntil`, call 94, ends at the gap's end, and gaps do not wait for the round | 3. A gap's sketch had run on to the deletions, and sent hundreds of live rows | A new call |

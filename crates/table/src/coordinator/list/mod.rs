@@ -56,8 +56,6 @@ const BYTES_PER_TRIP: u64 = 64 << 10;
 const SKIPPED_PER_TRIP: u64 = 1 << 17;
 /// How many deleted names a round skips at most, in all shards together.
 const SKIPPED_ROWS: Limit = Limit::new(1 << 21, 8);
-/// A listing that has found what lies beyond a gap would lose that if it ended, so it has this many times the patience.
-const PATIENCE_WITH_GAPS: u64 = 3;
 /// What an old desktop may take for a name that it skips, and for a common prefix. One node may have every shard.
 const TIME_PER_SKIPPED_ROW: Duration = Duration::from_micros(2);
 const TIME_PER_FOLDER: Duration = Duration::from_micros(8);
@@ -179,13 +177,9 @@ impl Table {
             let last = last.as_ref();
             cursors.retain(|cursor| last.is_none_or(|last| cursor.from < last));
             let Some(least) = cursors.iter().map(|cursor| &cursor.from).min() else { break None };
-            let times = if cursors.iter().any(|cursor| cursor.until.is_some()) { PATIENCE_WITH_GAPS } else { 1 };
             if limit == 0 && !items.is_empty() {
                 break None;
-            } else if sum.effort > 0
-                && least > from
-                && patience.is_some_and(|it| sum.effort >= it.saturating_mul(times))
-            {
+            } else if sum.effort > 0 && least > from && patience.is_some_and(|it| sum.effort >= it) {
                 break Some(least.clone());
             }
             cursors.sort_by_key(|cursor| cursor.shard);
