@@ -354,6 +354,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | It revives nothing that a replica kept while it was away | `lack_shows_a_deletion` | `a_third_replica_that_was_long_away_revives_no_deleted_bucket_or_account` |
 | Nor what only its register kept | `dropped_tombstone_stays_in_its_register` | `a_deletion_that_only_the_third_register_missed_outlasts_its_tombstone` |
 | Gossip that was lost was not deleted | `lost_gossip_was_not_deleted` | `a_node_that_has_lost_its_gossip_shows_no_deletion` |
+| A sample of many missing blocks vouches for no new one | `sample_vouches_for_no_new_block` | `data_is_not_called_safe_while_a_new_block_that_was_lost_may_seem_to_be_on_its_way` |
 | A refilled disk counts its newest blocks as missing | `refilled_disk_has_lost_its_newest_blocks` | `an_operator_who_follows_the_assessment_loses_nothing_under_load` |
 | The simulator's survey counts on no silent node | `survey_counts_on_no_silent_node` | `random_runs_find_a_planted_bug_in_the_verdict_on_safety` |
 | A refill ends although new blocks are on their way | `refill_waits_for_no_new_block` | `a_refill_ends_although_some_new_block_is_always_on_its_way` |

@@ -318,4 +318,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-1521-busy-replica-is-not-asked-again.md](bug-1521-busy-replica-is-not-asked-again.md): open. A round waits for a late replica although a busy one has time again
 - [bug-1441-1443-1446-getting-objects-back.md](bug-1441-1443-1446-getting-objects-back.md): a restore could not replace a lost or deleted object and left closed things open, and a restart lost a SIGTERM
 - [bug-1400-sent-after-the-client-left.md](bug-1400-sent-after-the-client-left.md): open. A thin line sometimes still carries 3 MiB of an abandoned upload
-- [bug-1580-safe-just-after-a-refill.md](bug-1580-safe-just-after-a-refill.md): data was called safe just after a disk was emptied, while a new block was in one site. It is open
+- [bug-1580-safe-just-after-a-refill.md](bug-1580-safe-just-after-a-refill.md): data was called safe just after a disk was emptied, while a new block was in one site. A part is open

@@ -104,6 +104,12 @@ impl AuditState {
         self.missing.saturating_sub(self.unwanted.0)
     }
 
+    /// The sample may leave out a lost block that the third replica still takes to be on its way, and so does not miss.
+    fn may_hide_a_new_block(&self) -> bool {
+        let is_recent = |at: Instant| at.elapsed() < 2 * Duration::from_micros(ON_ITS_WAY);
+        self.has_unnamed && self.doubted.is_some_and(is_recent) && rule("sample_vouches_for_no_new_block")
+    }
+
     /// Whether a node's return calls for another audit.
     pub(crate) fn waits_for_holders(&self) -> bool {
         self.missing > 0 || self.awaits_replica
@@ -435,7 +441,7 @@ impl Blocks {
             let own = (0..self.table.partitions()).map(PartitionId).filter(|&partition| self.duty(partition).resyncs);
             return own.map(|partition| (partition, Vec::new())).collect();
         }
-        let cannot_tell = |ledger: &AuditState| ledger.is_unchecked || ledger.awaits_replica;
+        let cannot_tell = |it: &AuditState| it.is_unchecked || it.awaits_replica || it.may_hide_a_new_block();
         let lacking = notes.ledgers.iter().filter(|(_, ledger)| cannot_tell(ledger) || ledger.missed() > 0);
         let holders = |ledger: &AuditState| if cannot_tell(ledger) { Vec::new() } else { ledger.holders.clone() };
         lacking.map(|(&partition, ledger)| (partition, holders(ledger))).collect()

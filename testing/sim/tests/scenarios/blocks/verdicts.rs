@@ -1,7 +1,7 @@
 //! Blocks that have lost copies where no replica expects any, and what operators are told of them.
 
 use cobble_model::PartitionId;
-use cobble_sim::{Calls, needs_rule};
+use cobble_sim::{Calls, Shows, known_issue, needs_rule};
 use tokio::time::sleep;
 
 use super::{
@@ -74,6 +74,38 @@ fn so_does_one_that_has_lost_only_its_blocks() {
         w.crash(node);
         w.disk(node).tamper(|image| image.blocks.clear());
         w.restart(node).await;
+    });
+}
+
+/// A node loses the second copy of a new block, and so many old ones that it looks for only some.
+async fn lose_a_new_block_among_many(w: &World, hears_of_it: bool) {
+    put_photos(w, 60).await;
+    let [gateway, emptied, third] = w.replicas("k");
+    let _untold = ["HoldBlock", "HintBlock"].map(|name| w.net().lose(Calls::named(name).to(third)));
+    let no_pulls = || ["Open", "Fill"].map(|name| w.net().lose(Calls::named(name).from(third)));
+    let _no_pulls = (!hears_of_it).then(no_pulls);
+    let stored = store(w, gateway, "k", noise(w, 1, SMALL)).await;
+    let _no_refill = w.net().lose(Calls::named("FetchBlock").from(emptied));
+    w.wipe(emptied);
+    w.restart(emptied).await;
+    let has_two = || assert!(copies(w, &stored.blocks[0]).len() >= 2, "called safe with one copy");
+    is_ever_called_safe(w, 60, has_two).await;
+}
+
+#[test]
+fn data_is_not_called_safe_while_a_new_block_that_was_lost_may_seem_to_be_on_its_way() {
+    needs_rule("sample_vouches_for_no_new_block", || {
+        Setup { partitions: 1, small_limits: true, ..Setup::default() }
+            .run(async |w| lose_a_new_block_among_many(w, true).await)
+    });
+}
+
+/// Known issue 1580.
+#[test]
+fn nor_while_the_third_replica_has_not_heard_of_that_block() {
+    known_issue(Shows::OnSomeDraws, "called safe with one copy", || {
+        Setup { partitions: 1, small_limits: true, ..Setup::default() }
+            .run(async |w| lose_a_new_block_among_many(w, false).await)
     });
 }
 
