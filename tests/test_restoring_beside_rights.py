@@ -4,8 +4,6 @@ import pytest
 from exported import answer, cli, restore
 from harness import http
 
-known_issue = pytest.mark.known_issue
-
 
 def import_from(node, folder, *words):
     return cli(node, "import", "buckets", "--from", folder, *words, check=False)
@@ -20,7 +18,6 @@ def restored_anew(new_cluster, folder):
     return new
 
 
-@known_issue(1680, "the live bucket has lost")
 @pytest.mark.parametrize("case", ["copy", "control"])
 def test_a_copy_cannot_be_restored_under_the_name_of_its_live_bucket(new_cluster, tmp_path, case):
     """In the control, the other bucket is no copy of it."""
@@ -43,7 +40,6 @@ def test_a_copy_cannot_be_restored_under_the_name_of_its_live_bucket(new_cluster
     assert "such a bucket here already" in told.stderr
 
 
-@known_issue(1681, "anybody can read it")
 @pytest.mark.parametrize("case", ["made private", "blocked", "control"])
 def test_an_object_that_is_put_back_is_no_more_public_than_its_owner_has_left_it(cluster, s3, bucket, tmp_path, case):
     """In the control it is made private and overwritten, and not deleted."""
@@ -66,7 +62,6 @@ def test_an_object_that_is_put_back_is_no_more_public_than_its_owner_has_left_it
     assert http(f"{node.s3_url}/{bucket}/report")[0] == 403, "anybody can read it"
 
 
-@known_issue(1682, "the deleted bucket is still served")
 @pytest.mark.parametrize("case", ["reused", "control"])
 def test_a_second_restore_suspends_a_deleted_bucket_whose_name_is_used_again(new_cluster, tmp_path, case):
     """In the control nobody takes the name."""

@@ -13,6 +13,9 @@ The program was built shortly before d26552dc. No object was lost. The causes be
 | 1683 | Change the hold, retention or ACL of one version | The log's entry has no version. Nor have the entries of a restore | `http/changes.rs` takes it only from the response's header |
 | 1684 | Fill 70% of a quota with 20 quick PUTs or 100 parts, delete or abort, and PUT at once | 403 `QuotaExceeded` for up to 0.2 s, in 9 of 12 tries. 0.5.0 does the same, in 6 of 12 | `count_where_short` makes no count once the node's ration is used up, and the refusal goes by the old one |
 
+1680 to 1682 have since been mended. A copy under another name gets a date of its own, a deleted object is put back private, and a bucket counts as deleted if the export's bucket of that name is younger.
+The price of the second is that a deleted public object must be published again.
+
 The first guess for 1684 was the earlier answer under a roomy quota. That was wrong, since the older programs show it too.
 
 These have no number:

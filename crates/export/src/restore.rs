@@ -125,7 +125,7 @@ async fn suspend_the_deleted(
     for bucket in objects.buckets() {
         if bucket.import.as_ref().is_some_and(follows)
             && bucket.standing == Standing::InService
-            && !snapshot.catalog.contains_key(&bucket.name)
+            && snapshot.has_lost(&bucket).await
         {
             if !is_dry_run {
                 objects.set_standing(&bucket, Standing::Suspended).await?;
@@ -168,6 +168,12 @@ impl Snapshot {
                 None => "this run of the export has no such bucket; `cobble export --list` shows the others".into(),
             })
         })
+    }
+
+    /// Whether the run has no bucket of that name, or only one that was made later.
+    async fn has_lost(&self, bucket: &Bucket) -> bool {
+        let former = self.settings(&bucket.name).await.ok().and_then(|it| it.former);
+        !self.catalog.contains_key(&bucket.name) || former.is_some_and(|it| it.record.created > bucket.created)
     }
 
     fn walk(&self, bucket: &str, from: String) -> Result<Walk<VersionRow>> {

@@ -9,7 +9,7 @@ use cobble_cluster::Error::MissingBlock;
 use futures::TryStreamExt;
 
 use crate::{
-    Attributes, Bucket, Condition, Draft, Error, Etag, Objects, Result, Segment, Summary, schema::object::Data,
+    Acl, Attributes, Bucket, Condition, Draft, Error, Etag, Objects, Result, Segment, Summary, schema::object::Data,
 };
 
 impl Objects {
@@ -29,7 +29,7 @@ impl Objects {
 
 impl Draft {
     /// Makes the body the key's object, if that is still `over`. If that has the same bytes, its attributes stay. Otherwise the
-    /// ACL is the narrower of the two.
+    /// ACL is the narrower of the two. A deleted object comes back private, since nothing shows how its owner had left it.
     pub async fn put_back(
         mut self,
         (key, over): (&str, Option<Summary>),
@@ -50,7 +50,7 @@ impl Draft {
                 Attributes { encryption: saved.encryption, checksum: saved.checksum, ..held.attributes }
             }
             Some(held) => Attributes { acl: saved.acl.min(held.attributes.acl), ..saved },
-            None => saved,
+            None => Attributes { acl: Acl::Private, ..saved },
         };
         if self.bucket.settings.lock.is_none() {
             attributes.lock = Default::default();

@@ -1,8 +1,9 @@
 //! What a bucket of another Cobble brings that no other S3 store tells: its owner, grants, home, standing and domains.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use cobble_model::id::short_hash;
 
 use crate::{Bucket, BucketSettings, NewBucket, Objects, Quota, Result, Rights, Standing, record::Registered};
 
@@ -50,6 +51,9 @@ impl Former {
     /// For a copy under another name. Nothing opens it to others, and no rule or lock acts in it.
     pub fn set_aside(mut self, name: &str) -> Self {
         let settings = BucketSettings { versioning: self.record.settings.versioning, ..BucketSettings::default() };
+        // A copy is known by its date, so this one gets its own, which is the same at each run and at most a second earlier.
+        let earlier = Duration::from_micros(1 + short_hash(&[name.as_bytes()]) % 1_000_000);
+        self.record.created = self.record.created - earlier;
         (self.record.name, self.record.settings) = (name.into(), settings);
         Self { domains: Vec::new(), is_aside: true, ..self }
     }
