@@ -82,6 +82,7 @@ TWO = [setting("Enabled", 0), put(1, 1, got_version="a"), put(2, 2, got_version=
 NULLS = [setting("Suspended", 0), put(1, 1), put(2, 2, 5)]
 UPLOAD = put(1, 1, got_version="a", upload="u") | {"op": "complete"}
 TWICE = [put(1, 1, t1, upload="u") | {"op": op} for op, t1 in (("complete", 1.5), ("complete_again", 6))]
+FAILED_CHANGE = [setting("Suspended", 0), window("away", "lyon", 1, 2), setting("Enabled", 1, **FAILED)]
 TAGS = [setting("a", 0, name="tagging"), setting("b", 1, name="tagging")]
 GAVE_UP = {"status": 0, "code": "silence", "gives_up": 0.5}
 GONE = {"status": 404, "code": "NoSuchUpload", "may": ["NoSuchUpload"]}
@@ -168,6 +169,8 @@ CASES = [  # the rule, what is wrong, what both records have, the true end, and 
     ("null listed", "neither null version", NULLS, versions([("null", 1)], 3), versions([], 3)),
     ("version list", "both null versions", NULLS, versions([("null", 2)], 3), versions([("null", 2), ("null", 1)], 3)),
     ("mode", "a write ignores versioning", [setting("Enabled", 0)], put(1, 1, got_version="a"), put(1, 1)),
+    ("mode", "a failed change first shows after its minute", [*FAILED_CHANGE, put(2, 70, key="l", got_version="b")], put(1, 3, got_version="a"), put(1, 3)),
+    ("mode", "a failed change outlasts the next", [*FAILED_CHANGE, put(1, 3, key="l", got_version="a"), setting("Suspended", 5)], put(2, 70), put(2, 70, got_version="b")),
     ("serves", "a 503 with one site away", [window("away", "gent")], put(1, 1), put(1, 1, **FAILED)),
     ("serves", "silence", [], get(None, 1), get(None, 1, status=0, code="silence")),
     ("refuses", "a write without a quorum", ALONE, put(1, 1, **FAILED), put(1, 1)),

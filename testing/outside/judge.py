@@ -324,12 +324,12 @@ def judge_order(verdict, requests, events):
 
 def judge_versioning(verdict, requests):
     """A write goes by the setting that was last acknowledged, or by one that is under way. One that failed is so for a
-    minute."""
-    changes = defaultdict(list)
+    minute. If a write shows in that minute that it took effect, it stays until another is acknowledged."""
+    changes, took_effect = defaultdict(list), {}
     for line in requests:
         if line["op"] == "put_setting" and line["setting"] == "versioning":
             changes[line["bucket"]].append(line)
-    for line in requests:
+    for line in sorted(requests, key=lambda line: line["t0"]):
         if (
             line["op"] in (*WRITES, "delete")
             and 200 <= line["status"] < 300
@@ -343,7 +343,8 @@ def judge_versioning(verdict, requests):
                 default=None,
             )
             open_ones = [change for change in past if change["t1"] + 60 * (change["status"] != 200) >= line["t0"]]
-            allowed = {change["value"] for change in open_ones} | {last["value"] if last else "never"}
+            standing = took_effect.get((line["bucket"], last and last["n"]))
+            allowed = {change["value"] for change in open_ones} | {last["value"] if last else "never"} | {standing}
             went_by = (
                 {"Enabled"}
                 if line.get("got_version", NULL) != NULL
@@ -351,8 +352,13 @@ def judge_versioning(verdict, requests):
                 if line.get("marker")
                 else {"never"}
             )
+            went_by |= {"Suspended"} if went_by == {"never"} and line["op"] != "delete" else set()
+            for change in open_ones:
+                is_later = change["status"] != 200 and last and change["t0"] > last["t1"]
+                if is_later and change["value"] in went_by - {last["value"]}:
+                    took_effect[line["bucket"], last["n"]] = change["value"]
             verdict.checked["mode"] += 1
-            if not allowed & (went_by | ({"Suspended"} if went_by == {"never"} and line["op"] != "delete" else set())):
+            if not allowed & went_by:
                 verdict.breach("mode", f"{line['op']} went by an old setting", raw(last or {}) + raw(line))
 
 
