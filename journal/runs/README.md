@@ -18,6 +18,7 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [outside-checks-of-0.6.md](outside-checks-of-0.6.md): the one write path, the rules for copies and the upgrade to format 10 under faults, and a second reading of the changed tests
 - [outside-check-of-0.6-second.md](outside-check-of-0.6-second.md): new senders, commits of one sync, faster versions and moves under faults, and a second reading of the changed tests
 - [outside-check-of-0.6-third.md](outside-check-of-0.6-third.md): the new cipher, admission, listings and faster moves under faults, and a second reading of the changed tests
+- [outside-check-of-0.6-fourth.md](outside-check-of-0.6-fourth.md): the 50 scenarios that the third left out, joins from all owners and listings among deletions, and a second reading of the changed tests
 - [outside-checks-of-0.5.md](outside-checks-of-0.5.md): every scenario of the second checker after the last fix of 0.5, and an hour's soak
 - [outside-checks-of-0.4.md](outside-checks-of-0.4.md): the features of release 0.4 under faults, checked from outside
 - [attempts-to-break-format-8.md](attempts-to-break-format-8.md): what broke and what held among the first fixes of disks, the S3 front and the admin API
