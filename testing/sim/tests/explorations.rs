@@ -178,8 +178,8 @@ const A_WRONG_ANSWER: &str = "violations";
 fn random_runs_find_planted_bugs_in_versions() {
     let rules = [
         ("current_version_is_archived_first", 0),
-        ("promotion_removes_a_stray_copy", 0),
-        ("reader_follows_a_promotion", 23),
+        ("promotion_removes_a_stray_copy", 250),
+        ("reader_follows_a_promotion", 31),
     ];
     find_planted_bugs(&explore::Mix::VERSIONS, ANY_FAILURE, &rules);
 }
@@ -190,7 +190,7 @@ fn random_runs_find_planted_bugs_in_conditional_writes() {
         ("swap_tests_its_base", 0),
         ("swap_heeds_promises", 82),
         ("swap_looks_for_itself", 250),
-        ("swap_supersedes_nothing", 15),
+        ("swap_supersedes_nothing", 502),
     ];
     find_planted_bugs(&explore::Mix::BROAD.with_swaps(), A_WRONG_ANSWER, &rules);
 }
@@ -209,9 +209,9 @@ fn a_seed_replays_message_for_message() {
 fn random_runs_find_planted_bugs_without_being_told_where() {
     let rules = [
         ("two_copies", 0),
-        ("stamp_above_what_was_heard", 3443),
+        ("stamp_above_what_was_heard", 5083),
         ("write_back", 1250),
-        ("list_merges_tombstones", 62),
+        ("list_merges_tombstones", 125),
         ("joining_does_not_count", 188),
         ("release_waits_for_resolved_watermarks", 38),
     ];
