@@ -140,9 +140,11 @@ def test_sts_is_refused_in_words_that_its_clients_read(cluster):
     assert "(NotImplemented)" in refusal and "temporary credentials" in refusal
 
 
-def test_the_log_shows_a_refusal_without_the_escapes_of_xml(cluster, url):
-    assert signed(cluster.key, "PUT", f"{url}/k?a=&b=").code == "NotImplemented"
-    wait_for("the refusal in the log", lambda: "PUT ?a&b is" in cluster.nodes[0].log.read_text(), 10)
+def test_the_log_shows_a_refusal_without_the_escapes_of_xml(cluster, bucket):
+    """A node logs ten refusals a second, and the tests above may just have used up those of the first node."""
+    node = cluster.nodes[1]
+    assert signed(cluster.key, "PUT", f"{node.s3_url}/{bucket}/k?a=&b=").code == "NotImplemented"
+    wait_for("the refusal in the log", lambda: "PUT ?a&b is" in node.log.read_text(), 10)
 
 
 @pytest.mark.parametrize("preamble", [b"PROXY TCP4 192.0.2.7 192.0.2.1 51200 443\r\n", b"PROXY UNKNOWN\r\n"])
