@@ -87,3 +87,8 @@ We guessed three messages wrong: issue 59, for one, gives 400 and not 503. The o
 
 `test_the_guides_next_command_works_as_soon_as_the_service_has_been_started` failed once on a crowded machine, with a refused connection. The unit's `ExecStartPost` waits while `kill -0 $MAINPID` succeeds.
 With the default type it starts as soon as systemd has forked the node, which may not have given up root yet. The `kill` is then refused, and the wait ends. That cause was found by reading, and not reproduced. The unit now has `Type=exec`.
+
+## Two failures by chance, after the log of changes
+
+- `test_the_log_shows_a_refusal_without_the_escapes_of_xml` found nothing in the log. A node logs ten 501s a second, a test just before it causes twelve, and the one between them took 0.6 s. The test was wrong. It now asks another node, and is otherwise the same.
+- `test_a_site_that_is_removed_for_being_dead_is_in_the_audit_log` found the removal twice. Two nodes had proposed it within 0.2 s, both proposals succeeded, and both logged it. The product was wrong. A page of the audit log now shows such an act once. Two entries that a page's end parts still both show.

@@ -13,6 +13,25 @@ use crate::{Admin, unlogged};
 /// For the log, before the act goes to the disk.
 const PATIENCE: Duration = Duration::from_secs(1);
 static WAITING: Semaphore = Semaphore::const_new(10_000);
+const OPERATOR: &str = "(the cluster)";
+/// Nodes that propose the same change of layout all succeed, and log it within this time of each other.
+const TOGETHER: Duration = Duration::from_secs(60);
+
+/// Shows once what several nodes have done together.
+pub(crate) fn without_repeats(acts: Vec<Act>) -> Vec<Act> {
+    let mut kept: Vec<Act> = Vec::new();
+    for act in acts {
+        let is_the_same = |it: &Act| {
+            (&it.operator, &it.action, &it.subject) == (&act.operator, &act.action, &act.subject)
+                && it.node != act.node
+                && it.time.abs_diff(act.time) < TOGETHER
+        };
+        if act.operator != OPERATOR || !kept.iter().any(is_the_same) {
+            kept.push(act);
+        }
+    }
+    kept
+}
 
 impl Admin {
     pub(crate) fn record_own_act(self: Arc<Self>, action: &'static str, subject: String, reason: &'static str) {
@@ -21,7 +40,7 @@ impl Admin {
         };
         let act = Act {
             time: self.cluster.now(),
-            operator: "(the cluster)".into(),
+            operator: OPERATOR.into(),
             node: self.name_in_the_log(),
             action: action.into(),
             subject,
@@ -38,4 +57,22 @@ impl Admin {
             }
         });
     }
+}
+
+#[test]
+fn only_an_act_of_the_cluster_that_two_nodes_log_together_is_shown_once() {
+    let act = |operator: &str, node: &str, seconds| Act {
+        time: cobble_model::Date::from_seconds(seconds),
+        operator: operator.into(),
+        node: node.into(),
+        action: "remove node".into(),
+        subject: "1a2b3c4d in graz".into(),
+        reason: String::new(),
+        outcome: Outcome::Done,
+    };
+    let shown = |operator: &str, node: &str, seconds| {
+        without_repeats(vec![act(operator, node, seconds), act(operator, "lyon", 0)]).len()
+    };
+    assert_eq!(shown(OPERATOR, "gent", 1), 1);
+    assert_eq!([shown(OPERATOR, "lyon", 1), shown(OPERATOR, "gent", 100), shown("ada", "gent", 1)], [2; 3]);
 }

@@ -16,6 +16,7 @@ use super::{Answer, Refusal, Routes};
 use crate::{
     Admin,
     api::{self, Acts},
+    own_acts::without_repeats,
     words::date,
 };
 
@@ -53,7 +54,7 @@ async fn acts(State(admin): State<Arc<Admin>>, Query(Cursor { after, limit }): Q
     };
     let doubts = page.without_quorum.into_iter().map(describe_doubt);
     Ok(Json(Acts {
-        items: page.acts.into_iter().map(describe).collect(),
+        items: without_repeats(page.acts).into_iter().map(describe).collect(),
         next: page.next.map(|next| HEXLOWER.encode(next.as_bytes())),
         gaps: page.dropped.into_iter().map(describe_dropped).chain(doubts).collect(),
     }))
