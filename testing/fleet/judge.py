@@ -33,6 +33,10 @@ class Judge:
         """Whether every gate holds. `load` reports before the last checks have ended, and `whole` after them."""
         self.plan.start_at(max(self.meeting.wait("start", self.meeting.workers)))
         self.plan.save(self.out / "plan.json")
+        # All phases together may take longer than one wait does.
+        for phase, span in self.plan.spans():
+            self.meeting.wait(f"second-{span.start}", self.meeting.workers)
+            say(f"phase {phase['name']}")
         clocks = [[Second(*it) for it in seconds] for seconds in self.meeting.wait("traffic", self.meeting.workers)]
         self.describe_machines(clocks)
         error = math.ceil(2 * max(abs(it.offset_ms) + it.trip_ms / 2 for seconds in clocks for it in seconds))

@@ -172,6 +172,7 @@ class Worker:
                 machine.wait_for("the next second", lambda: machine.time.now() >= start + second)
                 if second == span.start:
                     say(f"phase {phase['name']}")
+                    self.meeting.post(f"second-{second}")
                 for node in machine.nodes:
                     if node.added_at == second:
                         machine.start_node(node, self.way_in)
