@@ -14,3 +14,4 @@ The smallest rig that can answer it has about 38 machines of 8 cores. With 29, a
 First, on four small machines: does `testing/fleet` find its tools there, and hold their clocks together?
 
 The first run's waits were void, since hosts withheld up to 60% of some machines' time. So the question is still open, and a second run asks it in slow motion, on 31 machines.
+A third asks it of the program after the later changes to moves, disks and CPU, which may change the answer.
