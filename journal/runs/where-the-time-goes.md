@@ -131,6 +131,45 @@ An earlier build with the same reads and commits gave 0, 0, 1.8 and 9.5%, and 34
 
 Not run at this size: warm caches, the turning drive, photos, restarts in turn, a dead node, and a store of real size.
 
+## With 40,000 members
+
+This is [run C of the target](the-target-of-0.6.md): `437a9220`, with time slowed by 2, cold caches, and buckets made in a shuffled order. No request failed. **2 to 5% of packets were late, so the lab calls its waits void.**
+Times are in ms for requests, and in seconds for the rest. [The limits](#how-the-limits-were-counted) are counted as in the last table.
+
+| | Limit | Typical, or half | 90% | p99, or the last | Where the time went | Why the last were last |
+|---|---|---|---|---|---|---|
+| GET, healthy | 79; p99 256 | 104 | | 299 | Typical: distance 79, line 15, disk 3. Slowest 1%: **distance 225**, line 53, disk 35 | Distance: Perth had 46% of the slowest |
+| PUT, healthy | 104; p99 269 | 181 | | 385 | Typical: distance 91, **commit 65**, line 19. Slowest 1%: **commit 202**, distance 171, line 50 | Waiting for a commit, far away: Perth had 31% |
+| GET, Gdansk cut | 95; p99 300 | 133 | | 317 | Slowest 1%: **distance 213**, line 80, a late replica 42, disk 25 | Distance: Perth had 37% |
+| PUT, Gdansk cut | 107; p99 313 | 195 | | 397 | Slowest 1%: **commit 172**, distance 166, line 89, a late replica 37 | A commit, far away: Perth had 25% |
+| GET, Montreal choked | 128; p99 269 | 153 | | 317 | Slowest 1%: **distance 217**, line 76, a late replica 60, disk 16 | Distance, and the fault |
+| PUT, Montreal choked | 132; p99 282 | 203 | | 406 | Slowest 1%: distance 171, commit 154, line 103, a late replica 63 | All four at once |
+| GET, a dead node and Gdansk cut | 105; p99 300 | 118 | | 312 | Slowest 1%: **distance 223**, line 55, a late replica 43, disk 26 | Distance: Perth had 52% |
+| PUT, the same | 107; p99 313 | 189 | | 395 | Slowest 1%: **commit 216**, distance 156, line 54, a late replica 38 | A commit, far away |
+| GET, 20 nodes added | 84; p99 256 | 126 | | 356 | Slowest 1%: distance 158, **disk 131**, line 100, a late replica 45 | More work: the busiest disks are 98% busy |
+| PUT, 20 nodes added | 114; p99 269 | 204 | | 527 | Slowest 1%: **commit 294**, distance 123, a late replica 102, line 92 | The same |
+| GET, 1.25 times the peak | 99; p99 256 | 156 | | 477 | Slowest 1%: **line 320**, distance 155, a late replica 60, disk 48 | Uplinks are 92 to 96% full |
+| PUT, the same | 119; p99 269 | 230 | | 645 | Slowest 1%: **line 389**, distance 163, commit 109, a late replica 81 | The same |
+| Catch-up of Gdansk's 14 nodes | 10 | **215** | 221 | 224 | The last node: line 85%, disk 75%, CPU 43% | Waiting for members: the load fell to a quarter only at 170 s |
+| Late copies at a quarter of the peak, 120 nodes | 35 | 62 | 83 | 105 | The last living node: line 84%, disk 47% | More work for a thin line: Reykjavik was owed 53,000 on 60 Mbit/s |
+| Stand-ins, by partitions, nearly all at a quarter | 16 | 8 | 28 | 53 | Not traced | Not traced |
+| Move to 20 nodes: the entries, by partitions | 35 | 50 | 82 | over 131 | 36 s of it were at the peak | Four partitions were left. 99% had moved after 95 s |
+| The same with blocks, by nodes | | 130 | over 135 | over 135 | The last node: line 90%, disk 42% | Porto's line. Its newcomer still had 84 of 87 partitions moving |
+
+Gdansk was owed 39,000 copies, and all nodes 267,000 when the load fell. The dead node held about 400 MB, which Lyon's line brings in 16 s, and each newcomer gets about 440.
+
+| Busy, in %: the median, 90%, the busiest | Computing | Disk | Line up | Line down |
+|---|---|---|---|---|
+| Healthy | 46, 59, 84 | 76, 90, 95 | 87, 90, 92 | 85, 90, 90 |
+| Gdansk cut | 40, 52, 79 | 73, 84, 94 | 87, 91, 91 | 81, 89, 90 |
+| Montreal choked | 43, 56, 80 | 73, 92, 100 | 87, 91, 92 | 83, 89, 90 |
+| 1.25 times the peak | 51, 67, 92 | 88, 97, 100 | 92, 95, 96 | 86, 91, 91 |
+| A quarter of the peak, catching up | 25, 36, 40 | 52, 66, 73 | 45, 50, 51 | 41, 73, 80 |
+| 20 nodes added | 45, 59, 85 | 80, 93, 98 | 89, 92, 93 | 86, 89, 92 |
+
+Computing is CPU time for each slowed second, so it is what a node would use of one core in real time. Members wait for 56% of all lines.
+With a site away, `line` has fallen from 170 to 220 ms of the slowest 1% to 76 to 103, and a choked replica costs the slowest PUTs 63 ms and not 213. **Commits are now the largest cause that distance does not explain.**
+
 ## Making many buckets at once spoils their placement
 
 In the first run Porto had 2.5% of the space and 1.8% of the lines, but **7.1% of all replicas.** A new bucket's shards go near its home, unless the shards of earlier buckets have made those sites dear.
@@ -164,7 +203,7 @@ so most of the excess was probably sent again. The transport earns its probes by
 The plan is `cobblenet` with `--nodes 120 --scale 5 --set links.rate_scale=1 --set partitions=4096 --set load.buckets=720 --set load.fill_per_s=18000`. Its phases were 20 s of warming up, 40 s each of
 `healthy`, `cut`, `healed` and `choked`, 10 s after the choke, 90 s at a quarter of the peak, 20 s in which the new nodes start, 60 s of `growing`, and 60 s at a quarter again. Run A had 30 s in place of 40, and 60 in place of 90. Run B had 25.
 
-Each machine runs the same script, which waits for all others after each step. [The lab's guide](../../docs/internals/lab.md#other-stores-and-separate-machines) has the commands.
+Each machine runs the same script, which waits for all others after each step. [`testing/fleet`](../../testing/fleet/README.md) has since taken its place.
 
 1. Steer the clock towards one machine's, every second, by the quickest of six UDP echoes. Most stayed within 1 ms, and the worst strayed by 3.3.
    Match each echo to its question. Our first script did not, and in four runs a third of the clocks drifted freely, which added up to 16 ms within some sites. Those are the earlier build beyond the peak, and the table of buckets but for its first cell.
