@@ -39,4 +39,5 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [cost-of-the-fixes-of-0.5.md](cost-of-the-fixes-of-0.5.md): what the fixes cost small requests
 - [attempts-to-break-0.6.md](attempts-to-break-0.6.md): copied folders, accepted losses and second imports, each beside other faults on real nodes
 - [cobblenet-passes.md](cobblenet-passes.md): the first whole run in which old desktops fail no request, restarts and growth included
+- [cobblenet-three-times.md](cobblenet-three-times.md): three whole runs, of which one failed a request, and three of stand-ins, which all missed their ten minutes
 - [untuned-traffic.md](untuned-traffic.md): the other map, real drives, versions, bursts and members away from home; late copies after a peak; why restarts lengthen the p99
