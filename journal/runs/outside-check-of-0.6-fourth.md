@@ -98,7 +98,7 @@ The search for an order gave up on one key each in `crowds` and `flapping_folder
 | `two_away` | A bucket's usage was 5,243,671 bytes too high, about a minute after a completion whose node was cut off | That is the size of its parts, which [count for up to twenty minutes](../../docs/members/s3.md#quotas). The manual says so only of a node that dies. [0.5 did the same](outside-checks-of-0.5.md) |
 | `flaps+` | Six writes went by "an old setting" of versioning | **The judge was wrong.** See below |
 | `mayhem+` | 186 refusals for lack of CPU or room at two nodes within 45 s, five silences, and three other 503s. A drain took 208 s | Most likely the machine. See below |
-| `short_of_cpu` | Ten silences, and a move of over 240 s | Five nodes shared one core with a busy loop, and with other work. [0.5 had one silence and such a move](outside-checks-of-0.5.md). **No control was run,** so ten may be a regression |
+| `short_of_cpu` | Ten silences, and a move of over 240 s | Five nodes shared one core with a busy loop, and with other work. [0.5 had one silence and such a move](outside-checks-of-0.5.md). Played again on three free cores each, the same seed had no breach on `15418f02` or on `07756a12`. Nor had `stand_ins` with seed 7500059, on the latter |
 
 ### `mayhem+` 7500053, three times
 
