@@ -91,4 +91,4 @@ With the default type it starts as soon as systemd has forked the node, which ma
 ## Two failures by chance, after the log of changes
 
 - `test_the_log_shows_a_refusal_without_the_escapes_of_xml` found nothing in the log. A node logs ten 501s a second, a test just before it causes twelve, and the one between them took 0.6 s. The test was wrong. It now asks another node, and is otherwise the same.
-- `test_a_site_that_is_removed_for_being_dead_is_in_the_audit_log` found the removal twice. Two nodes had proposed it within 0.2 s, both proposals succeeded, and both logged it. The product was wrong. A page of the audit log now shows such an act once. Two entries that a page's end parts still both show.
+- `test_a_site_that_is_removed_for_being_dead_is_in_the_audit_log` found the removal twice. Two nodes had proposed it within 0.2 s, both proposals succeeded, and both logged it. The product was wrong. A page of the audit log now shows a change of layout once. Our first try merged any two equal acts of a minute, and so hid the restarts of all nodes but one, which the gate caught. Two entries that a page's end parts still both show.

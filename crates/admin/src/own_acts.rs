@@ -14,19 +14,15 @@ use crate::{Admin, unlogged};
 const PATIENCE: Duration = Duration::from_secs(1);
 static WAITING: Semaphore = Semaphore::const_new(10_000);
 const OPERATOR: &str = "(the cluster)";
-/// Nodes that propose the same change of layout all succeed, and log it within this time of each other.
-const TOGETHER: Duration = Duration::from_secs(60);
 
-/// Shows once what several nodes have done together.
+/// Shows each change of layout once. Nodes that propose the same one all succeed, and all log it with its version.
 pub(crate) fn without_repeats(acts: Vec<Act>) -> Vec<Act> {
     let mut kept: Vec<Act> = Vec::new();
     for act in acts {
-        let is_the_same = |it: &Act| {
-            (&it.operator, &it.action, &it.subject) == (&act.operator, &act.action, &act.subject)
-                && it.node != act.node
-                && it.time.abs_diff(act.time) < TOGETHER
-        };
-        if act.operator != OPERATOR || !kept.iter().any(is_the_same) {
+        let is_the_same =
+            |it: &Act| (&it.operator, &it.action, &it.subject) == (&act.operator, &act.action, &act.subject);
+        let is_of_layout = act.operator == OPERATOR && act.subject.contains("(layout version ");
+        if !is_of_layout || !kept.iter().any(is_the_same) {
             kept.push(act);
         }
     }
@@ -60,19 +56,19 @@ impl Admin {
 }
 
 #[test]
-fn only_an_act_of_the_cluster_that_two_nodes_log_together_is_shown_once() {
-    let act = |operator: &str, node: &str, seconds| Act {
-        time: cobble_model::Date::from_seconds(seconds),
-        operator: operator.into(),
-        node: node.into(),
-        action: "remove node".into(),
-        subject: "1a2b3c4d in graz".into(),
-        reason: String::new(),
-        outcome: Outcome::Done,
+fn only_a_change_of_layout_that_two_nodes_log_is_shown_once() {
+    let shown = |operator: &str, subject: &str| {
+        let act = |node: &str| Act {
+            time: cobble_model::Date::UNIX_EPOCH,
+            operator: operator.into(),
+            node: node.into(),
+            action: "an action".into(),
+            subject: subject.into(),
+            reason: String::new(),
+            outcome: Outcome::Done,
+        };
+        without_repeats(vec![act("gent"), act("lyon")]).len()
     };
-    let shown = |operator: &str, node: &str, seconds| {
-        without_repeats(vec![act(operator, node, seconds), act(operator, "lyon", 0)]).len()
-    };
-    assert_eq!(shown(OPERATOR, "gent", 1), 1);
-    assert_eq!([shown(OPERATOR, "lyon", 1), shown(OPERATOR, "gent", 100), shown("ada", "gent", 1)], [2; 3]);
+    let removed = "1a2b3c4d in graz (layout version 2)";
+    assert_eq!([shown(OPERATOR, removed), shown(OPERATOR, "1.2.0"), shown("ada", removed)], [1, 2, 2]);
 }
