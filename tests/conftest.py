@@ -4,6 +4,8 @@ import pytest
 from browser import Browser
 from harness import Cluster
 from internet import Internet
+from moving import Move
+from other_store import Minio
 from page_name import Person
 
 
@@ -59,3 +61,15 @@ def s3(cluster):
 @pytest.fixture
 def bucket(cluster):
     return cluster.new_bucket()
+
+
+@pytest.fixture(scope="module")
+def minio(tmp_path_factory):
+    with closing(Minio(tmp_path_factory.mktemp("minio"))) as store:
+        yield store
+
+
+@pytest.fixture
+def move(cluster, minio):
+    """Its runs take no grants, so accounts that other tests have imported do not matter."""
+    return Move(cluster, minio, "--no-grants")

@@ -122,6 +122,22 @@ def contents(s3: Any, bucket: str) -> list[tuple[Any, ...]]:
     return found
 
 
+@contextmanager
+def serving(handler: type[BaseHTTPRequestHandler]) -> Iterator[str]:
+    """Gives its URL."""
+
+    class Server(ThreadingHTTPServer):
+        request_queue_size = 128
+
+    host = private_address()
+    with Server((host, 0), handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"http://{host}:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
 # From a request's method and path, and the status and body of its answer, to those that the client gets.
 Spoiler = Callable[[str, str, int, bytes], tuple[int, bytes]]
 
@@ -151,13 +167,5 @@ def proxy(store: Minio, spoil: Spoiler) -> Iterator[str]:
 
         do_GET = do_HEAD = do_PUT = do_DELETE = relay
 
-    class Server(ThreadingHTTPServer):
-        request_queue_size = 128
-
-    host = private_address()
-    with Server((host, 0), Handler) as server:
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        try:
-            yield f"http://{host}:{server.server_port}"
-        finally:
-            server.shutdown()
+    with serving(Handler) as url:
+        yield url

@@ -3,9 +3,7 @@
 import json
 import os
 import pty
-import random
 import subprocess
-import uuid
 from contextlib import closing
 from datetime import UTC, datetime, timedelta
 
@@ -13,53 +11,13 @@ import pytest
 from botocore.exceptions import ClientError
 from exported import put_in_parts
 from harness import http, private_address, run, wait_for
+from moving import Move
 from other_store import ROOT_KEY, Minio, contents, environment_for, import_buckets, import_command, proxy, versions
 from wire import MIB, keys
 
 SETTINGS = '[tuning]\ncollection_delay = "6s"'
 LATER = datetime.now(UTC).replace(microsecond=0) + timedelta(days=3)
 EXPIRY = {"Rules": [{"ID": "logs", "Status": "Enabled", "Filter": {"Prefix": "logs/"}, "Expiration": {"Days": 30}}]}
-
-
-@pytest.fixture(scope="module")
-def minio(tmp_path_factory):
-    with closing(Minio(tmp_path_factory.mktemp("minio"))) as store:
-        yield store
-
-
-class Move:
-    """One bucket, in MinIO (`old`) and in Cobble (`new`)."""
-
-    def __init__(self, cluster, minio):
-        self.node, self.minio, self.old, self.new = cluster.nodes[0], minio, minio.s3, cluster.s3(cluster.nodes[1])
-        self.name = f"bucket-{uuid.uuid4().hex[:12]}"
-        self.it = {"Bucket": self.name}
-
-    def make(self, *names, versioning=None, **options):
-        self.old.create_bucket(**self.it, **options)
-        if versioning:
-            self.set_versioning(versioning)
-        return [self.put(name) for name in names]
-
-    def set_versioning(self, status):
-        self.old.put_bucket_versioning(**self.it, VersioningConfiguration={"Status": status})
-
-    def put(self, key, size=30, **options):
-        return self.old.put_object(**self.it, Key=key, Body=random.randbytes(size), **options).get("VersionId")
-
-    def put_in_parts(self, key, sizes):
-        upload = self.it | {"Key": key, "UploadId": self.old.create_multipart_upload(**self.it, Key=key)["UploadId"]}
-        part = lambda number, size: self.old.upload_part(**upload, PartNumber=number, Body=random.randbytes(size))
-        parts = [{"PartNumber": number, "ETag": part(number, size)["ETag"]} for number, size in sizes.items()]
-        self.old.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
-
-    def run(self, *flags, url=None, node=None, **options):
-        return import_buckets(
-            node or self.node, url or self.minio.url, "--owner", "tests", self.name, *flags, **options
-        )
-
-    def check(self):
-        assert contents(self.new, self.name) == contents(self.old, self.name)
 
 
 @pytest.fixture
