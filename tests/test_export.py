@@ -105,8 +105,9 @@ def test_a_cluster_is_destroyed_and_restored_from_a_folder_and_then_from_another
     assert http(f"{third.endpoint()}/taken-down/abuse") == (200, "abuse")
 
 
-def test_the_first_format_is_restored_whole(new_cluster, tmp_path):
-    run("tar", "-C", tmp_path, "-xf", ROOT / "tests/stored/export-1.tar.xz")
+@pytest.mark.parametrize("name", ["export-1", "export-e78254a"])
+def test_the_first_format_is_restored_whole(new_cluster, tmp_path, name):
+    run("tar", "-C", tmp_path, "-xf", ROOT / f"tests/stored/{name}.tar.xz")
     cluster, expected = without_accounts(new_cluster()), json.loads((tmp_path / "expected.json").read_text())
     restore(cluster.nodes[0], tmp_path / "export")
     assert describe(cluster, expected["keys"]) == expected["seen"]

@@ -78,7 +78,7 @@ def unpacked(cluster, name):
 
 
 @pytest.mark.parametrize(
-    "name", [*(f"{it}-by-way-of-0.5.0" for it in ("0.2.0", "6f2fd36", "0.3.0", "0.4.0")), "0.5.0"]
+    "name", [*(f"{it}-by-way-of-0.5.0" for it in ("0.2.0", "6f2fd36", "0.3.0", "0.4.0")), "0.5.0", "e78254a"]
 )
 def test_folders_that_an_earlier_program_wrote_open_whole(new_cluster, name):
     with unpacked(cluster := new_cluster(), name) as stored:
