@@ -13,7 +13,7 @@ from support.packages import needs_program
 from support.steps import delete_in_batches, kill, run
 
 # A flush writes a table, and then does this to the manifest.
-STEPS_OF_A_FLUSH = ["first_record", "second_record", "sync"]
+STEPS_OF_A_FLUSH = ["first_record", "second_record", "sync", "name"]
 
 
 def fill_amid_a_flush(node, step, end):

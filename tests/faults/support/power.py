@@ -3,6 +3,9 @@
 `kill -9` leaves the page cache, and so shows no missing sync. With `on_disks`, each node has ext4 on a loop device, which is backed by a
 one-file FUSE server: a disk with a write cache. A power cut keeps what was flushed, and a random part of the sectors that were not.
 That needs real root, for the loop devices.
+
+If the file `.samples` beside a disk's image lists some bytes in hex, the power fails amid the first write that holds any of them.
+The place of those bytes on the disk then goes into `.under-way`.
 """
 
 import ctypes
@@ -15,6 +18,7 @@ import subprocess
 import sys
 import time
 from contextlib import ExitStack, suppress
+from pathlib import Path
 
 import pytest
 from support.harness import each, eventually, need
@@ -45,6 +49,16 @@ def serve_disk(image, mountpoint, switch):
                     os.pwrite(disk, new[at : at + step], offset + at)
         unflushed.clear()
 
+    samples = Path(image).with_suffix(".samples")
+
+    def fail_amid(data, offset):
+        for sample in samples.read_text().split() if samples.exists() else ():
+            if (at := data.find(bytes.fromhex(sample))) >= 0:
+                samples.unlink()
+                samples.with_suffix(".under-way").write_text(str(offset + at))
+                switch[POWER] = 0
+                return
+
     def answer(opcode, body):
         if opcode == FSYNC:
             time.sleep(0.003)
@@ -57,6 +71,7 @@ def serve_disk(image, mountpoint, switch):
                 return errno.EIO
             if opcode == READ:
                 return os.pread(disk, length, offset)
+            fail_amid(body[40:], offset)
             unflushed.append((offset, os.pread(disk, length, offset), body[40:]))
             return struct.pack("II", os.pwrite(disk, body[40:], offset), 0)
         if opcode == FSYNC and not switch[LYING]:

@@ -2,6 +2,8 @@
 //!
 //! Records start on a page, so that a hole punched over one gives its pages back without copying its neighbours. Each
 //! carries a checksum, so that the packs alone are enough to make a new index.
+//!
+//! Invariant: no page of a synced record is written again, since a power cut may spoil any sector under way.
 
 use std::{
     fs::File,
@@ -13,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_host::Buffer;
-use cobble_model::{BlockHash, PartitionId};
+use cobble_model::{BlockHash, PartitionId, mutation::rule};
 use crc_fast::{CrcAlgorithm, Digest};
 use rustix::{
     fs::{Advice, FallocateFlags, SeekFrom, fadvise, fallocate, fstatfs, seek},
@@ -63,6 +65,7 @@ impl Place {
         Self { pack: self.pack, offset: self.offset.saturating_add(self.span()), len: 0 }
     }
 
+    /// Where the block ends. A pack of an older release may end here too, without the padding.
     pub fn end(self) -> u64 {
         self.body() + u64::from(self.len)
     }
@@ -92,10 +95,13 @@ fn header(name: &Name, bytes: &[u8]) -> Vec<u8> {
 
 cobble_model::fixture!("header in a pack", bytes header(&name(PartitionId(258), BlockHash([3; 32])), b"block"));
 
+/// Pads the record to a whole page. If a file ends within a page, ext4 and XFS write that page again when it grows.
 pub fn write(file: &File, place: Place, name: &Name, bytes: &[u8]) -> io::Result<()> {
     next_step();
     file.write_all_at(&header(name, bytes), place.offset.into())?;
-    file.write_all_at(bytes, place.body())
+    file.write_all_at(bytes, place.body())?;
+    let padding = if rule("record_fills_its_last_page") { place.span() as usize - HEADER - bytes.len() } else { 0 };
+    file.write_all_at(&[0; PAGE as usize][..padding], place.end())
 }
 
 /// btrfs gives back no part of an extent while another is in use, and puts all that one sync writes into one extent.

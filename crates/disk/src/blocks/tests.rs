@@ -105,6 +105,28 @@ async fn what_the_index_had_not_synced_is_recovered_from_the_packs_up_to_a_torn_
 }
 
 #[tokio::test]
+async fn a_pack_ends_on_a_page_and_one_that_ends_with_its_last_block_is_whole_too() {
+    for loses_its_index in [false, true] {
+        let root = TempDir::new().unwrap();
+        let folders = folders(&root, 1);
+        let store = BlockDisks::open(&folders).unwrap();
+        fill(&store, 0..1).await;
+        fill(&store, 1..2).await;
+        drop(store);
+        let pack = fs::File::options().write(true).open(&files(&folders[0], "pack")[0]).unwrap();
+        assert_eq!(pack.metadata().unwrap().len(), 2 * 4096);
+        pack.set_len(pack::Place { pack: 0, offset: 4096, len: block(1).1.len() as u32 }.end()).unwrap();
+        if loses_its_index {
+            fs::remove_dir_all(folders[0].join("index")).unwrap();
+        }
+
+        let store = BlockDisks::open(&folders).unwrap();
+        assert_holds_exactly(&store, 0..2).await;
+        assert!(store.has(PARTITION, block(1).0).await.unwrap());
+    }
+}
+
+#[tokio::test]
 async fn a_damaged_index_is_made_again_from_the_packs() {
     let root = TempDir::new().unwrap();
     let folders = folders(&root, 1);

@@ -1,5 +1,5 @@
 //! Writing files of the index again that have [vanished](super::vanished). RocksDB would go on with its open handles, and
-//! the next start could find no commit, however sound the logs. So the store keeps handles of its own.
+//! the next start could find no commit, however sound the logs. So the store keeps handles of the tables.
 
 use std::{
     collections::BTreeMap,
@@ -11,7 +11,7 @@ use std::{
 use rust_rocksdb::DB;
 
 use super::{page_cache::drop_from_page_cache, vanished::copy_to_its_name};
-use crate::vfs::{File, Mode, REAL};
+use crate::vfs::{File, Mode, REAL, unless_missing};
 
 /// It names the manifest.
 const CURRENT: &str = "CURRENT";
@@ -19,11 +19,10 @@ const CURRENT: &str = "CURRENT";
 #[derive(Default)]
 pub struct IndexFiles {
     tables: BTreeMap<PathBuf, File>,
-    manifest: Option<(String, File)>,
+    /// The number of the newest manifest that has been in use.
+    manifest: u64,
     /// When the folder had last changed, at the last look that left nothing missing.
     whole_at: Option<SystemTime>,
-    /// RocksDB appends to a manifest without a name, until it is opened again. Each look brings the copy up to date.
-    pub has_copied_manifest: bool,
 }
 
 /// What no copy can mend.
@@ -31,6 +30,8 @@ pub enum Flaw {
     /// A new table went before it was opened here. RocksDB may still have it open.
     NeverHeld,
     Emptied,
+    /// The manifest in use has gone, or nothing names it.
+    NoManifest,
 }
 
 fn changed_at(folder: &Path) -> Option<SystemTime> {
@@ -62,7 +63,7 @@ impl IndexFiles {
             false => Err(io::ErrorKind::StorageFull.into()),
         };
         let flaw = self.keep_tables(db, write_again)?;
-        self.keep_manifest(db, write_again)?;
+        let flaw = flaw.or_else(|| self.lacks_manifest(db.path()).then_some(Flaw::NoManifest));
         self.whole_at = changed_at.filter(|_| flaw.is_none());
         Ok(flaw)
     }
@@ -95,40 +96,14 @@ impl IndexFiles {
         Ok(flaw)
     }
 
-    fn keep_manifest(&mut self, db: &DB, write_again: impl Fn(&File, &Path) -> io::Result<File>) -> io::Result<()> {
-        let (folder, current) = (db.path(), db.path().join(CURRENT));
-        // RocksDB deletes a manifest only once it has named the next, so this is asked first.
-        let has_vanished = self
-            .manifest
-            .as_ref()
-            .is_some_and(|(name, file)| !REAL.is_in_place(&**file, &folder.join(name)).unwrap_or(true));
-        let named = match fs::read_to_string(&current) {
-            Ok(named) => named.trim_end().to_owned(),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-            Err(_) => return Ok(()),
-        };
-        let Some((name, file)) = self.manifest.as_ref().filter(|(name, _)| named.is_empty() || *name == named) else {
-            self.manifest = REAL
-                .open(&folder.join(&named), Mode::Read)
-                .ok()
-                .filter(|_| !named.is_empty())
-                .map(|file| (named, file));
-            return Ok(());
-        };
-        let path = folder.join(name);
-        if has_vanished && !self.has_copied_manifest {
-            // The tables that the copy names must stay, whatever RocksDB adds to its own manifest.
-            db.disable_file_deletions().map_err(io::Error::other)?;
-            self.has_copied_manifest = true;
-        }
-        if has_vanished && fs::metadata(&path).map(|copy| copy.len()).ok() != Some(file.stat()?.len) {
-            write_again(file, &path)?;
-        }
-        if named.is_empty() {
-            fs::write(&current, format!("{name}\n"))?;
-            fs::File::open(current)?.sync_all()?;
-            REAL.sync_folder(folder)?;
-        }
-        Ok(())
+    fn lacks_manifest(&mut self, folder: &Path) -> bool {
+        let read = || unless_missing(fs::read(folder.join(CURRENT))).map(Option::unwrap_or_default);
+        let Ok(current) = read() else { return false };
+        let name = str::from_utf8(&current).unwrap_or_default().trim_end();
+        let number = name.strip_prefix("MANIFEST-").and_then(|number| number.parse().ok());
+        let Some(number) = number.filter(|&number| number >= self.manifest) else { return true };
+        self.manifest = number;
+        // RocksDB deletes a manifest only once it has named the next, so this is asked last.
+        is_absent(&folder.join(name)) && read().is_ok_and(|now| now == current)
     }
 }

@@ -1,5 +1,6 @@
 //! How RocksDB is tuned. Besides its cache, it holds [`WRITE_BUFFERS`] buffers in memory, whatever the store holds.
 
+use cobble_model::mutation::rule;
 use rust_rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, Cache, DBCompressionType, DBRecoveryMode, LogLevel, Options, SstFileManager,
 };
@@ -29,8 +30,6 @@ pub(super) fn rows(cache: &Cache, pacing: &Pacing, is_new: bool) -> Options {
     options.set_max_compaction_bytes(LARGEST_COMPACTION);
     // A manifest that is gone must not pass for a new store.
     options.create_if_missing(is_new);
-    // Its parity is made again at every change.
-    options.set_max_manifest_file_size(MIB);
     options.set_memtable_whole_key_filtering(true);
     options.set_memtable_prefix_bloom_ratio(0.02);
     // Every start then takes the path that a start after a crash does.
@@ -63,6 +62,12 @@ fn database(mut options: Options) -> Options {
     options.create_if_missing(true);
     // A damaged log opens at the last whole commit before the damage.
     options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
+    // Each flush and compaction writes a new manifest. An append would write the last sector again, and a power cut that
+    // spoils it would cost the whole index.
+    if rule("manifest_is_written_once") {
+        options.set_max_manifest_file_size(1);
+        options.set_max_manifest_space_amp_pct(0);
+    }
     options.set_allow_fallocate(false);
     options.set_max_background_jobs(2);
     options.set_max_file_opening_threads(1);

@@ -52,7 +52,7 @@ const LEAST_ROOM: u64 = 2 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct ParityRecord {
-    /// How much of the file is covered. The manifest may have grown since.
+    /// How much of the file is covered. An older release may have appended to its manifest since.
     covered: usize,
     stripe: usize,
     checksums: Vec<u32>,

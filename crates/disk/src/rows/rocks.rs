@@ -37,6 +37,7 @@ const ROOM_TO_START: u64 = 512 << 10;
 const ROOM_STEP: u64 = 32 << 10;
 /// About half a chunk of large rows.
 const ROWS_PER_STEP: usize = 8192;
+const UNUSED_ROW: &[u8] = b"\0unused";
 
 pub struct RocksIndex {
     pub db: DB,
@@ -152,6 +153,18 @@ impl RocksIndex {
         // In a displaced store the paths lead into another folder.
         let may_write = |size| self.home.check().is_ok() && self.has_room_for_copy(size);
         let mut flaw = files.look(&self.db, may_write).map_err(file_error)?;
+        if matches!(flaw, Some(Flaw::NoManifest)) {
+            if !may_write(self.unflushed_size()) {
+                return Err(DiskError::Full);
+            }
+            tracing::error!("something has deleted the manifest in {}; it is written again", self.folder.display());
+            // Any flush that has something to write ends with a new manifest.
+            let mut nothing = WriteBatch::default();
+            nothing.delete(UNUSED_ROW);
+            fs::create_dir_all(&self.folder).map_err(file_error)?;
+            self.resume().and_then(|()| self.write(nothing)).and_then(|()| self.flush_memory())?;
+            flaw = files.look(&self.db, may_write).map_err(file_error)?;
+        }
         if matches!(flaw, Some(Flaw::NeverHeld)) && !self.is_rotten() {
             if !may_write(room_to_rewrite(self.size())) {
                 return Err(DiskError::Full);
@@ -161,11 +174,21 @@ impl RocksIndex {
             self.db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &options);
             flaw = files.look(&self.db, may_write).map_err(file_error)?;
         }
-        if flaw.is_some() {
-            self.note_damage("something has emptied or deleted one of its tables");
+        match flaw {
+            Some(Flaw::NoManifest) => {
+                return Err(DiskError::Io("something keeps deleting the index's manifest".into()));
+            }
+            Some(_) => self.note_damage("something has emptied or deleted one of its tables"),
+            None => {}
         }
-        self.needs_reopening.fetch_or(files.has_copied_manifest, Relaxed);
         Ok(())
+    }
+
+    fn flush_memory(&self) -> Result<(), DiskError> {
+        // RocksDB would otherwise wait for a compaction, which a full disk may never allow.
+        let mut options = FlushOptions::default();
+        options.set_allow_write_stall(true);
+        self.db.flush_opt(&options).map_err(|error| self.halt(error))
     }
 }
 
@@ -230,10 +253,7 @@ impl Index for RocksIndex {
     fn flush(&self) -> Result<(), DiskError> {
         self.home.check().map_err(file_error)?;
         self.resume()?;
-        // RocksDB would otherwise wait for a compaction, which a full disk may never allow.
-        let mut options = FlushOptions::default();
-        options.set_allow_write_stall(true);
-        self.db.flush_opt(&options).map_err(|error| self.halt(error))?;
+        self.flush_memory()?;
         self.keep_named()
     }
 

@@ -168,11 +168,13 @@ impl Worker {
     }
 
     /// For long work. The next log comes first, since each sync of a log that has to grow costs twice as much. So does the
-    /// patrol: a full node's survey takes minutes, in which Linux would evict the heads that nobody reads.
+    /// patrol: a full node's survey takes minutes, in which Linux would evict the heads that nobody reads. Nor does a new
+    /// manifest wait that long for its parity.
     fn between_steps(&self) -> impl Fn() -> io::Result<()> {
-        let has_failed = Cell::new(false);
+        let (has_failed, lacks_parity) = (Cell::new(false), Cell::new(false));
         move || {
             has_failed.set(has_failed.get() || self.prepare_log().is_err());
+            lacks_parity.set(lacks_parity.get() || self.engine.index.update_parity().is_err());
             self.patrol();
             self.go_on()
         }

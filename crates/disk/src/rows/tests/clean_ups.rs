@@ -30,15 +30,59 @@ async fn deleted_files_of_the_index_are_back_before_the_next_commit_ends() {
 }
 
 #[tokio::test]
-async fn the_copy_of_a_deleted_manifest_follows_it_before_a_log_is_deleted() {
+async fn a_deleted_manifest_is_replaced_before_a_log_is_deleted() {
     let rig = Rig::new();
     rig.put([0]);
     fs::remove_dir_all(&rig.engine.index.folder).unwrap();
     rig.put([1]);
-    assert!(rig.engine.index.needs_reopening.load(Relaxed));
     rig.seal();
     rig.tidy(3);
     assert_whole_after_a_crash(rig, 0..2).await;
+}
+
+#[tokio::test]
+async fn so_is_one_that_is_deleted_as_soon_as_it_is_made_or_gives_way_to_an_earlier_one() {
+    for puts_back in [false, true] {
+        let rig = Rig::new();
+        let files = |rig: &Rig| [index_files(rig, "MANIFEST"), index_files(rig, "CURRENT")].concat();
+        let earlier = Vec::from_iter(files(&rig).into_iter().filter_map(|file| Some((fs::read(&file).ok()?, file))));
+        rig.put([0]);
+        if puts_back {
+            rig.seal();
+            rig.tidy(3);
+        } else {
+            rig.engine.index.db.flush().unwrap();
+        }
+        files(&rig).into_iter().for_each(|file| drop(fs::remove_file(file)));
+        earlier.iter().filter(|_| puts_back).for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+        rig.engine.undo_clean_ups().unwrap();
+        assert_whole_after_a_crash(rig, 0..1).await;
+    }
+}
+
+/// A power cut amid an append could spoil the records before it.
+#[test]
+fn a_manifest_in_use_never_grows() {
+    let has_grown = || {
+        let rig = Rig::new();
+        let index = &rig.engine.index;
+        let grows_by = |change: &dyn Fn()| {
+            let name = fs::read_to_string(index.folder.join("CURRENT")).unwrap();
+            let manifest = File::open(index.folder.join(name.trim_end())).unwrap();
+            let before = manifest.metadata().unwrap().len();
+            change();
+            manifest.metadata().unwrap().len() != before
+        };
+        (0..10).any(|number| {
+            rig.put([number]);
+            grows_by(&|| index.flush().unwrap())
+                || grows_by(&|| drop(tight::tend(index)))
+                || number % 3 == 2 && grows_by(&|| index.db.compact_range(None::<&[u8]>, None::<&[u8]>))
+        })
+    };
+    assert!(!has_grown());
+    let _without = cobble_model::mutation::without("manifest_is_written_once");
+    assert!(has_grown());
 }
 
 #[tokio::test]
