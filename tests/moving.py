@@ -95,6 +95,12 @@ class Move:
         return sorted(old - new)
 
 
+def bring(cluster: Cluster, url: str, bucket: str, *flags: str, **options: Any) -> Any:
+    """A run from any store. It may fail, unless the options say `check`."""
+    arguments = ("--owner", "tests", "--no-grants", bucket, *flags)
+    return import_buckets(cluster.nodes[0], url, *arguments, **{"check": False} | options)
+
+
 def outcome_of(call: Callable[..., Any], **arguments: Any) -> str:
     """The code of its error, or "done"."""
     try:

@@ -6,7 +6,7 @@ import random
 import shutil
 import subprocess
 import threading
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -28,7 +28,7 @@ def expect_nothing(request: Any, **_: object) -> None:
 
 
 class Minio:
-    def __init__(self, folder: Path, scheme: str = "http", host: str | None = None) -> None:
+    def __init__(self, folder: Path, scheme: str = "http", host: str | None = None, flags: Sequence[str] = ()) -> None:
         self.dir, self.address = (
             folder,
             f"{host or private_address()}:{random.SystemRandom().randrange(10_000, 30_000)}",
@@ -43,7 +43,9 @@ class Minio:
         }
         command = [conda_program("minio"), "server", "--address", self.address, "--certs-dir", folder, folder / "data"]
         with open(folder / "log", "w") as log:
-            self.process = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+            self.process = subprocess.Popen(
+                [*command[:2], *flags, *command[2:]], env=environment, stdout=log, stderr=log
+            )
         self.s3 = s3_client(self.url, ROOT_KEY, verify=str(folder / "public.crt") if scheme == "https" else None)
         # After an empty body with this header, MinIO and boto3 wait for each other for half a minute.
         self.s3.meta.events.register("before-send.s3", expect_nothing)
@@ -143,8 +145,8 @@ Spoiler = Callable[[str, str, int, bytes], tuple[int, bytes]]
 
 
 @contextmanager
-def proxy(store: Minio, spoil: Spoiler) -> Iterator[str]:
-    """Gives its URL."""
+def proxy(store: Minio, spoil: Spoiler, is_gateway: bool = False) -> Iterator[str]:
+    """Gives its URL. A gateway makes its own answers, so those that are spoilt have none of the store's headers."""
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -154,16 +156,19 @@ def proxy(store: Minio, spoil: Spoiler) -> Iterator[str]:
             sent = self.rfile.read(int(self.headers.get("content-length", 0))) or None
             upstream.request(self.command, self.path, sent, dict(self.headers))
             reply = upstream.getresponse()
-            status, body = spoil(self.command, self.path, reply.status, reply.read())
+            right = (reply.status, reply.read())
+            status, body = spoil(self.command, self.path, *right)
             upstream.close()
             headers = {name.lower(): value for name, value in reply.getheaders() if name != "Transfer-Encoding"}
+            if is_gateway and (status, body) != right:
+                headers = {"content-length": str(len(body))}
             self.send_response_only(status)
             for name, value in (
                 headers | ({"content-length": str(len(body))} if self.command == "GET" else {})
             ).items():
                 self.send_header(name, value)
             self.end_headers()
-            self.wfile.write(body)
+            self.wfile.write(b"" if self.command == "HEAD" else body)
 
         do_GET = do_HEAD = do_PUT = do_DELETE = relay
 

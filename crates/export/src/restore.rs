@@ -201,7 +201,7 @@ impl Source for Snapshot {
         let wanted = former.record.settings.clone();
         let lasting = [wanted.versioning.map(|_| Setting::Versioning), wanted.lock.map(|_| Setting::Lock)];
         let known = lasting.into_iter().flatten().chain([Setting::Quota]).chain(DOCUMENTS.map(Setting::Document));
-        Ok(Settings { wanted, known: known.collect(), skipped: Vec::new(), has_grants: false, former: Some(former) })
+        Ok(Settings { wanted, known: known.collect(), former: Some(former), ..Settings::default() })
     }
 
     async fn list(&self, bucket: &str, has_versions: bool, cursor: Cursor) -> Result<Page> {
@@ -225,6 +225,14 @@ impl Source for Snapshot {
             }
         }
         Ok(page)
+    }
+
+    async fn list_key(&self, bucket: &str, key: &str, has_versions: bool) -> Result<Vec<Version>> {
+        let (mut walk, mut versions) = (self.walk(bucket, key.into())?, Vec::new());
+        while let Some(row) = walk.next_of_key().await? {
+            versions.push(listed(row, has_versions).1);
+        }
+        Ok(versions)
     }
 
     async fn has(&self, bucket: &str, key: &str, id: Option<&str>) -> Result<bool> {

@@ -134,7 +134,7 @@ impl Job {
 
     /// A task for each key of this part that differs. `note` is shown every key.
     fn tasks<'a>(
-        &'a self,
+        self: &'a Arc<Self>,
         (bucket, is_survey): (Option<&'a Arc<Bucket>>, bool),
         note: impl FnMut(&Pair) + Send + 'a,
     ) -> BoxStream<'a, Result<Task>> {
@@ -151,9 +151,11 @@ impl Job {
                 let held = if let Some(held) = &held { held } else { &self.held(bucket, &key).await? };
                 self.review(bucket, &key, (&offered, held), is_survey || self.has_met_traces.load(Relaxed)).await
             };
-            in_bulk(Box::pin(self.run.reporter.patiently(review))).await
+            let task = in_bulk(Box::pin(self.run.reporter.patiently(review))).await?;
+            self.tell_all(task.events.clone()).await;
+            Ok(task)
         };
-        let pairs = pairs(&self.run, (&self.name, self.has_versions()), bucket.cloned()).inspect_ok(note);
+        let pairs = pairs(self, bucket.cloned()).inspect_ok(note);
         pairs.try_filter(differs).map_ok(review).try_buffer_unordered(REVIEWS_AT_ONCE).boxed()
     }
 
@@ -262,6 +264,9 @@ impl Survey {
         if lacks_acl && job.former().is_none() {
             run.give_up(job.name.clone(), Error::Refused(NO_ACL.into())).await;
         }
+        if let Some(cause) = &job.settings.unread_acl {
+            run.give_up(job.name.clone(), Error::Refused(format!("its ACL: {cause}"))).await;
+        }
         let own = job.settings.known.iter().copied().filter(|&it| bucket.as_ref().is_some_and(|of| of.has_own(it)));
         for setting in left_alone.into_iter().chain(own).collect::<Vec<_>>() {
             if here.is_some_and(|it| setting.differs(it, &job.settings.wanted)) {
@@ -280,7 +285,6 @@ impl Survey {
         let (mut due, mut remembered) = (Counts::default(), Some(Vec::new()));
         let mut tasks = job.tasks((bucket.as_ref(), true), note);
         while let Some(task) = tasks.try_next().await? {
-            job.tell_all(task.events.clone()).await;
             for step in task.steps.iter().filter(|step| run.request.is_dry_run && step.counts().deleted > 0) {
                 job.tell_of_deletion(&task.key, step).await;
             }

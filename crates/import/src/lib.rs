@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `source` | what is asked of the other store |
 //! | `listing` | both stores' keys, side by side and in order |
+//! | `doubts` | asks again about a key whose listing contradicts itself or the source |
 //! | `plan` | the steps that make one key as it is in the source. It is pure |
 //! | `review` | drops the steps that a trace or the source itself speaks against |
 //! | `sink` | takes the steps |
@@ -23,6 +24,7 @@
 #![recursion_limit = "256"]
 
 mod bucket;
+mod doubts;
 pub mod listing;
 mod owners;
 mod plan;
@@ -78,6 +80,8 @@ pub struct Request {
     /// Put back each object that differs from an export's or is missing, whatever members have done, and change nothing else.
     pub replaces: bool,
     pub deletes_freely: bool,
+    /// Take a body that does not match its ETag, if two reads of it agree.
+    pub etags_are_not_md5: bool,
     /// The deletions that an operator has agreed to, by bucket.
     pub agreed_deletions: BTreeMap<String, u64>,
     /// Whether claims are about this source. Unless told, they are taken to be while no bucket has come from another.

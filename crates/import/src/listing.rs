@@ -1,7 +1,7 @@
 //! Walks over the keys of a bucket in both stores at once. It holds a page of each, and the versions of one key.
 //!
 //! A listing only suggests. It may be stale, or out of order: a key is then taken for absent on one side, and the
-//! review or the swap itself finds that out.
+//! review or the swap itself finds that out. It may also repeat or lack versions, which `doubts` is for.
 
 use std::{pin::Pin, sync::Arc};
 
@@ -14,11 +14,12 @@ use futures::{
     stream::{self, BoxStream, Peekable},
 };
 
-use crate::{Cursor, Event, Fault, Reporter, Result, Run, Subject, Version};
+use crate::{Cursor, Fault, Reporter, Result, Subject, Version, bucket::Job, doubts::is_doubtful};
 
 /// Of one key. They are copied oldest first and listed newest first, so all must fit in memory.
 pub const MAX_VERSIONS: usize = 100_000;
 const PAGE: Limit = Limit::new(4000, 3);
+const DOUBTS_AT_ONCE: usize = 16;
 
 pub type Rows<T> = Peekable<BoxStream<'static, Result<(String, T)>>>;
 
@@ -36,19 +37,17 @@ pub fn rows<T: Send + 'static>(
     pages.map_ok(|page| stream::iter(page).map(Ok)).try_flatten().boxed().peekable()
 }
 
-fn offered(run: Arc<Run>, bucket: String, has_versions: bool) -> Rows<Version> {
+fn offered(job: Arc<Job>, has_versions: bool) -> Rows<Version> {
     rows(stream::try_unfold(Some(Cursor::new()), move |cursor| {
-        let (run, bucket) = (run.clone(), bucket.clone());
+        let job = job.clone();
         async move {
             let Some(cursor) = cursor else { return Ok(None) };
-            let page = run.source.list(&bucket, has_versions, cursor.clone()).await?;
+            let page = job.run.source.list(&job.name, has_versions, cursor.clone()).await?;
             if page.next == Some(cursor) {
                 return Err(Fault::Refused("the source's listing does not get past one page".into()).into());
             }
             for cause in page.gaps {
-                run.reporter
-                    .tell(Event::Skipped(Subject { bucket: bucket.clone(), cause, ..Subject::default() }))
-                    .await;
+                job.tell_all([job.unknown(Subject { bucket: job.name.clone(), cause, ..Subject::default() })]).await;
             }
             Ok(Some((page.versions, page.next)))
         }
@@ -107,12 +106,35 @@ pub fn side_by_side<A: Send + 'static, B: Send + 'static>(
     stream::try_unfold((there, here, None), next).boxed()
 }
 
-pub(crate) fn pairs(
-    run: &Arc<Run>,
-    (name, has_versions): (&str, bool),
-    bucket: Option<Arc<Bucket>>,
-) -> BoxStream<'static, Result<Pair>> {
+/// The source's versions, with a `None` among those of each key that is in doubt. Its plain listing is walked beside them,
+/// since some stores leave keys out of the one and not the other.
+fn cross_checked(job: &Arc<Job>) -> Rows<Option<Version>> {
+    let [versions, plain] = [true, false].map(|has_versions| offered(job.clone(), has_versions));
+    rows(side_by_side(versions, plain).map_ok(|Pair { key, offered, held: current }| {
+        let doubt = is_doubtful(&offered, current.as_deref()).then_some(None);
+        doubt.into_iter().chain(offered.into_iter().map(Some)).map(|row| (key.clone(), row)).collect()
+    }))
+}
+
+/// Without the keys whose versions in the source are unknown, of which it tells.
+pub(crate) fn pairs(job: &Arc<Job>, bucket: Option<Arc<Bucket>>) -> BoxStream<'static, Result<Pair>> {
+    let (job, run) = (job.clone(), &job.run);
     let here =
         in_cluster(run.objects.clone(), run.reporter.clone(), (bucket, run.request.prefix().into()), |it| it.summary);
-    side_by_side(offered(run.clone(), name.into(), has_versions), here)
+    if !job.has_versions() || job.former().is_some() {
+        return side_by_side(offered(job.clone(), job.has_versions()), here);
+    }
+    let pairs = side_by_side(cross_checked(&job), here);
+    let settle = move |Pair { key, offered, held }: Pair<Option<Version>>| {
+        let job = job.clone();
+        async move {
+            let offered = if offered.contains(&None) && job.run.is_in_part(&key) {
+                Box::pin(job.list_again(&key)).await?
+            } else {
+                Some(offered.into_iter().flatten().collect())
+            };
+            Ok(offered.map(|offered| Pair { key, offered, held }))
+        }
+    };
+    pairs.map_ok(settle).try_buffer_unordered(DOUBTS_AT_ONCE).try_filter_map(async |pair| Ok(pair)).boxed()
 }

@@ -91,6 +91,8 @@ pub(crate) fn plan(offered: &[Version], held: &[Summary], terms: Terms) -> Plan 
         let is_here =
             |it: &Version| by_id.get(it.id.as_deref().unwrap_or("null")).is_some_and(|held| it.is_backup_of(held));
         let is_members = offered.iter().zip(&origins).any(|(it, origin)| copy_of(origin).is_none() && !is_here(it));
+        let is_hidden = held[0].is_marker && offered.first().is_some_and(|it| !it.is_marker);
+        let is_members = is_members || is_hidden;
         return Plan { steps: Vec::from_iter(put_back(offered, held, terms)), is_members, ..Plan::default() };
     }
     let new = origins.iter().take_while(|it| copy_of(it).is_none()).count();

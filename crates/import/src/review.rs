@@ -2,9 +2,9 @@
 //! to be gone or changed. It changes nothing, so a dry run shows just what a run would do.
 //!
 //! Invariant: the source is asked after the key was read here, and a step then replaces only what was read. So a stale
-//! listing, or a stalled importer, never undoes what another run has brought.
+//! listing, or a stalled importer, never undoes what another run has brought. Each difference ends as a step or as an event.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::{borrow::Cow, sync::atomic::Ordering::Relaxed};
 
 use cobble_model::mutation::rule;
 use cobble_objects::{Bucket, Origin, SourceId, Summary, is_fit_key};
@@ -12,15 +12,20 @@ use cobble_objects::{Bucket, Origin, SourceId, Summary, is_fit_key};
 use crate::{
     Counts, Error, Event, Fault, Result, Version,
     bucket::Job,
+    doubts::UNLISTED,
     listing::MAX_VERSIONS,
     plan::{Step, plan},
 };
 
+/// So often a key is listed anew while the source has versions of it that each listing lacks.
+const LISTINGS_OF_A_KEY: usize = 4;
 const UNFIT_KEY: &str =
     "Cobble takes no key that has a control character, or over 1,024 bytes; rename it in the source";
 const TOO_LATE: &str = "a newer version has been imported already, and none can be put beneath it";
 const NO_ID: &str = "the source no longer lists it, but cannot be asked for it without its old id; delete it by hand";
 const MEMBERS: &str = "a member has written, changed or deleted it here";
+const MARKED: &str = "a member has deleted it here; --replace brings it back";
+const EXPIRED: &str = "a lifecycle rule has deleted it here";
 
 /// What there is to do for one key.
 #[derive(Clone, Default)]
@@ -34,6 +39,8 @@ pub(crate) struct Task {
     pub events: Vec<Event>,
     /// Whether the source lacks something newer that is here, as an old copy of it would.
     pub is_behind: bool,
+    /// Whether the source has a version that its listing lacks.
+    is_short: bool,
 }
 
 impl Task {
@@ -65,6 +72,33 @@ impl Job {
         (offered, held): (&[Version], &[Summary]),
         reads_traces: bool,
     ) -> Result<Task> {
+        let (mut offered, mut listings) = (Cow::Borrowed(offered), 0);
+        let fault = loop {
+            let task = self.review_as_listed(bucket, key, (&offered, held), reads_traces).await?;
+            if !task.is_short || !rule("import_tells_of_an_unlisted_key") {
+                return Ok(task);
+            }
+            // The key may only have been written since it was listed.
+            listings += 1;
+            match Box::pin(self.list_key(key)).await {
+                Ok(_) if listings > LISTINGS_OF_A_KEY => break Fault::Changed,
+                Ok(again) if again == *offered && listings > 1 => break Fault::Refused(UNLISTED.into()),
+                Ok(again) => offered = again.into(),
+                Err(fault @ Fault::Unreachable(_)) => return Err(Error::Source(fault)),
+                Err(fault) => break fault,
+            }
+        };
+        let events = vec![self.unknown(self.subject(key, None, &fault.to_string()))];
+        Ok(Task { key: key.into(), events, ..Task::default() })
+    }
+
+    async fn review_as_listed(
+        &self,
+        bucket: Option<&Bucket>,
+        key: &str,
+        (offered, held): (&[Version], &[Summary]),
+        reads_traces: bool,
+    ) -> Result<Task> {
         let mut task = Task { key: key.into(), top: held.first().and_then(|it| it.origin), ..Task::default() };
         let about =
             |version: Option<&Version>, cause: &str| self.subject(key, version.and_then(|it| it.id.clone()), cause);
@@ -79,7 +113,9 @@ impl Job {
         if !is_fit_key(key) {
             task.events.push(Event::Skipped(about(None, UNFIT_KEY)));
         } else if plan.is_members || matches!(plan.steps[..], [Step::PutBack { .. }]) {
-            task.events.extend(plan.is_members.then(|| Event::Kept(about(None, MEMBERS))));
+            let is_marked = self.former().is_some() && held.first().is_some_and(|it| it.is_marker);
+            let cause = if is_marked && offered.first().is_some_and(|it| !it.is_marker) { MARKED } else { MEMBERS };
+            task.events.extend(plan.is_members.then(|| Event::Kept(about(None, cause))));
             if let (Some(bucket), [Step::PutBack { version, over, .. }]) = (bucket, &plan.steps[..])
                 && (over.as_ref().is_none_or(|it| !version.is_backup_of(it))
                     || self.is_lost(bucket, key, version).await?)
@@ -97,11 +133,18 @@ impl Job {
                     Step::Remove(copy) => self.is_gone(key, copy).await,
                     Step::PutBack { .. } => Ok(false),
                 };
-                match is_due {
-                    Ok(is_due) => task.steps.extend(is_due.then_some(step)),
-                    Err(fault @ Fault::Unreachable(_)) => return Err(Error::Source(fault)),
-                    Err(Fault::Gone) => {}
-                    Err(fault) => task.events.push(Event::Skipped(self.subject_of(key, &step, &fault.to_string()))),
+                match (is_due, &step) {
+                    (Ok(true), _) => task.steps.push(step),
+                    (Ok(false), Step::Add { version, .. }) => {
+                        task.events.push(Event::Kept(about(Some(version), EXPIRED)))
+                    }
+                    (Ok(false), Step::Remove(_)) => task.is_short = true,
+                    (Ok(false) | Err(Fault::Gone), _) => {}
+                    (Err(fault @ Fault::Unreachable(_)), _) => return Err(Error::Source(fault)),
+                    (Err(Fault::Unfit(cause)), _) => {
+                        task.events.push(Event::Skipped(self.subject_of(key, &step, &cause)))
+                    }
+                    (Err(fault), _) => task.events.push(self.unknown(self.subject_of(key, &step, &fault.to_string()))),
                 }
             }
             for version in &plan.too_late {
@@ -110,7 +153,7 @@ impl Job {
                     task.is_behind |= version.origin().id == SourceId::Null;
                 }
             }
-            if task.steps.len() + task.events.len() > 0 && is_traced(None).await? {
+            if (task.is_short || task.steps.len() + task.events.len() > 0) && is_traced(None).await? {
                 task = Task { events: vec![Event::Kept(about(None, MEMBERS))], key: task.key, ..Task::default() };
             }
         }
@@ -132,7 +175,7 @@ impl Job {
         let id = match copy.origin.as_ref().map(|origin| &origin.id) {
             Some(SourceId::Kept(alias)) => Some(alias.as_str()),
             Some(SourceId::Null) => self.has_versions().then_some("null"),
-            _ => return Err(Fault::Refused(NO_ID.into())),
+            _ => return Err(Fault::Unfit(NO_ID.into())),
         };
         Ok(!rule("import_asks_before_it_deletes") || !self.run.source.has(&self.name, key, id).await?)
     }

@@ -63,10 +63,7 @@ impl Job {
             let held = self.held(Some(bucket), key).await?;
             let again = self.review(Some(bucket), key, (&task.offered, &held), true).await?;
             work.take_steps(&again).await?;
-            self.tell_all(
-                again.events.into_iter().filter(|it| !task.events.contains(it) && matches!(it, Event::Kept(_))),
-            )
-            .await;
+            self.tell_all(again.events).await;
             Ok(())
         };
         self.run.reporter.patiently(attempt).await?;
@@ -162,7 +159,7 @@ impl Work<'_> {
         }
         draft.reserve(version.size).await?;
         let mut body = run.source.read(&self.job.name, self.key, version).await?;
-        while let Some(piece) = body.pieces.try_next().await? {
+        while let Some(piece) = body.pieces.try_next().await.or_else(|fault| run.request.judge(fault))? {
             draft.write(&piece).await?;
             let mut uncounted = self.uncounted.lock();
             let bytes = uncounted.bytes.min(piece.len() as u64);

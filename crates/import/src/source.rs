@@ -8,6 +8,8 @@ use cobble_objects::{
 };
 use futures::stream::BoxStream;
 
+use crate::Request;
+
 /// Where an S3 store is, and its key. It has no `Debug`, so that no log can show the secret.
 #[derive(Clone)]
 pub struct Address {
@@ -20,7 +22,8 @@ pub struct Address {
     pub ca_bundle: Option<String>,
 }
 
-/// A source repeats a request that may succeed later, before it returns a [`Fault`].
+/// A source repeats a request that may succeed later, before it returns a [`Fault`]. What it cannot tell is a fault too, and
+/// never "absent".
 #[async_trait]
 pub trait Source: Send + Sync {
     /// A digest of its address.
@@ -33,6 +36,9 @@ pub trait Source: Send + Sync {
 
     /// The page at `cursor`, which is empty at the start.
     async fn list(&self, bucket: &str, has_versions: bool, cursor: Cursor) -> Result<Page, Fault>;
+
+    /// A new listing of this key alone, newest first.
+    async fn list_key(&self, bucket: &str, key: &str, has_versions: bool) -> Result<Vec<Version>, Fault>;
 
     /// Whether it still has the version with this id. Without an id, whether it has the object.
     async fn has(&self, bucket: &str, key: &str, id: Option<&str>) -> Result<bool, Fault>;
@@ -55,8 +61,30 @@ pub enum Fault {
     Unfit(String),
     #[error("it changed in the source while it was being copied; run the import again")]
     Changed,
+    /// By the source's own word.
     #[error("it has been deleted in the source")]
     Gone,
+    /// A body ends so if two reads agree with each other, but not with an ETag that looks like an MD5.
+    #[error(
+        "its bytes in the source do not match its ETag, so it may be damaged there; \
+         if that store's ETags are no MD5s, add --etags-are-not-md5"
+    )]
+    OtherEtag,
+}
+
+impl Request {
+    /// What this run makes of a fault amid a body. `None` is the body's end.
+    pub(crate) fn judge(&self, fault: Fault) -> Result<Option<Bytes>, Fault> {
+        match fault {
+            Fault::OtherEtag if self.etags_are_not_md5 => Ok(None),
+            Fault::OtherEtag => Err(Fault::Refused(fault.to_string())),
+            // An export's file may be back for the next run, which could not put this version beneath later ones.
+            Fault::Unfit(cause) if !self.deletes_freely && !self.replaces => {
+                Err(Fault::Refused(format!("{cause}; if that cannot be mended, --yes goes on to any later versions")))
+            }
+            _ => Err(fault),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -68,6 +96,8 @@ pub struct Settings {
     pub skipped: Vec<(Setting, String)>,
     /// Whether its ACL names other accounts. No import gives a bucket its ACL, since no later run could tell whose that is.
     pub has_grants: bool,
+    /// Why its ACL could not be read, if so.
+    pub unread_acl: Option<String>,
     /// If the source is an export.
     pub former: Option<Former>,
 }

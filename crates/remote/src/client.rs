@@ -24,10 +24,14 @@ use tokio::{
 };
 use ureq::{
     Agent,
-    http::{self, HeaderMap, Method, StatusCode, Uri},
+    http::{self, Method, Uri},
 };
 
-use crate::Result;
+pub(crate) use crate::answer::Answer;
+use crate::{
+    Result,
+    answer::{Verdict, Wanted},
+};
 
 /// Each takes a thread. At 30 ms a request, these make 2,000 a second.
 const REQUESTS_AT_ONCE: usize = 64;
@@ -41,6 +45,8 @@ pub(crate) const MAX_ANSWER: u64 = 32 << 20;
 /// The pauses double, so a store has half a minute to restart.
 const FIRST_PAUSE: Duration = Duration::from_millis(250);
 const ATTEMPTS: u32 = 8;
+/// An answer that is not the store's may as well come from a wrong address, so it gets only eight seconds to pass.
+const FOREIGN_ATTEMPTS: u32 = 6;
 const EMPTY_SHA256: &str = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855";
 
 pub(crate) struct Client {
@@ -66,13 +72,9 @@ pub(crate) struct Request {
     /// They are signed.
     pub headers: Vec<(&'static str, String)>,
     pub is_anonymous: bool,
-}
-
-pub(crate) struct Answer {
-    pub by: &'static str,
-    pub status: StatusCode,
-    pub headers: HeaderMap,
-    pub body: Bytes,
+    pub wants: Wanted,
+    /// Whether to take the first answer, although it may not be the store's.
+    pub is_hasty: bool,
 }
 
 impl Request {
@@ -84,35 +86,9 @@ impl Request {
         self.query.push((name, value.into()));
         self
     }
-}
 
-impl Answer {
-    pub(crate) fn header(&self, name: &str) -> Option<&str> {
-        self.headers.get(name)?.to_str().ok()
-    }
-
-    pub(crate) fn xml(&self) -> Result<roxmltree::Document<'_>> {
-        let unreadable = |error: String| Fault::Refused(format!("{}'s answer is not S3's XML ({error})", self.by));
-        let text = str::from_utf8(&self.body).map_err(|error| unreadable(error.to_string()))?;
-        roxmltree::Document::parse(text).map_err(|error| unreadable(error.to_string()))
-    }
-
-    /// The text of this element of an error.
-    pub(crate) fn of_error(&self, name: &str) -> Option<String> {
-        Some(child(self.xml().ok()?.root_element(), name)?.to_owned())
-    }
-
-    pub(crate) fn refusal(&self) -> String {
-        let words = ["Code", "Message"].map(|name| self.of_error(name)).into_iter().flatten();
-        let words: String = words.map(|it| format!(": {it}")).collect();
-        let region = self.of_error("Region").or(self.header("x-amz-bucket-region").map(Into::into));
-        let region = region.filter(|_| ![StatusCode::FORBIDDEN, StatusCode::NOT_FOUND].contains(&self.status));
-        let hint = region.map(|it| format!(" (its region is {it}: check AWS_REGION and the address)"));
-        format!("{} answered {}{words:.300}{}", self.by, self.status.as_u16(), hint.unwrap_or_default())
-    }
-
-    pub(crate) fn success(self) -> Result<Self> {
-        if self.status.is_success() { Ok(self) } else { Err(Fault::Refused(self.refusal())) }
+    pub(crate) fn wanting(self, wants: Wanted) -> Self {
+        Self { wants, ..self }
     }
 }
 
@@ -169,19 +145,30 @@ impl Client {
         async move { task.join_next().await.and_then(Result::ok).unwrap_or_else(|| Err(stopping())) }
     }
 
+    /// The same, but gives `None` if the store says that what the request wants is absent, and fails if that is unknown.
+    pub(crate) fn ask(self: &Arc<Self>, request: Request) -> impl Future<Output = Result<Option<Answer>>> + use<> {
+        let (wanted, answer) = (request.wants.clone(), self.send(request));
+        async move { answer.await?.found(&wanted) }
+    }
+
     async fn insist(self: Arc<Self>, request: Request) -> Result<Answer> {
         let mut attempts = 0;
         loop {
-            let (turn, client, request) = (self.turns.acquire().await, self.clone(), request.clone());
-            let answer = spawn_blocking(move || client.exchange(&request)).await.map_err(|_| stopping())?;
+            let (turn, client, copy) = (self.turns.acquire().await, self.clone(), request.clone());
+            let answer = spawn_blocking(move || client.exchange(&copy)).await.map_err(|_| stopping())?;
             drop(turn);
             attempts += 1;
             match answer {
                 Ok(answer) => {
                     self.has_answered.store(true, Relaxed);
-                    if attempts == ATTEMPTS || ![429, 500, 502, 503, 504].contains(&answer.status.as_u16()) {
+                    let is_foreign = !request.is_hasty && answer.verdict(&request.wants) == Verdict::Foreign;
+                    let may_pass = answer.is_passing() || (is_foreign && attempts < FOREIGN_ATTEMPTS);
+                    if attempts == ATTEMPTS || !may_pass {
                         return Ok(answer);
                     }
+                }
+                Err((error, _)) if has_too_many_headers(&error) => {
+                    return Err(Fault::Unfit(format!("{} sends too much metadata with it ({error})", self.name)));
                 }
                 // The store answers, and breaks off this body. It may be damaged there.
                 Err((error, true)) if attempts == ATTEMPTS => {
@@ -210,7 +197,7 @@ impl Client {
     }
 
     fn sign(&self, request: &Request) -> http::Result<http::Request<()>> {
-        let Request { method, path, query, range, body, headers: more, is_anonymous } = request;
+        let Request { method, path, query, range, body, headers: more, is_anonymous, .. } = request;
         let Address { access_key_id, secret_access_key, session_token, region, .. } = &self.address;
         let now =
             amz_date(Date::UNIX_EPOCH + UNIX_EPOCH.elapsed().unwrap_or_default()).expect("every date can be written");
@@ -250,6 +237,11 @@ impl Client {
         let request = http::Request::builder().method(method).uri(uri);
         headers.into_iter().fold(request, |request, (name, value)| request.header(name, value)).body(())
     }
+}
+
+/// ureq does not export the type that would tell without the words.
+fn has_too_many_headers(error: &ureq::Error) -> bool {
+    matches!(error, ureq::Error::LargeResponseHeader(..)) || error.to_string().contains("too many headers")
 }
 
 fn stopping() -> Fault {

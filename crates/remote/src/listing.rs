@@ -4,13 +4,14 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use cobble_import::{Cursor, Fault, Page, Version};
+use cobble_import::{Cursor, Fault, Page, Version, listing::MAX_VERSIONS};
 use cobble_objects::Tag;
 use cobble_s3::foreign;
 use roxmltree::Node;
 
 use crate::{
     Result,
+    answer::Wanted,
     client::{Answer, Client, Request, child},
 };
 
@@ -18,10 +19,14 @@ fn lacking(what: &str) -> Fault {
     Fault::Refused(format!("the source's listing has no readable {what}"))
 }
 
+async fn list(client: &Arc<Client>, request: Request) -> Result<Answer> {
+    client.ask(request.wanting(Wanted::Listing)).await?.ok_or_else(|| lacking("page"))
+}
+
 pub(crate) async fn buckets(client: &Arc<Client>) -> Result<Vec<String>> {
     let (mut names, mut request) = (Vec::new(), Request::get(""));
     loop {
-        let answer = client.send(request).await?.success()?;
+        let answer = list(client, request).await?;
         let document = answer.xml()?;
         let root = Some(document.root_element()).filter(|it| it.has_tag_name("ListAllMyBucketsResult"));
         let (root, had) = (root.ok_or_else(|| lacking("buckets"))?, names.len());
@@ -38,7 +43,32 @@ pub(crate) async fn page(client: &Arc<Client>, bucket: &str, has_versions: bool,
     // With `metadata`, MinIO shows tags. Other stores pass over it.
     let request = Request { query, ..Request::get(bucket) }.with("encoding-type", "url").with("metadata", "true");
     let request = if has_versions { request.with("versions", "") } else { request.with("list-type", "2") };
-    read_page(&client.send(request).await?.success()?, has_versions)
+    read_page(&list(client, request).await?, has_versions)
+}
+
+/// The versions of one key, newest first.
+pub(crate) async fn of_key(client: &Arc<Client>, bucket: &str, key: &str, has_versions: bool) -> Result<Vec<Version>> {
+    let (mut versions, mut cursor) = (Vec::new(), Cursor::new());
+    loop {
+        // The delimiter keeps the keys of a folder with the same name from filling the page.
+        let query = [&cursor[..], &[("prefix", key.into()), ("delimiter", "/".into())]].concat();
+        let Page { versions: rows, next, .. } = page(client, bucket, has_versions, query).await?;
+        let is_past = rows.last().is_some_and(|(last, _)| last.as_str() > key);
+        versions.extend(rows.into_iter().filter(|(of, _)| of == key).map(|(_, version)| version));
+        match next.filter(|_| !is_past && versions.len() <= MAX_VERSIONS) {
+            Some(next) if next == cursor => return Err(lacking("end")),
+            Some(next) => cursor = next,
+            None => return Ok(versions),
+        }
+    }
+}
+
+/// Older Ceph gateways encode a page's keys, but not its marker. So this takes the form that begins with the page's last
+/// key, or else the earlier one, which can repeat keys but not jump over any.
+fn key_marker(text: &str, last: &str) -> String {
+    let forms = decoded(text).into_iter().chain([text.to_owned()]);
+    let fitting = forms.clone().find(|it| it.starts_with(last));
+    fitting.or_else(|| forms.min()).unwrap_or_default()
 }
 
 fn read_page(answer: &Answer, has_versions: bool) -> Result<Page> {
@@ -60,8 +90,8 @@ fn read_page(answer: &Answer, has_versions: bool) -> Result<Page> {
     let next = match child(root, "IsTruncated") {
         Some("false") => None,
         Some("true") if has_versions => {
-            let key =
-                key_in(root, "NextKeyMarker").filter(|it| !it.is_empty()).ok_or_else(|| lacking("NextKeyMarker"))?;
+            let key = given("NextKeyMarker").ok_or_else(|| lacking("NextKeyMarker"))?;
+            let key = if is_encoded { key_marker(&key, rows.last().map_or("", |(last, ..)| last)) } else { key };
             let version = given("NextVersionIdMarker").map(|id| ("version-id-marker", id));
             Some([("key-marker", key)].into_iter().chain(version).collect())
         }
@@ -115,6 +145,20 @@ mod tests {
             assert!(read(rest).is_err(), "{rest}");
         }
         assert!(read("<IsTruncated>false</IsTruncated>").unwrap().next.is_none());
+    }
+
+    #[test]
+    fn a_page_goes_on_from_its_last_key_whether_or_not_its_marker_is_encoded() {
+        for (marker, last, next) in [
+            ("a%252F1", "a%2F1", "a%2F1"),
+            ("a%2F1", "a%2F1", "a%2F1"),
+            ("a+b", "a b", "a b"),
+            ("a+b", "a+b", "a+b"),
+            ("a%2Fb%5Bcache%5D", "a/b", "a/b[cache]"),
+            ("b%2F", "a", "b%2F"),
+        ] {
+            assert_eq!(key_marker(marker, last), next);
+        }
     }
 
     #[test]

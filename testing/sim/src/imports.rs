@@ -40,13 +40,30 @@ pub struct OtherStore {
     pub hidden: Mutex<Option<String>>,
     /// Its listings fail after their first page.
     pub breaks_listings: Mutex<bool>,
+    /// Its listings of versions leave out this key, unless they are of that key alone.
+    pub overlooked: Mutex<Option<String>>,
+    /// Those listings show this key's versions twice.
+    pub repeated: Mutex<Option<String>>,
+    /// It refuses a request about a key if this says so.
+    pub refuses: Mutex<Option<Box<Refuser>>>,
 }
+
+type Refuser = dyn FnMut() -> bool + Send;
 
 /// A version as a client sees it: its id, date, tags and bytes.
 type Shown = (String, Date, Vec<Tag>, Option<Bytes>);
 
 fn bytes_of(version: &Version) -> Bytes {
     version.etag.bytes().cycle().take(version.size as usize).collect()
+}
+
+/// What a listing shows of a key's versions.
+fn listed(mut all: Vec<Version>, has_versions: bool) -> Vec<Version> {
+    if !has_versions {
+        all.truncate(all.first().is_some_and(|it| !it.is_marker).into());
+    }
+    let id_of = |it: &Version| has_versions.then(|| it.id.clone().unwrap_or("null".into()));
+    all.into_iter().map(|it| Version { id: id_of(&it), ..it }).collect()
 }
 
 impl OtherStore {
@@ -96,14 +113,20 @@ impl OtherStore {
         self.keys.lock().get(key).cloned().unwrap_or_default().into_iter().map(show).collect()
     }
 
+    fn admit(&self) -> Result<(), Fault> {
+        let refuses = self.refuses.lock().as_mut().is_some_and(|refuses| refuses());
+        if refuses { Err(Fault::Refused("it refused".into())) } else { Ok(()) }
+    }
+
     /// What it holds halfway through the call.
-    async fn find(&self, key: &str, id: Option<&str>) -> Option<Version> {
+    async fn find(&self, key: &str, id: Option<&str>) -> Result<Option<Version>, Fault> {
         sleep(LATENCY).await;
+        self.admit()?;
         let is_it = |it: &&Version| id.map_or(!it.is_marker, |id| it.id.as_deref().unwrap_or("null") == id);
         let candidates = if id.is_some() { usize::MAX } else { 1 };
         let found = self.keys.lock().get(key).and_then(|all| all.iter().take(candidates).find(is_it).cloned());
         sleep(LATENCY).await;
-        found
+        Ok(found)
     }
 }
 
@@ -136,21 +159,28 @@ impl Source for OtherStore {
         let next = page.get(PAGE - 1).map(|(key, _)| vec![("after", key.clone())]);
         let mut versions = Vec::new();
         for (key, all) in page {
-            for (newer, it) in all.into_iter().enumerate() {
-                let is_shown = has_versions || (newer == 0 && !it.is_marker);
-                let id = has_versions.then(|| it.id.clone().unwrap_or("null".into()));
-                versions.extend(is_shown.then(|| (key.clone(), Version { id, ..it })));
-            }
+            let is_it = |odd: &Mutex<Option<String>>| has_versions && odd.lock().as_ref() == Some(&key);
+            let times = if is_it(&self.overlooked) { 0 } else { 1 + usize::from(is_it(&self.repeated)) };
+            let rows = vec![listed(all, has_versions); times].concat();
+            versions.extend(rows.into_iter().map(|it| (key.clone(), it)));
         }
         Ok(Page { versions, next, gaps: Vec::new() })
     }
 
+    async fn list_key(&self, _: &str, key: &str, has_versions: bool) -> Result<Vec<Version>, Fault> {
+        sleep(LATENCY).await;
+        self.admit()?;
+        let all = self.keys.lock().get(key).cloned().filter(|_| self.hidden.lock().as_deref() != Some(key));
+        sleep(LATENCY).await;
+        Ok(listed(all.unwrap_or_default(), has_versions))
+    }
+
     async fn has(&self, _: &str, key: &str, id: Option<&str>) -> Result<bool, Fault> {
-        Ok(self.find(key, id).await.is_some())
+        Ok(self.find(key, id).await?.is_some())
     }
 
     async fn attributes(&self, _: &str, key: &str, version: &Version) -> Result<Attributes, Fault> {
-        let found = self.find(key, version.id.as_deref()).await.ok_or(Fault::Gone)?;
+        let found = self.find(key, version.id.as_deref()).await?.ok_or(Fault::Gone)?;
         let attributes = Attributes { tags: found.tags.unwrap_or_default(), ..Attributes::default() };
         (found.etag == version.etag).then_some(attributes).ok_or(Fault::Changed)
     }

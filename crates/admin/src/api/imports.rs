@@ -42,7 +42,10 @@ pub struct BucketImport {
     /// Put the one bucket's objects back, whatever members have done since. To overwrite one counts as a deletion.
     #[serde(default)]
     pub replace: bool,
-    /// Consent to any number of deletions.
+    /// Take a body that does not match its ETag, if two reads of it agree.
+    #[serde(default)]
+    pub etags_are_not_md5: bool,
+    /// Consent to any number of deletions, and to passing over versions whose files the export lacks.
     #[serde(default)]
     pub delete_freely: bool,
     /// Consent to this many, by bucket.

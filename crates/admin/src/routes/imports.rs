@@ -122,6 +122,7 @@ async fn import_buckets(State(admin): State<Arc<Admin>>, Json(asked): Json<Bucke
         again: asked.again,
         part: asked.part.as_deref().map(parse_part).transpose()?,
         deletes_freely: asked.delete_freely,
+        etags_are_not_md5: asked.etags_are_not_md5,
         agreed_deletions: asked.agreed_deletions,
         grants: asked.grants,
     };

@@ -181,8 +181,9 @@ fn a_listing_that_breaks_or_leaves_a_key_out_deletes_nothing() {
             assert_eq!(import(w, &store).await, "its listing broke");
             assert!(has(w, &bucket, "a").await && has(w, &bucket, "g").await);
             *store.breaks_listings.lock() = false;
-            assert_eq!(import(w, &store).await, "");
+            let told = import(w, &store).await;
             assert!(!has(w, &bucket, "a").await && has(w, &bucket, "b").await);
+            assert!(told.starts_with("the source has it, but leaves it out of its listings"), "{told}");
         });
     });
 }

@@ -38,6 +38,7 @@ mod grantors;
 mod housekeeping;
 mod hung_disks;
 mod idle_nodes;
+mod import_listings;
 mod imported_accounts;
 mod imports;
 mod invitations;

@@ -56,6 +56,9 @@ pub struct Buckets {
     /// Put the export's objects back, even those that members have deleted or overwritten since
     #[arg(long, requires = "buckets", conflicts_with_all = ["new_name", "again"])]
     replace: bool,
+    /// Take an object that does not match its ETag if two reads of it agree, as from `minio server --no-compat`
+    #[arg(long)]
+    etags_are_not_md5: bool,
     /// Print a line of JSON for each event, and nothing else
     #[arg(long)]
     json: bool,
@@ -127,6 +130,7 @@ impl Buckets {
             only: self.only.clone(),
             new_name: self.new_name.clone(),
             replace: self.replace,
+            etags_are_not_md5: self.etags_are_not_md5,
             delete_freely: self.consent.yes,
             grants: (self.grants || self.no_grants).then_some(self.grants),
             agreed_deletions: Default::default(),
