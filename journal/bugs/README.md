@@ -8,6 +8,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-307-failed-writes-on-slow-lines.md](bug-307-failed-writes-on-slow-lines.md): a write that got an error undid later ones, behind a full downlink
 - [bug-307-split-sites.md](bug-307-split-sites.md): one node spoke for the stamp clocks of its whole site
 - [bug-337-upload-dated-before-its-predecessor.md](bug-337-upload-dated-before-its-predecessor.md): a cache got 304 for an upload in parts that had replaced its copy
+- [bug-2040-unknown-is-not-absent-in-imports.md](bug-2040-unknown-is-not-absent-in-imports.md): an import took a proxy's 404, or a lock that it could not read, for absence
+- [bug-2078-differences-that-an-import-kept-to-itself.md](bug-2078-differences-that-an-import-kept-to-itself.md): an import exited with 0 although a listing had repeated or lacked versions
 - [bug-02-given-up-requests.md](bug-02-given-up-requests.md): a request that its client had given up undid later writes
 - [bug-03-uploads-once.md](bug-03-uploads-once.md): a multipart upload could take effect twice, or after its abort
 - [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between
