@@ -183,7 +183,7 @@ class Node:
         """Returns once the admin port answers. `wrapper` is a command that runs the node, such as `prlimit`."""
         with open(self.log, "a") as log:
             command = [*wrapper, self.binary, "serve", "--dir", self.dir, "--supervised"]
-            env = os.environ | {"XDG_CACHE_HOME": f"{self.dir}.cache"}
+            env = os.environ | {"XDG_CACHE_HOME": f"{self.dir}.cache", "RUNTIME_DIRECTORY": f"{self.dir}.run"}
             self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=log, stderr=log, env=env)
         wait_for(f"{self.dir.name} to listen", lambda: self.health() is not None)
 

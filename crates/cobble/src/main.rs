@@ -3,6 +3,7 @@
 
 mod cap;
 mod commands;
+mod commit_count;
 mod dev;
 mod disks;
 mod encryption;

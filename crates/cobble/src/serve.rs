@@ -120,7 +120,7 @@ impl Serve {
             () = stop.clone() => return Ok(()),
         };
         meta_disk::note(folder);
-        let run = last_run.note_start(lineage, record, machine.rows());
+        let run = last_run.note_start(lineage, record, machine.rows())?;
         if let Err(error) = generation.clone().watch() {
             tracing::debug!("cannot hear of snapshots: {error}");
         }
@@ -198,14 +198,12 @@ impl Serve {
                 tracing::warn!("breaking off the requests still in flight");
             }
         }
-        let (stopping, progress) = (run.clone(), machine.rows().progress());
-        let noted = tokio::task::spawn_blocking(move || stopping.note_progress(progress));
-        let _ = futures::join!(cluster.announce_stop(), noted, admin.save_all());
+        futures::join!(cluster.announce_stop(), admin.save_all());
         machine.close().await;
         if !cluster.may_wait_as_copy() {
             lineage::clear_suspicion(&meta);
         }
-        run.stop(machine.rows().progress());
+        run.stop();
         tracing::info!("stopped");
         match turn.peek().filter(|_| told_to_stop.now_or_never().is_none()) {
             Some(program) => outcome.and(Err(Restart::Upgrade(program.release.clone()).into())),

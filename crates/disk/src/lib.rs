@@ -17,6 +17,6 @@ pub use blocks::{BlockDisks, DiskState, Owner, is_one_disk, is_unlabelled};
 pub use mounts::MountNote;
 pub use probe::Probe;
 pub use reserve::Reserve;
-pub use rows::{RocksStore, Sizes};
+pub use rows::{Outlasts, Progress, RocksStore, Sizes, Witness};
 pub use staged::StagedBlocks;
 pub use watchdog::unless_it_hangs;

@@ -231,10 +231,12 @@ def test_a_lying_disk_brings_no_deleted_object_back_if_its_node_doubts_every_sta
 
 
 def delete_on_a_lying_disk(on_disks, control, meets_lyon, doubts=False):
-    """porto's disk keeps the deletions only in its cache, except in the control. gent is away during them.
+    """porto's only disk keeps the deletions only in its cache, except in the control. gent is away during them.
     lyon is away afterwards, at once or when it has met porto again."""
     cluster = on_disks()
     lyon, gent, porto = cluster.nodes
+    porto.env["XDG_CACHE_HOME"] = porto.dir / "cache"
+    porto.restart()
     if doubts:
         add_setting(porto, "doubt_every_start = true")
     doomed = lyon.store("doomed", 30, 1000)
@@ -244,6 +246,7 @@ def delete_on_a_lying_disk(on_disks, control, meets_lyon, doubts=False):
     porto.disk.switch[LYING] = not control
     need(set(each(lambda path: lyon.s3("DELETE", path).status, doomed)) == {204}, "its deletions to succeed")
     cut_power(lyon, porto)
+    porto.lose_memory()
     gent.start()
     if meets_lyon:
         power_on(lyon, porto)

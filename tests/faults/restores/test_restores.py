@@ -238,6 +238,8 @@ def roll_back_an_image(new_cluster, control, has_generation, meets_lyon=False, i
             lyon.stop()
 
         def roll_back():
+            if is_whole_machine:
+                porto.lose_memory()
             if generation:
                 generation.write_bytes(os.urandom(16))
             if not control:

@@ -5,7 +5,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
     time::Duration,
@@ -32,6 +32,7 @@ use super::{
     marks::Marks,
     memory::{Memory, SMALLEST_CACHES},
     places::PlaceTable,
+    progress::{Progress, Witness},
     record::{Checkpoint, Commit, Record},
     rocks::RocksIndex,
 };
@@ -68,8 +69,9 @@ pub struct Engine<I = RocksIndex> {
     pub was_put_back: bool,
     /// It has lost power on ZFS, or is a backup from the last seconds before that.
     pub may_lack_last_commits: bool,
-    /// A number that tells this store from any other, and how many commits it had when it was opened.
-    pub opened_at: (u64, u64),
+    pub has_listed_all_as_lost: bool,
+    pub opened_at: Progress,
+    pub witness: OnceLock<Arc<dyn Witness>>,
     /// How many large rows have been deleted since compaction last counted. An erased range counts as all.
     pub removed: AtomicU64,
     pub size: AtomicU64,
@@ -119,6 +121,9 @@ impl<I: Index> Engine<I> {
         if has_claim && !record.is_own_receipt {
             self.marks.write_receipt(log.checkpoint_at(&record), &self.disk).map_err(file_error)?;
         }
+        if has_claim {
+            self.tell_witness();
+        }
         Ok(record)
     }
 
@@ -140,6 +145,7 @@ impl<I: Index> Engine<I> {
         if terms.waiver.is_none() || !rule("waived_log_is_kept") {
             self.files.set_unsettled_log(0, log.active());
         }
+        self.revoke_waiver_if_late(log);
         self.check_after_commit(log);
         Ok(())
     }

@@ -163,8 +163,8 @@ impl Log {
         Ok(())
     }
 
-    /// The filler that is left in the active log, and the earliest time of change that a power cut could give that.
-    pub fn room(&mut self, files: &Files, marks: &Marks, now: i64) -> Option<(Range<usize>, i64)> {
+    /// The filler that is left in the active log, if that can take frames.
+    pub fn room(&mut self, files: &Files, marks: &Marks) -> Option<Range<usize>> {
         let Active { file, end, prepared, frames, .. } = self.active.as_mut()?;
         let ask = || {
             if *end >= *prepared || !frame::is_filler(&file.read(*end, FILLER.len())?) {
@@ -181,10 +181,16 @@ impl Log {
         };
         let known = if let Frames::Unasked = frames { ask().unwrap_or(Frames::No) } else { *frames };
         *frames = known;
-        let Frames::Since(since) = frames else { return None };
+        (matches!(known, Frames::Since(_)) && !files.is_suspect(file.number))
+            .then_some(*end as usize..*prepared as usize)
+    }
+
+    /// The earliest time of change that a power cut could give the active log, if it is written `now`.
+    pub fn earliest_time(&mut self, now: i64) -> Option<i64> {
+        let Frames::Since(since) = &mut self.active.as_mut()?.frames else { return None };
         // The clock may have been set back.
         *since = now.min(*since);
-        (!files.is_suspect(file.number)).then_some((*end as usize..*prepared as usize, *since))
+        Some(*since)
     }
 
     pub fn salt(&self) -> u64 {

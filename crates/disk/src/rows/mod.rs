@@ -32,6 +32,7 @@ mod parity;
 mod patrol;
 mod places;
 pub(crate) mod precheck;
+mod progress;
 mod receipt;
 mod record;
 mod recovery;
@@ -68,6 +69,7 @@ use cobble_host::{
 use futures::FutureExt;
 use rust_rocksdb::ErrorKind;
 
+pub use self::progress::{Outlasts, Progress, Witness};
 use self::{engine::Engine, index::Index, upkeep::Upkeep, view::View, warmer::Warmer};
 use crate::{Probe, Reserve, quota::is_full, vfs::REAL};
 
@@ -150,13 +152,14 @@ impl RocksStore {
         self.engine.was_put_back
     }
 
-    /// A number that tells this store and its copies from any other, and how many commits it holds.
-    pub fn progress(&self) -> (u64, u64) {
-        (self.engine.opened_at.0, self.engine.marks.commits())
+    /// Whether it was opened without commits of which a witness was told. Ask before the first commit.
+    pub fn lacks(&self, noted: Progress) -> bool {
+        self.engine.lacks(noted)
     }
 
-    pub fn progress_at_opening(&self) -> (u64, u64) {
-        self.engine.opened_at
+    /// Tells the witness how far the store has come, now and before anybody sees a further commit. It blocks.
+    pub fn set_witness(&self, witness: Arc<dyn Witness>) {
+        self.engine.set_witness(witness);
     }
 
     /// Whether the index is damaged. That in time stops all commits, until the store is opened again and salvages it.

@@ -5,7 +5,7 @@
 
 use std::{
     path::Path,
-    sync::{Arc, atomic::Ordering::Relaxed, mpsc::SyncSender},
+    sync::{Arc, OnceLock, atomic::Ordering::Relaxed, mpsc::SyncSender},
 };
 
 use cobble_host::{
@@ -29,6 +29,7 @@ use super::{
     memory::{Memory, SMALLEST_CACHES, SMALLEST_INDEX_CACHE},
     moved_values,
     places::PlaceTable,
+    progress::Progress,
     record::{self, Checkpoint, Commit, Replay},
     rocks::RocksIndex,
     tasks::Task,
@@ -121,7 +122,9 @@ impl<I: Index> Engine<I> {
             marks,
             was_put_back,
             may_lack_last_commits,
-            opened_at: (short_hash(&[&salt.to_be_bytes()]), next),
+            has_listed_all_as_lost: is_in_doubt,
+            opened_at: Progress { store: short_hash(&[&salt.to_be_bytes()]), commits: next },
+            witness: OnceLock::new(),
             removed: 0.into(),
             size: 0.into(),
         };

@@ -72,7 +72,7 @@ pub fn restore(engine: &Engine<impl Index>, go_on: impl Fn() -> bool) -> io::Res
     let file = engine.files.fs().open(&path_in(&engine.files.home.path), Mode::Read)?;
     let outcome = read_in_haste(&*file, CHUNKS_AT_ONCE, |offset, chunk| {
         let (number, files) = (offset as usize / CHUNK, engine.files.current());
-        let records = unseal(engine.opened_at.0, chunk);
+        let records = unseal(engine.opened_at.store, chunk);
         drop_pages(&*file, offset, CHUNK);
         let mut clock = engine.values.popular.lock();
         if let Some(records) = records {
@@ -97,7 +97,7 @@ pub fn save(engine: &Engine<impl Index>, free: u64) -> io::Result<()> {
     let Some((number, records)) = segment else { return Ok(()) };
     let end = (clock.end_of_saved() * CHUNK) as u64;
     drop(clock);
-    let chunk = seal(engine.opened_at.0, &records);
+    let chunk = seal(engine.opened_at.store, &records);
     engine.files.home.check()?;
     let file = fs.open(&path, Mode::Write)?;
     if len > end {

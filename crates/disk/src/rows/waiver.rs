@@ -37,18 +37,22 @@ impl<I: Index> Engine<I> {
         let is_wanted = self.spare.uses_filler.load(Relaxed) && self.disk.is_strained();
         // The failed commit's claim is about the mark that tells the time.
         let may_ask = (is_wanted || log.waiver.is_some()) && (!log.ends_in_a_failure || !rule("failure_ends_waivers"));
-        let now = may_ask.then(|| self.marks.now()).flatten();
-        let Some((now, (room, since))) = now.and_then(|now| Some((now, log.room(&self.files, &self.marks, now)?)))
-        else {
+        let early = (may_ask && !rule("time_is_read_after_the_syncs")).then(|| self.marks.now());
+        // Finding the room and revoking may each sync, for longer than a waiver lasts.
+        let read_time = || early.unwrap_or_else(|| self.marks.now());
+        let room = may_ask.then(|| log.room(&self.files, &self.marks)).flatten();
+        let Some((room, now)) = room.and_then(|room| Some((room, read_time()?))) else {
             return self.revoke_waiver(log).map(|()| Terms::default());
         };
         let len = record::longest_for(batch, log.repeated_len());
         let fits = |bytes: usize| len <= frame::LONGEST_RECORD && bytes <= room.len();
         let is_in_time = |waiver: Waiver| waiver.covers(now) && waiver.covers(now + MARGIN) || !rule("waiver_runs_out");
         let is_framed = log.waiver.is_some_and(is_in_time) && fits(frame::OVERHEAD + len);
-        if !is_framed {
-            self.revoke_waiver(log)?;
-        }
+        let must_revoke = !is_framed && log.waiver.is_some();
+        let now = if must_revoke { self.revoke_waiver(log).map(|()| read_time())? } else { Some(now) };
+        let Some((now, since)) = now.and_then(|now| Some((now, log.earliest_time(now)?))) else {
+            return self.revoke_waiver(log).map(|()| Terms::default());
+        };
         let span = len + if is_framed { frame::OVERHEAD } else { 0 };
         // Near the log's end the next commit may not fit, and would have to revoke it.
         let waiver = (is_wanted && fits(span + frame::OVERHEAD + len.max(PAGE))).then(|| Waiver {
@@ -57,6 +61,17 @@ impl<I: Index> Engine<I> {
             until: now + LASTS,
         });
         Ok(if is_framed || waiver.is_some() { Terms { is_framed, len, waiver } } else { Terms::default() })
+    }
+
+    /// Call it before a commit is answered. A pause before its write may have let it break its own waiver.
+    pub fn revoke_waiver_if_late(&self, log: &mut Log) {
+        let Some(waiver) = log.waiver.filter(|_| rule("late_waiver_is_revoked")) else { return };
+        let files = self.files.current();
+        let time = files.get(&waiver.next.0).and_then(|log| log.file.stat().ok());
+        if !time.is_some_and(|time| waiver.covers(time.ctime)) {
+            // The commit can no longer fail. The next one tries again.
+            let _ = self.revoke_waiver(log);
+        }
     }
 
     /// After a failure the waiver stands instead, since the log has been sealed and takes no more writes.

@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeSet};
 
 use cobble_host::Class;
 use cobble_model::NodeId;
-use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::{FutureExt, future::join_all};
 
 use crate::staging::{needs_rule_without, recover, without};
@@ -312,9 +312,9 @@ fn a_copy_that_may_be_a_backup_and_loses_its_source_waits_for_an_operators_word(
     })
 }
 
-/// Two backups lack a write that the third replica has missed. Their machines take them for folders that only lost power,
-/// if they are `on_zfs` and from its last seconds.
-fn restore_two_after_a_power_cut(on_zfs: bool) {
+/// They lack a write that the third replica has missed. Their machines vouch for neither, since they have counted that write.
+#[test]
+fn two_backups_from_just_before_a_power_cut_lose_no_write_in_silence() {
     three_sites().run(async |w| {
         let [a, b, c] = w.replicas("k");
         w.converge().await;
@@ -323,17 +323,7 @@ fn restore_two_after_a_power_cut(on_zfs: bool) {
         w.put(a, "k").await.unwrap();
         backups.into_iter().for_each(|(node, backup)| w.restore_files(node, backup));
         w.heal().await;
-        for node in [a, b].into_iter().filter(|_| on_zfs) {
-            vouch(w, node, false).await;
-        }
         w.wait(120).await;
         assert!(!matches!(w.get(c, "k").await, Ok(None)), "the write is lost in silence");
     })
-}
-
-/// Known issue 850.
-#[test]
-fn two_backups_from_just_before_a_power_cut_lose_no_write_in_silence() {
-    restore_two_after_a_power_cut(false);
-    known_issue(Shows::Always, "lost write: the key was absent", || restore_two_after_a_power_cut(true));
 }

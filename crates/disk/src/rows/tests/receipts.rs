@@ -129,20 +129,46 @@ fn on_zfs_a_backup_from_just_before_a_power_cut_is_noticed_and_a_crash_is_not() 
     assert!(rig.engine.may_lack_last_commits && !rig.engine.was_put_back);
 }
 
-/// Known issue 1104.
-#[test]
-#[should_panic(expected = "it passes for a new store")]
-fn a_backup_from_before_the_first_commit_is_noticed() {
-    let (rig, backup) = (Rig::new(), tempfile::tempdir().unwrap());
+#[derive(Default)]
+struct Notes(parking_lot::Mutex<Vec<(Progress, Outlasts)>>);
+
+impl Witness for Notes {
+    fn note(&self, progress: Progress, outlasts: Outlasts) {
+        self.0.lock().push((progress, outlasts));
+    }
+}
+
+/// Backs the store up after so many commits, makes another, and restores the backup. Returns whether the notes that outlast a
+/// power cut expose it.
+fn is_exposed_after_a_power_cut(rig: Rig, commits: u32) -> bool {
     let copy = |from: &std::path::Path, to: &std::path::Path| {
         assert!(std::process::Command::new("cp").arg("-aT").args([from, to]).status().unwrap().success());
     };
-    let folder = rig.dir.path().to_owned();
+    let (folder, backup, notes) = (rig.dir.path().to_owned(), tempfile::tempdir().unwrap(), Arc::<Notes>::default());
+    (0..commits).for_each(|number| _ = rig.put([number]));
     let rig = rig.crash_and(|| copy(&folder, backup.path()));
-    rig.put([0]);
-    let rig = rig.crash_and(|| {
+    rig.engine.set_witness(notes.clone());
+    rig.put([commits]);
+    let lacks_synced = |rig: &Rig| {
+        notes.0.lock().iter().any(|&(noted, outlasts)| outlasts == Outlasts::PowerCut && rig.engine.lacks(noted))
+    };
+    let rig = rig.crash_and(|| ());
+    assert!(!lacks_synced(&rig));
+    lacks_synced(&rig.crash_and(|| {
         fs::remove_dir_all(&folder).unwrap();
         copy(backup.path(), &folder);
-    });
-    assert!(rig.engine.was_put_back || rig.has_losses(), "it passes for a new store");
+    }))
+}
+
+#[test]
+fn a_backup_from_before_the_first_commit_is_noticed() {
+    assert!(is_exposed_after_a_power_cut(Rig::new(), 0));
+}
+
+/// There it looks like a folder that only lost power, for which the node would vouch.
+#[test]
+fn on_zfs_the_witness_exposes_a_backup_from_just_before_a_power_cut() {
+    let dir = tempfile::tempdir().unwrap();
+    fs::write(dir.path().join("as-on-zfs"), []).unwrap();
+    assert!(is_exposed_after_a_power_cut(Rig::open(dir), 2));
 }

@@ -121,6 +121,13 @@ impl Image {
         self.tell(format!("{kind:?} at byte {offset} of {}", path.display()));
     }
 
+    /// Goes back to a snapshot below the file system, with its inodes and its times.
+    pub fn roll_back(&mut self, snapshot: &Self, dice: &mut Dice) {
+        *self = Self { clock: self.clock, story: std::mem::take(&mut self.story), ..snapshot.clone() };
+        self.tell("the disk is rolled back");
+        self.cut_power(false, dice);
+    }
+
     /// Puts a backup's files back, as `rsync --delete` does. A file that has the backup's bytes, or its length and its
     /// time, may be skipped.
     pub fn restore(&mut self, backup: &Self, dice: &mut Dice) {

@@ -56,6 +56,8 @@ pub struct Weather {
     pub failing_reads: f64,
     /// How many more pages fit, if the disk is filling up.
     pub room: Option<u64>,
+    /// The nanoseconds that each sync takes.
+    pub sync_time: i64,
 }
 
 pub struct State {
@@ -225,6 +227,7 @@ impl FakeFile {
 
     fn sync(&self, with_time: bool) -> io::Result<()> {
         let state = &mut *self.fs.step();
+        state.image.wait(state.weather.sync_time);
         let (mut outcome, mut reported) = (state.try_change("syncing", &self.path, 0), self.reported.lock());
         if outcome.is_ok() {
             state.image.inode(self.number).sync(with_time);

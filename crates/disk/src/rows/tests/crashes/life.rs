@@ -12,9 +12,10 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, seq::IndexedRandom};
 
 use super::{
-    Dare, Faults,
+    Faults,
     index::FakeIndex,
     model::{Map, Model, Shown, Sight, TABLES},
+    witness::{FakeWitness, Notes},
 };
 use crate::{
     rows::{
@@ -56,6 +57,9 @@ pub struct World {
     index: Arc<Map>,
     model: Model,
     backup: Option<Arc<(Image, Arc<Map>)>>,
+    /// The node has begun to count anew since the backup. Its record of starts then exposes that, and no count could.
+    is_backup_outdated: bool,
+    notes: Notes,
     /// For the next life.
     dice: u64,
 }
@@ -65,7 +69,8 @@ impl World {
         let mut model = Model::default();
         model.is_harmed = !minds_alarms;
         let image = Image::with_folder(Path::new(FOLDER));
-        Self { faults, seed, image, index: Arc::default(), model, backup: None, dice: seed }
+        let (index, backup, is_backup_outdated, notes) = Default::default();
+        Self { faults, seed, image, index, model, backup, is_backup_outdated, notes, dice: seed }
     }
 
     /// A revocation on a failing disk, one more commit, and many crashes. Random runs hardly ever get there.
@@ -116,6 +121,7 @@ struct Life {
     dice: Mutex<Dice>,
     fs: FakeFs,
     index: FakeIndex,
+    witness: Arc<FakeWitness>,
     engine: OnceLock<(Engine<FakeIndex>, Mutex<Receiver<Task>>)>,
     jobs: Mutex<Vec<Job>>,
     busy: Mutex<Vec<Thread>>,
@@ -128,11 +134,12 @@ impl Life {
         let mut dice = Dice::seed_from_u64(world.dice);
         let fs = FakeFs::new(world.image.clone(), world.faults.weather(&mut dice), dice.random());
         let index = FakeIndex::new(fs.clone(), world.index.clone());
+        let witness = Arc::new(FakeWitness(world.notes.into()));
         Arc::new_cyclic(|life: &Weak<Self>| {
             let life = life.clone();
             fs.before_each_change(move || life.upgrade().into_iter().for_each(|life| life.step()));
             let (engine, jobs, busy, next) = Default::default();
-            Self { world: world.into(), depth, dice: dice.into(), fs, index, engine, jobs, busy, next }
+            Self { world: world.into(), depth, dice: dice.into(), fs, index, witness, engine, jobs, busy, next }
         })
     }
 
@@ -162,7 +169,7 @@ impl Life {
         };
         match recover() {
             Ok(engine) => {
-                self.world.lock().model.is_disowned |= engine.was_put_back;
+                self.check_folder(&engine);
                 let is_strained = self.world.lock().faults.strain;
                 engine.spare.uses_filler.store(is_strained && self.chance(0.9), Relaxed);
                 engine.disk.pretend_strain(is_strained);
@@ -175,6 +182,21 @@ impl Life {
                 let next = self.crashed();
                 self.next.lock().get_or_insert(next);
             }
+        }
+    }
+
+    /// What the node does between opening the store and serving.
+    fn check_folder(&self, engine: &Engine<FakeIndex>) {
+        let mut world = self.world.lock();
+        let lacks_commits = self.witness.0.lock().in_memory.is_some_and(|noted| engine.lacks(noted));
+        if lacks_commits && !engine.was_put_back {
+            reached("exposed by the witness alone");
+        }
+        world.model.is_disowned |= engine.was_put_back || lacks_commits;
+        world.model.is_harmed |= engine.was_put_back && world.model.may_have_broken_waiver;
+        if world.faults.witness {
+            world.is_backup_outdated |= world.model.is_disowned || engine.has_listed_all_as_lost;
+            engine.set_witness(self.witness.clone());
         }
     }
 
@@ -216,6 +238,11 @@ impl Life {
 
     /// Comes before each change to the disk or the index.
     fn step(&self) {
+        if self.world.lock().faults.pauses && self.chance(0.03) {
+            self.tell("the process is paused");
+            self.fs.state().image.wait(2 * waiver::LASTS);
+            self.world.lock().model.may_have_broken_waiver = true;
+        }
         self.crash();
         if let Some((engine, _)) = self.engine.get().filter(|_| self.chance(0.1)) {
             let thread = *[Thread::Writer, Thread::Upkeep, Thread::Marks].choose(&mut self.dice.lock()).unwrap();
@@ -226,6 +253,9 @@ impl Life {
             };
             if !would_wait && !self.busy.lock().contains(&thread) {
                 self.tell("meanwhile:");
+                // The thread that this holds up is as good as paused.
+                let stalls = self.fs.state().weather.sync_time > 0;
+                self.world.lock().model.may_have_broken_waiver |= stalls;
                 self.work(thread);
                 self.tell("and on");
                 self.crash();
@@ -251,10 +281,12 @@ impl Life {
     fn crashed(&self) -> World {
         self.note_failures();
         let (mut world, dice) = (self.world.lock().clone(), &mut *self.dice.lock());
-        let World { faults, image, index, model, backup, .. } = &mut world;
+        let World { faults, image, index, model, backup, is_backup_outdated, notes, .. } = &mut world;
+        *notes = *self.witness.0.lock();
         (*image, *index) = (self.fs.state().image.clone(), self.index.after_a_crash(dice));
         if dice.random_bool(0.7) {
             image.cut_power(dice.random_bool(0.3), dice);
+            notes.cut_power();
         } else {
             image.tell("the process is killed");
         }
@@ -274,8 +306,18 @@ impl Life {
             model.is_harmed = true;
         }
         if let Some(backup) = backup.as_ref().filter(|_| dice.random_bool(0.2)) {
-            image.wait(waiver::LASTS);
-            image.restore(&backup.0, dice);
+            let is_witnessed = faults.witness && (!notes.lags || faults.dares_a_lagging_witness);
+            if is_witnessed && !faults.dares_a_lagging_witness {
+                // A power cut before the next start would be the same as one before the restore.
+                notes.synced = notes.in_memory;
+            }
+            if is_witnessed && dice.random() {
+                image.roll_back(&backup.0, dice);
+            } else {
+                image.wait(if is_witnessed { 0 } else { waiver::LASTS });
+                image.restore(&backup.0, dice);
+            }
+            model.is_disowned |= *is_backup_outdated;
             (*index, model.is_harmed) = (backup.1.clone(), true);
         }
         world.dice = dice.random();
@@ -291,12 +333,13 @@ impl Life {
         if faults.strain {
             self.vary_the_load();
         }
-        // A backup from before the first acknowledgement need hold no claim.
-        let may_back_up = faults.dare == Some(Dare::EarlyBackups) || self.world.lock().model.has_acknowledged;
+        // A backup from before the first acknowledgement need hold no claim, so only a witness exposes it.
+        let may_back_up = faults.witness || self.world.lock().model.has_acknowledged;
         if faults.restores && self.chance(0.2) && may_back_up {
             self.tell("a backup is made");
             let backup = (self.fs.state().image.clone(), self.index.after_a_crash(&mut self.dice.lock()));
-            self.world.lock().backup = Some(backup.into());
+            let world = &mut *self.world.lock();
+            (world.backup, world.is_backup_outdated) = (Some(backup.into()), faults.witness && world.model.is_disowned);
         }
         let threads = [(Thread::Writer, if faults.strain { 15 } else { 5 }), (Thread::Upkeep, 5), (Thread::Marks, 1)];
         let thread = threads.choose_weighted(&mut self.dice.lock(), |it| it.1).unwrap().0;
@@ -337,6 +380,7 @@ impl Life {
             Thread::Marks => {
                 self.tell("the marks are synced");
                 engine.marks.sync();
+                self.witness.sync();
                 Ok(())
             }
         };
@@ -356,6 +400,9 @@ impl Life {
         engine.commit(batch)?;
         reached("commits");
         self.tell("it is acknowledged");
+        // A commit succeeds although it has failed to revoke its waiver.
+        let may_have_failed = self.fs.state().new_failures > 0 || self.world.lock().model.has_met_failure;
+        self.world.lock().model.may_have_broken_waiver &= may_have_failed;
         self.world.lock().model.acknowledge();
         if mends {
             self.world.lock().model.is_disowned = false;

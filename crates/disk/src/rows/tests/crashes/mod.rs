@@ -6,6 +6,7 @@
 mod index;
 mod life;
 mod model;
+mod witness;
 
 use std::{env, ops::Range, panic::catch_unwind, sync::Arc};
 
@@ -13,7 +14,10 @@ use cobble_model::mutation::{set_small_limits, take_counts, without};
 use rand::{Rng, seq::IndexedRandom};
 
 use self::life::{VIOLATION, World};
-use crate::vfs::fake::{Dice, Weather};
+use crate::{
+    rows::waiver,
+    vfs::fake::{Dice, Weather},
+};
 
 /// What happens besides crashes and power cuts.
 #[derive(Clone, Copy, Debug)]
@@ -26,33 +30,51 @@ struct Faults {
     /// Most commits then waive the next one's receipt.
     strain: bool,
     filler_in_bodies: bool,
-    dare: Option<Dare>,
-}
-
-/// What only the tests of known issues demand.
-#[derive(Clone, Copy, Debug, PartialEq)]
-enum Dare {
-    ShownCommitStays,
-    EarlyBackups,
+    /// Backups may then be snapshots, and are taken and put back at any time.
+    witness: bool,
+    /// Also after a power cut has taken the witness's newest note.
+    dares_a_lagging_witness: bool,
+    /// Syncs at times take longer than a waiver lasts.
+    stalls: bool,
+    pauses: bool,
 }
 
 /// The seeds from this one on have a strained disk.
 const STRAINED: u64 = 10_000_000_000;
 /// And from this one on, half of the values are the text that fills unused logs.
 const WITH_FILLER: u64 = 2 * STRAINED;
+/// From this one on the store has a witness, as in a node. The others show what it notices by itself.
+const WITNESSED: u64 = 3 * STRAINED;
+/// And from this one on, its disk is strained and stalls.
+const STALLING: u64 = 4 * STRAINED;
 
 impl Faults {
     /// Seeds go through all combinations in turn.
     fn of(seed: u64) -> Self {
-        let [failing_writes, damage, restores, fills, failing_reads] = [0, 1, 2, 3, 4].map(|bit| seed >> bit & 1 == 1);
-        let [strain, filler_in_bodies] = [STRAINED, WITH_FILLER].map(|first| seed >= first);
-        Self { failing_writes, failing_reads, fills, damage, restores, strain, filler_in_bodies, dare: None }
+        let [failing_writes, damage, restores, fills, failing_reads, sixth] =
+            [0, 1, 2, 3, 4, 5].map(|bit| seed >> bit & 1 == 1);
+        let [witness, stalls] = [WITNESSED, STALLING].map(|first| seed >= first);
+        Self {
+            failing_writes,
+            failing_reads,
+            fills,
+            damage,
+            restores,
+            strain: stalls || if witness { sixth } else { seed >= STRAINED },
+            filler_in_bodies: (WITH_FILLER..WITNESSED).contains(&seed),
+            witness,
+            dares_a_lagging_witness: false,
+            stalls,
+            pauses: stalls && sixth,
+        }
     }
 
     fn weather(self, dice: &mut Dice) -> Weather {
         let mut chance = |is_on| if is_on { *[0.0, 0.03, 0.2].choose(dice).unwrap() } else { 0.0 };
         let (failing_writes, failing_reads) = (chance(self.failing_writes), chance(self.failing_reads));
-        Weather { failing_writes, failing_reads, room: (self.fills && dice.random()).then(|| dice.random_range(0..12)) }
+        let room = (self.fills && dice.random()).then(|| dice.random_range(0..12));
+        let sync_time = if self.stalls && dice.random_bool(0.3) { waiver::LASTS / 5 * 6 } else { 0 };
+        Weather { failing_writes, failing_reads, room, sync_time }
     }
 }
 
@@ -74,6 +96,7 @@ fn assert_safe(seeds: Range<u64>) {
     let runs = seeds.end - seeds.start;
     assert!(counts["starts"] > 300 * runs && counts["commits"] > 50 * runs && counts["compactions"] > 10 * runs);
     assert!(seeds.start < STRAINED || counts["frames"] > 3 * runs && counts["mended frames"] > 0);
+    assert!(seeds.start < WITNESSED || counts["exposed by the witness alone"] > runs);
 }
 
 #[test]
@@ -93,6 +116,18 @@ fn nor_does_one_after_bodies_that_look_like_an_unused_log() {
     assert_safe(WITH_FILLER + start % STRAINED..WITH_FILLER + end % STRAINED);
 }
 
+#[test]
+fn nor_does_a_snapshot_or_a_backup_at_any_time_beside_a_witness() {
+    let Range { start, end } = seeds(64);
+    assert_safe(WITNESSED + start % STRAINED..WITNESSED + end % STRAINED);
+}
+
+#[test]
+fn nor_does_a_stall_lose_one_or_raise_an_alarm() {
+    let Range { start, end } = seeds(64);
+    assert_safe(STALLING + start % STRAINED..STALLING + end % STRAINED);
+}
+
 /// A survey then reads the index once, and not twice.
 #[test]
 fn nor_does_one_with_the_real_limits() {
@@ -105,7 +140,8 @@ fn nor_does_one_with_the_real_limits() {
 #[ignore = "takes over an hour"]
 fn no_crash_loses_a_commit_in_silence_with_new_seeds() {
     let first = u64::from(rand::random::<u32>());
-    [first, STRAINED + first, WITH_FILLER + first].into_iter().for_each(|first| assert_safe(first..first + 20_000));
+    let firsts = [0, STRAINED, WITH_FILLER, WITNESSED, STALLING].map(|kind| kind + first);
+    firsts.into_iter().for_each(|first| assert_safe(first..first + 20_000));
 }
 
 #[test]
@@ -139,28 +175,17 @@ fn a_waiver_is_not_used_once_its_revocation_has_failed() {
     needs_rule("waiver_ends_before_its_revocation", 0, false, run);
 }
 
-/// Demands a silent loss in a seed that passes without the `dare`. The search begins at a seed that has shown it before.
-fn known_issue(number: u32, dare: Dare, first: u64) {
+/// Known issue 2540. It demands a silent loss, in a seed that passes without such a rollback.
+#[test]
+fn a_snapshot_from_just_before_a_power_cut_is_noticed() {
     let fails = |&seed: &u64| {
         set_small_limits(true);
-        let world = || World::new(seed, Faults { dare: Some(dare), ..Faults::of(seed) }, true);
+        let world = || World::new(seed, Faults { dares_a_lagging_witness: true, ..Faults::of(seed) }, true);
         let Err(panic) = catch_unwind(|| world().run(0)) else { return false };
         assert!(panic.downcast_ref::<String>().is_some_and(|text| text.contains("differ in silence")), "another panic");
         true
     };
-    let seed = (first..first + 10_000).find(fails).unwrap_or_else(|| panic!("known issue {number} no longer shows"));
-    println!("known issue {number} shows with seed {seed}");
-    run(seed, true);
-}
-
-#[test]
-fn a_commit_that_a_start_has_shown_is_not_taken_back_in_silence() {
-    known_issue(1103, Dare::ShownCommitStays, 119);
-}
-
-#[test]
-fn a_backup_from_before_the_first_acknowledgement_is_noticed() {
-    known_issue(1104, Dare::EarlyBackups, 6);
+    run((WITNESSED..WITNESSED + 10_000).find(fails).expect("known issue 2540 no longer shows"), true);
 }
 
 macro_rules! needs_rules {
@@ -178,6 +203,9 @@ mod silent_loss_without {
         changed_row_is_not_moved 0,
         claim_excludes_later_times 55,
         claim_is_checked 4,
+        commit_tells_the_witness 30_000_000_004,
+        first_count_is_synced 30_000_000_005,
+        start_tells_the_witness 30_000_000_005,
         empty_commit_follows_a_failure 11,
         frame_that_resembles_filler_gets_a_receipt 20_000_000_002,
         gap_is_noted_before_it_is_passed 1602,
@@ -223,17 +251,19 @@ mod violation_without {
         torn_commit_is_dropped 0,
         unread_value_keeps_its_file 212,
         failure_ends_waivers 10_000_000_001,
-        failure_seals_a_waived_log 10_000_000_304,
+        failure_seals_a_waived_log 10_000_000_592,
         filler_is_synced 10_000_000_032,
-        frame_with_filler_is_torn 10_000_000_002,
-        header_stands_in_for_a_spoilt_guard 10_000_000_032,
-        mended_values_are_synced 10_000_000_026,
-        parity_mends_a_spoilt_page 10_000_000_000,
-        revocation_is_read_past_the_cache 10_000_000_132,
+        frame_with_filler_is_torn 10_000_000_006,
+        header_stands_in_for_a_spoilt_guard 10_000_000_133,
+        late_waiver_is_revoked 40_000_000_032,
+        time_is_read_after_the_syncs 40_000_000_000,
+        mended_values_are_synced 10_000_000_104,
+        parity_mends_a_spoilt_page 10_000_000_002,
+        revocation_is_read_past_the_cache 10_000_000_976,
         revocation_is_synced 10_000_000_000,
         time_of_a_waived_log_is_synced 10_000_000_000,
-        waived_log_is_kept 10_000_000_013,
+        waived_log_is_kept 10_000_000_037,
         waiver_is_revoked 10_000_000_001,
-        waiver_runs_out 10_000_000_002
+        waiver_runs_out 10_000_000_009
     );
 }

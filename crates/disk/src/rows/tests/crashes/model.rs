@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cobble_host::{Batch, disk::LOST_TABLE};
 use rand::Rng;
 
-use super::{Dare, Faults};
+use super::Faults;
 use crate::{
     rows::{
         files::{Place, checksum},
@@ -43,7 +43,7 @@ pub struct Model {
     /// What each commit would make of that which has failed since, or is under way.
     in_doubt: Vec<Arc<Map>>,
     /// The states that a start has passed over when it showed a commit in doubt, after a call had failed. It may not
-    /// have been able to save its choice, which damage or a backup can then undo until a commit is acknowledged.
+    /// have been able to save its choice, which damage or a backup can then undo. Only a witness notices that.
     passed_over: Vec<Arc<Map>>,
     /// Whether a call has failed since the last acknowledgement.
     pub has_met_failure: bool,
@@ -53,6 +53,8 @@ pub struct Model {
     pub is_harmed: bool,
     /// A start has said that the rows were put back. The node then trusts none until they have been mended.
     pub is_disowned: bool,
+    /// The process was paused since the last acknowledgement, maybe just before a write. That excuses a false alarm.
+    pub may_have_broken_waiver: bool,
 }
 
 /// Each value tells its commit, so that any can be checked by itself. One in four is mostly zeros, as a torn one is.
@@ -143,7 +145,7 @@ impl Model {
         if is_shown(&self.rows) {
             return Ok(());
         }
-        let may_go_back = self.is_harmed && faults.dare != Some(Dare::ShownCommitStays);
+        let may_go_back = self.is_harmed && !faults.witness;
         let mut others = self.in_doubt.iter().chain(self.passed_over.iter().filter(|_| may_go_back));
         let Some(rows) = others.find(|rows| has_started && is_shown(rows)).cloned() else {
             let number = |value: &Bytes| value.first_chunk().copied().map(u32::from_be_bytes);
