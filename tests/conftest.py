@@ -7,6 +7,7 @@ from internet import Internet
 from moving import Move
 from other_store import Minio
 from page_name import Person
+from programs import programs  # noqa: F401
 
 
 @pytest.fixture(scope="module")

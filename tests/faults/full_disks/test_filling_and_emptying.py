@@ -8,12 +8,15 @@ from collections import Counter
 import pytest
 from support.checked_load import Load, make_buckets, wrong_answers
 from support.data_disks import QUICK_COLLECTION, megabytes
-from support.harness import each, eventually, need, slow
+from support.harness import each, eventually, known_issue, need, slow
 from support.steps import MB, failures, kill, run
+
+# No node keeps 60 MB or more.
+KEEPS_TOO_MUCH = known_issue(2441, r"the nodes keep \{('[^']+': [1-5]?\d(, )?)+\} MB", by_chance=True)
 
 
 @slow
-@pytest.mark.parametrize("full", [1, 2, 3])
+@pytest.mark.parametrize("full", [pytest.param(1, marks=KEEPS_TOO_MUCH), 2, 3])
 def test_nodes_are_filled_and_emptied_under_load(new_cluster, full):
     """So many of the three nodes have a small disk. Large objects fill those, and then small ones."""
     cluster = new_cluster(disk="1g", tuning=QUICK_COLLECTION)

@@ -6,11 +6,12 @@ import time
 from contextlib import suppress
 
 import pytest
-from support.harness import each, need, slow, with_control
+from support.harness import each, known_issue, need, slow, with_control
 from support.steps import MB, enable_versioning, failures, put, versions
 
 
 @slow
+@known_issue(2440, "deletions got {} and a listing 507")
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 @with_control
 def test_a_gateway_of_the_last_release_lists_and_deletes_versions_beside_full_nodes(new_cluster, monkeypatch, control):

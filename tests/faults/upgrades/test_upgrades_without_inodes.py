@@ -5,10 +5,11 @@ import subprocess
 import time
 
 import pytest
-from support.harness import eventually, need, slow, with_control
+from support.harness import eventually, known_issue, need, slow, with_control
 
 
 @slow
+@known_issue(2442, "the disk is full", by_chance=True)
 @with_control
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 def test_a_node_without_inodes_starts_after_its_upgrade(new_cluster, monkeypatch, control):

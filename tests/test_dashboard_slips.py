@@ -1,0 +1,68 @@
+"""What the dashboard says of a change of the layout that is held up, and of an account's keys."""
+
+import os
+import time
+
+import pytest
+from harness import iam_client, wait_for
+from programs import with_control
+
+pytestmark = pytest.mark.slow
+known_issue = pytest.mark.known_issue
+
+
+def open_dashboard(browser, node):
+    browser.driver.get(node.cli("dashboard").stdout.strip())
+    browser.wait_for("#viewpoint", node.zone)
+
+
+def with_a_slow_newcomer(new_cluster):
+    """A new node is to replace porto's, and fetch 34 MB at 1 Mbit/s. Returns the cluster amid that change."""
+    cluster = new_cluster(partitions=16).form()
+    (lyon, _, porto), s3, bucket = cluster.nodes, cluster.s3(), cluster.new_bucket()
+    for number in range(600):
+        s3.put_object(Bucket=bucket, Key=str(number), Body=os.urandom(100_000 if number % 2 else 12_000))
+    new = cluster.add("porto")
+    new.stop()
+    (file := new.dir / "cobble.toml").write_text(f"site_receive_mbit = 1\n{file.read_text()}")
+    new.start()
+    lyon.cli("layout", "remove", porto.id)
+    wait_for("the change", lambda: lyon.cli("layout", "apply", "--yes", check=False).returncode == 0)
+    return cluster
+
+
+@known_issue(2405, "a node that hands over is shown as .*not in the layout")
+@with_control
+def test_a_node_that_hands_over_is_not_shown_as_idle(new_cluster, browser, control):
+    """The control looks at a node that stays."""
+    lyon, gent, porto, _ = with_a_slow_newcomer(new_cluster).nodes
+    open_dashboard(browser, lyon)
+    browser.press("Nodes")
+    name = (gent if control else porto).id[:8]
+    [row] = wait_for("its row", lambda: [it for it in browser.texts("#node-list tr") if name in it])
+    assert "not in the layout" not in row or "keep it running" in row, f"a node that hands over is shown as {row}"
+
+
+@known_issue(2404, "a stopped move has a time left", by_chance=True)
+def test_a_move_whose_newcomer_has_died_has_no_time_left(new_cluster, browser):
+    lyon, *_, new = with_a_slow_newcomer(new_cluster).nodes
+    open_dashboard(browser, lyon)
+    browser.wait_for("#progress", " · about")
+    new.kill()
+    time.sleep(20)
+    assert lyon.status()["moving_partitions"], "the test needs a move that has not ended"
+    assert " · about" not in (shown := "".join(browser.texts("#progress"))), f"a stopped move has a time left: {shown}"
+
+
+@known_issue(2412, "it has 2 active keys")
+@with_control
+def test_a_sign_in_does_not_count_as_an_active_key(cluster, browser, control):
+    """In the control nobody has signed in."""
+    key = cluster.new_key(name := f"grace-{int(control)}")
+    if not control:
+        iam_client(cluster.nodes[0].s3_url, key).create_access_key(UserName="name=members-page,until=2998-01-01")
+    open_dashboard(browser, cluster.nodes[0])
+    browser.press("Accounts")
+    browser.type("#account-search", name)
+    wait_for("the search", lambda: browser.texts("#account-list td:first-child") == [name])
+    assert (keys := browser.texts("#account-list td")[4]) == "1", f"it has {keys} active keys"
