@@ -323,3 +323,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-1580-safe-just-after-a-refill.md](bug-1580-safe-just-after-a-refill.md): data was called safe just after a disk was emptied, while a new block was in one site. A part is open
 - [bug-2130-2134-shared-pages.md](bug-2130-2134-shared-pages.md): a power cut could spoil the block before an upload, or the whole index amid a start
 - [bug-2310-folders-older-than-their-answers.md](bug-2310-folders-older-than-their-answers.md): a disk that went back within a run was not noticed, and a stall made a folder pass for a backup. A part is open
+- [open-after-0.6-checks.md](open-after-0.6-checks.md): open. What the checks of 0.6 found and nobody has mended yet, with causes and cures
