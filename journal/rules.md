@@ -470,7 +470,8 @@ A draining replica erases its watermarks and its entries in one batch, so there 
 
 Smaller rules, which grew out of the code, are not listed, and have scenarios of their own. Two fail only in a model when
 taken out: `absence_spends_no_permit` and `only_the_writers_word_is_final`. `disk_syncs` needs
-[a real power cut](runs/planted-bugs.md). The rules of the row log are listed with their tests, in `crates/disk/src/rows/tests/crashes/mod.rs`.
+[a real power cut](runs/planted-bugs.md). The rules of the row log are listed with their tests, in `crates/disk/src/rows/tests/crashes/mod.rs`,
+and those of the packs in `crates/disk/src/blocks/shelf/crashes/mod.rs`. `manifest_is_written_once` has `a_manifest_in_use_never_grows`.
 
 ## Moving a bucket
 

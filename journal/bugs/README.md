@@ -324,3 +324,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-2130-2134-shared-pages.md](bug-2130-2134-shared-pages.md): a power cut could spoil the block before an upload, or the whole index amid a start
 - [bug-2310-folders-older-than-their-answers.md](bug-2310-folders-older-than-their-answers.md): a disk that went back within a run was not noticed, and a stall made a folder pass for a backup. A part is open
 - [open-after-0.6-checks.md](open-after-0.6-checks.md): open. What the checks of 0.6 found and nobody has mended yet, with causes and cures
+- [bug-2132-2135-2136-indexes-of-blocks.md](bug-2132-2135-2136-indexes-of-blocks.md): an index of blocks stayed halted, was given up for a failed write, or held up a start. Also what the crash simulation of the packs found

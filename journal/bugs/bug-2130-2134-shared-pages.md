@@ -39,4 +39,8 @@ and its anchor shows whether a block was freed since.
 ## Tests
 
 `tests/faults/disks/test_spoilt_sectors.py` has both on real nodes. The first case of 2134 cut the power at an append to the manifest in use, which no longer happens.
-It now cuts at each write to any manifest in turn. `a_manifest_in_use_never_grows` fails without `manifest_is_written_once`.
+It now cuts at each write to any manifest in turn. `a_manifest_in_use_never_grows` fails without `manifest_is_written_once`,
+and [the packs' crash simulation](bug-2132-2135-2136-indexes-of-blocks.md) without `record_fills_its_last_page`.
+
+The three tests of real power cuts at all sites passed on ext4 and btrfs, with six cuts each, and so did the case of 2130. On XFS one of them gave no verdict:
+a cut had torn a block of a directory, and XFS refused to mount. The others passed there.

@@ -5,7 +5,7 @@ After a restore in place, the index's anchor is still there, and freed blocks co
 
 **The cause.** The anchor was replaced up to a second after the hole was made.
 
-**The fix** (`disk/src/blocks/shelf.rs`). It is replaced before. If that fails, as on a full disk, the hole is made all the same, and the anchor follows as soon as it can. Otherwise such a disk could never free anything.
+**The fix** (`disk/src/blocks/shelf/mod.rs`). It is replaced before. If that fails, as on a full disk, the hole is made all the same, and the anchor follows as soon as it can. Otherwise such a disk could never free anything.
 
 **The cost.** Three more syncs for each group of blocks that are freed together, during which that disk's writes wait. It was three a second.
 

@@ -5,7 +5,7 @@ one dead disk lost 20 acknowledged objects. An AI tester found it.
 
 **The cause.** The index named records beyond the end of the pack, and `list`, by which the audit goes, believed it.
 
-**The fix** (`disk/src/blocks/shelf.rs`). `list` leaves out what an earlier run's pack is too short for, so the audit fetches it. In the other order, index first, the pack can
+**The fix** (`disk/src/blocks/shelf/mod.rs`). `list` leaves out what an earlier run's pack is too short for, so the audit fetches it. In the other order, index first, the pack can
 have a hole where the index names a block. `has` now reads the record's name, so that no upload relies on such a block.
 
 A folder that is a copy also marks each partition as doubted, in the index. Its next `list` reads every record's name, and forgets those that are not there. Such a block had been freed, but may have been

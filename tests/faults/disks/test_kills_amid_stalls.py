@@ -1,24 +1,14 @@
 """A node is killed while the syncs of its busy disk take longer than a waiver lasts."""
 
-import os
 import time
-from pathlib import Path
 
 import pytest
 from support.checked_load import Load
 from support.harness import each, eventually, need, slow, with_control
-from support.small_machines import set_disk
+from support.small_machines import restart_on_a_slow_disk, set_disk
 from support.steps import kill
 
 SPINNING_MS = 13
-
-
-def restart_on_a_spinning_disk(node):
-    node.dir.with_suffix(".slow").write_bytes(bytes(48))
-    set_sync_time(node, SPINNING_MS)
-    node.env["LD_PRELOAD"] += f" {Path(os.environ['COBBLE_SHIM']).with_name('slow_disk.so')}"
-    node.env |= {"SLOW_ROOT": node.dir, "SLOW_CONTROL": node.dir.with_suffix(".slow")}
-    node.restart()
 
 
 def set_sync_time(node, ms):
@@ -46,7 +36,7 @@ def test_nodes_that_are_killed_while_their_disks_stall_count_again(new_cluster, 
     lyon, gent, porto = cluster.nodes
     objects, killed = lyon.store("photo", 20, 5000), [gent] if sites.startswith("one") else [gent, porto]
     for node in killed:
-        restart_on_a_spinning_disk(node)
+        restart_on_a_slow_disk(node, meta=(0, 0, SPINNING_MS), blocks=(0, 0, SPINNING_MS))
     if porto not in killed:
         porto.stop()
     load = Load([lyon], pause=0.02, sizes=(15_000,), mix=(1, 0, 0, 0), hot=0)

@@ -3,12 +3,13 @@
 import os
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 from support.data_disks import packed
 from support.harness import Node, each, eventually, need, slow, with_control
+from support.injector import hold_the_same
 from support.packages import needs_program
 from support.steps import delete_in_batches, kill, run
 
@@ -116,3 +117,41 @@ def test_deleting_makes_room_on_a_disk_at_its_quota(new_cluster, folders, contro
         assert eventually(lambda: packed(blocks) < before / 2 and is_safe(lyon), 90), (
             f"{packed(blocks) >> 20} MiB stay: {lyon.headline()} {porto.cli('disk', 'list')}"
         )
+
+
+def use_up(path):
+    with open(path, "ab", buffering=0) as file:
+        for size in (4 << 20, 256 << 10, 4 << 10):
+            with suppress(OSError):
+                while file.write(b"x" * size):
+                    pass
+
+
+@slow
+@needs_program("mkfs.btrfs")
+@with_control
+def test_a_disk_that_was_at_its_quota_takes_blocks_again(new_cluster, control):
+    """Another program uses up porto's quota for 25 s, while members delete and upload a little. In the control it fills
+    the disk itself."""
+    cluster = new_cluster(tuning='collection_delay = "2s"')
+    lyon, gent, porto = cluster.nodes
+    with on_btrfs(porto, ["blocks"], with_quota=not control) as volume:
+        old = lyon.store("old", 300, 100_000)
+        need(eventually(lambda: hold_the_same(cluster.nodes), 60), "three copies")
+        each(lambda _: lyon.s3("DELETE", old.popitem()[0]), range(100))
+        deadline = time.monotonic() + 25
+        while time.monotonic() < deadline:
+            use_up(volume / "other-program")
+            lyon.s3("DELETE", old.popitem()[0])
+            lyon.s3("PUT", f"/photos/new{len(old)}", os.urandom(100_000))
+            time.sleep(0.15)
+        (volume / "other-program").unlink()
+        time.sleep(40)
+
+        gent.stop()
+        status = eventually(lambda: lyon.s3("PUT", "/photos/later", os.urandom(100_000)).status == 200, 30)
+        taken = packed(volume / "blocks") // 10**6
+        assert status and taken < 50, f"uploads {'work' if status else 'fail'}, and 20 MB of blocks take {taken} MB"
+        assert "is made again" not in porto.log.read_text()
+        held = b"".join(pack.read_bytes() for pack in volume.glob("blocks/*.pack"))
+        assert all(body in held for body in old.values()), "porto has lost blocks"

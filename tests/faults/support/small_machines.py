@@ -63,6 +63,15 @@ def set_disk(node: Node, meta: Sequence[int] = (0, 0, 0), blocks: Sequence[int] 
         file.write(struct.pack("6q", *(int(ms * 1000) for ms in (*meta, *blocks))))
 
 
+def restart_on_a_slow_disk(node: Node, meta: Sequence[int] = (0, 0, 0), blocks: Sequence[int] = (0, 0, 0)) -> None:
+    """For a node of a plain cluster. `set_disk` changes the times later."""
+    node.dir.with_suffix(".slow").touch()
+    set_disk(node, meta, blocks)
+    node.env["LD_PRELOAD"] += f" {Path(os.environ['COBBLE_SHIM']).with_name('slow_disk.so')}"
+    node.env |= {"SLOW_ROOT": node.dir, "SLOW_CONTROL": node.dir.with_suffix(".slow")}
+    node.restart()
+
+
 def limit_uplinks(cluster: Cluster, zones: Sequence[str], mbit: float) -> None:
     """Each of these sites sends at most this many Mbit/s to the others, through a queue of 300 ms. Downlinks, the
     traffic within a site and that of clients stay fast."""

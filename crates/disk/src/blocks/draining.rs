@@ -69,9 +69,10 @@ impl BlockDisks {
             while self.clear(&disk, partitions, &others, || disk.is_draining()).await > 0 {
                 sleep(PAUSE).await;
             }
-            match disk.run(|shelf| Ok(shelf.has_unread_packs())).await {
-                Ok(true) if waits < WAITS_FOR_A_REREAD => waits += 1,
-                known => break known.unwrap_or(true),
+            match disk.run(|shelf| Ok((shelf.is_in_first_round(), shelf.has_unread_packs()))).await {
+                Ok((true, _)) if disk.is_draining() => {}
+                Ok((_, true)) if waits < WAITS_FOR_A_REREAD => waits += 1,
+                known => break known.map_or(true, |(_, has_unread_packs)| has_unread_packs),
             }
             sleep(Duration::from_secs(1)).await;
         };

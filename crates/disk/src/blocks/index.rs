@@ -1,25 +1,20 @@
 //! Where each block of one disk lies. Five million would not fit in a node's memory, so it is a database of its own.
 //!
-//! It holds nothing that the packs do not, so one that is damaged is thrown away and made again.
+//! It holds nothing that the packs do not, so one that is damaged is thrown away and made again. That takes hours.
+//!
+//! Invariant: a failed write says nothing about what is stored. Only corruption, or a read that fails for two seconds, is damage.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs::File,
     io,
-    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use cobble_host::DiskError;
 use cobble_model::{BlockHash, PartitionId};
 use parking_lot::Mutex;
-use rust_rocksdb::{DB, ErrorKind, WriteBatch, WriteOptions};
 
 use super::pack::{self, Name, Place};
-use crate::{
-    rows::{engine_error, options, precheck::precheck},
-    watchdog::next_step,
-};
+use crate::{vfs::REAL, watchdog::next_step};
 
 /// The first byte of a row's key. The values are part of the disk format.
 const BLOCK: u8 = b'b';
@@ -34,11 +29,25 @@ const DOUBTED: u8 = b'd';
 /// See [`super::anchor`].
 const ANCHOR: u8 = b'a';
 
+/// `None` deletes the row.
+pub type Batch = Vec<(Vec<u8>, Option<Vec<u8>>)>;
+
+/// A sorted map with a log. After a crash it is as it was after some write. The product has [RocksDB](super::rocks), and the crash
+/// simulation has a fake.
+pub trait Rows: Send + Sync {
+    fn get(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>>;
+    /// Visits the rows from this key on, for as long as `visit` says so.
+    fn visit(&self, from: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> io::Result<()>;
+    /// One that fails may show after a restart all the same. No later one succeeds before [`Self::resume`] has.
+    fn write(&self, batch: Batch, sync: bool) -> io::Result<()>;
+    /// It may fail until the rows are opened again. The next write tells.
+    fn resume(&self);
+    /// False if their folder has gone, or another has taken its place, as when a disk is mounted over it.
+    fn are_in_place(&self) -> io::Result<bool>;
+}
+
 pub struct Index {
-    db: DB,
-    path: PathBuf,
-    /// Open, so that no other folder can get its inode.
-    folder: File,
+    rows: Box<dyn Rows>,
     is_read_only: bool,
     trouble: Mutex<Option<Trouble>>,
     halted: AtomicBool,
@@ -49,7 +58,6 @@ pub struct Index {
 pub enum Trouble {
     /// Nothing suggests that its files are damaged.
     Other,
-    Unreadable,
     Damaged,
 }
 
@@ -65,19 +73,8 @@ pub struct Changes {
 }
 
 impl Index {
-    pub fn open(path: &Path) -> io::Result<Self> {
-        precheck(path)?;
-        Self::new(DB::open(&options::block_index(), path), path, false)
-    }
-
-    pub fn open_read_only(path: &Path) -> io::Result<Self> {
-        precheck(path)?;
-        Self::new(DB::open_for_read_only(&options::block_index(), path, false), path, true)
-    }
-
-    fn new(db: Result<DB, rust_rocksdb::Error>, path: &Path, is_read_only: bool) -> io::Result<Self> {
-        let (db, folder) = (db.map_err(io_error)?, File::open(path)?);
-        let index = Self { db, path: path.into(), folder, is_read_only, trouble: None.into(), halted: false.into() };
+    pub fn new(rows: Box<dyn Rows>, is_read_only: bool) -> io::Result<Self> {
+        let index = Self { rows, is_read_only, trouble: None.into(), halted: false.into() };
         // A shelf cannot be opened without these.
         index.end().and(index.live()).and(index.unread())?;
         Ok(index)
@@ -93,9 +90,8 @@ impl Index {
         if self.check_in_place().is_ok() { trouble } else { Some(Trouble::Other) }
     }
 
-    /// Fails if its folder has gone, or another has taken its place, as when a disk is mounted over it.
     pub fn check_in_place(&self) -> io::Result<()> {
-        let is_in_place = crate::vfs::REAL.is_in_place(&self.folder, &self.path)?;
+        let is_in_place = self.rows.are_in_place()?;
         is_in_place.then_some(()).ok_or_else(|| io::Error::other("its folder has gone, or another has taken its place"))
     }
 
@@ -116,29 +112,32 @@ impl Index {
     }
 
     pub fn is_doubted(&self, partition: PartitionId) -> io::Result<bool> {
-        Ok(self.checked(self.db.get_pinned(key_in(DOUBTED, partition)))?.is_some())
+        Ok(self.row(&key_in(DOUBTED, partition))?.is_some())
     }
 
     pub fn anchor(&self) -> io::Result<Option<Vec<u8>>> {
-        self.checked(self.db.get([ANCHOR]))
+        self.row(&[ANCHOR])
     }
 
     pub fn set_anchor(&self, anchor: &[u8]) -> io::Result<()> {
-        let mut batch = WriteBatch::default();
-        batch.put([ANCHOR], anchor);
-        self.write(batch, true)
+        self.write(vec![(vec![ANCHOR], Some(anchor.into()))], true)
     }
 
     /// Those in which it names a block.
     pub fn partitions(&self) -> io::Result<Vec<PartitionId>> {
-        let (mut rows, mut found) = (self.db.raw_iterator(), Vec::new());
-        rows.seek([BLOCK]);
-        while let Some(&[BLOCK, high, low, ..]) = rows.key() {
-            found.push(PartitionId(u16::from_be_bytes([high, low])));
-            next_step();
-            rows.seek([&[BLOCK, high, low][..], &[u8::MAX; size_of::<Name>()]].concat());
+        let (mut found, mut from) = (Vec::new(), vec![BLOCK]);
+        loop {
+            let mut next = None;
+            self.read(|| {
+                self.rows.visit(&from, &mut |key, _| {
+                    next = if let &[BLOCK, high, low, ..] = key { Some([high, low]) } else { None };
+                    false
+                })
+            })?;
+            let Some(partition) = next else { return Ok(found) };
+            found.push(PartitionId(u16::from_be_bytes(partition)));
+            from = [&[BLOCK][..], &partition, &[u8::MAX; size_of::<Name>()]].concat();
         }
-        self.checked(rows.status()).map(|()| found)
     }
 
     pub fn partition(&self, partition: PartitionId) -> io::Result<Vec<(BlockHash, Place)>> {
@@ -147,7 +146,6 @@ impl Index {
     }
 
     pub fn commit(&self, changes: &Changes, end: Place, sync: bool) -> io::Result<()> {
-        let mut batch = WriteBatch::default();
         let places = changes.places.iter().map(|(name, place)| ([&[BLOCK], &name[..]].concat(), place.map(encode)));
         let live = changes.live.iter().map(|(pack, &live)| {
             ([&[LIVE], &pack.to_be_bytes()[..]].concat(), (live > 0).then(|| live.to_be_bytes().to_vec()))
@@ -155,57 +153,71 @@ impl Index {
         let unread = changes.unread.iter();
         let unread = unread.map(|(pack, is)| ([&[UNREAD], &pack.to_be_bytes()[..]].concat(), is.then(Vec::new)));
         let doubted = changes.doubted.iter().map(|(&partition, is)| (key_in(DOUBTED, partition), is.then(Vec::new)));
-        for (key, value) in places.chain(live).chain(unread).chain(doubted).chain([(vec![END], Some(encode(end)))]) {
-            match value {
-                Some(value) => batch.put(key, value),
-                None => batch.delete(key),
-            }
-        }
-        self.write(batch, sync)
+        let batch = places.chain(live).chain(unread).chain(doubted).chain([(vec![END], Some(encode(end)))]);
+        self.write(batch.collect(), sync)
     }
 
-    fn write(&self, batch: WriteBatch, sync: bool) -> io::Result<()> {
+    /// Whether its last write has failed.
+    pub fn is_halted(&self) -> bool {
+        self.halted.load(Relaxed)
+    }
+
+    /// Fails unless it takes writes. Until then a write that has failed may yet show.
+    pub fn resume(&self) -> io::Result<()> {
+        if self.is_halted() { self.write(Batch::new(), false) } else { Ok(()) }
+    }
+
+    fn write(&self, batch: Batch, sync: bool) -> io::Result<()> {
         if self.is_read_only {
             return Err(io::ErrorKind::ReadOnlyFilesystem.into());
         }
-        if self.halted.load(Relaxed) {
-            // If this fails, so does the write below, and with the cause.
-            let _ = self.db.resume();
+        if self.is_halted() {
+            self.rows.resume();
         }
-        let mut options = WriteOptions::default();
-        options.set_sync(sync);
         next_step();
-        let written = self.db.write_opt(&batch, &options);
+        let written = self.rows.write(batch, sync);
         self.halted.store(written.is_err(), Relaxed);
-        self.checked(written)
+        next_step();
+        written.map_err(|error| self.noted(error))
+    }
+
+    fn row(&self, key: &[u8]) -> io::Result<Option<Vec<u8>>> {
+        let mut found = None;
+        self.read(|| self.rows.get(key).map(|row| found = row)).map(|()| found)
     }
 
     fn get(&self, key: &[u8]) -> io::Result<Option<Place>> {
-        self.checked(self.db.get_pinned(key))?.map(|value| self.understood(decode(&value))).transpose()
+        self.row(key)?.map(|value| self.understood(decode(&value))).transpose()
     }
 
-    fn scan<T, C: Default + Extend<T>>(
-        &self,
-        prefix: &[u8],
-        read: impl Fn(&[u8], &[u8]) -> Option<T>,
-    ) -> io::Result<C> {
-        let (mut rows, mut found) = (self.db.raw_iterator(), C::default());
-        rows.seek(prefix);
-        while let Some((rest, value)) = rows.item().and_then(|(key, value)| Some((key.strip_prefix(prefix)?, value))) {
-            found.extend([self.understood(read(rest, value))?]);
-            next_step();
-            rows.next();
-        }
-        self.checked(rows.status()).map(|()| found)
+    fn scan<T, C: FromIterator<T>>(&self, prefix: &[u8], read: impl Fn(&[u8], &[u8]) -> Option<T>) -> io::Result<C> {
+        let mut found = Vec::new();
+        self.read(|| {
+            found.clear();
+            self.rows.visit(prefix, &mut |key, value| {
+                next_step();
+                key.strip_prefix(prefix).map(|rest| found.push(read(rest, value))).is_some()
+            })
+        })?;
+        self.understood(found.into_iter().collect())
     }
 
     fn understood<T>(&self, row: Option<T>) -> io::Result<T> {
         row.ok_or_else(|| self.noted(io::Error::new(io::ErrorKind::InvalidData, "a row of the index makes no sense")))
     }
 
-    fn checked<T>(&self, outcome: Result<T, rust_rocksdb::Error>) -> io::Result<T> {
-        next_step();
-        outcome.map_err(|error| self.noted(io_error(error)))
+    /// Waits for an error of the disk to pass, unless the index is to be opened again anyway.
+    fn read(&self, mut read: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        let mut read = || {
+            let outcome = read();
+            next_step();
+            outcome
+        };
+        let outcome = match read() {
+            Err(error) if is_unreadable(&error) && self.trouble().is_none() => REAL.patiently(read).map_err(lasting),
+            outcome => outcome,
+        };
+        outcome.map_err(|error| self.noted(error))
     }
 
     fn noted(&self, error: io::Error) -> io::Error {
@@ -217,25 +229,19 @@ impl Index {
     }
 }
 
-/// RocksDB passes the cause of an error on only as text.
 pub fn trouble_of(error: &io::Error) -> Trouble {
-    let says = |causes: &[&str]| causes.iter().any(|cause| error.to_string().contains(cause));
-    match error.kind() {
-        io::ErrorKind::InvalidData => Trouble::Damaged,
-        _ if says(&["No such file", "Input/output error", "Structure needs cleaning", "Bad message"]) => {
-            Trouble::Unreadable
-        }
-        _ => Trouble::Other,
-    }
+    if error.kind() == io::ErrorKind::InvalidData { Trouble::Damaged } else { Trouble::Other }
 }
 
-fn io_error(error: rust_rocksdb::Error) -> io::Error {
-    let kind = match error.kind() {
-        _ if matches!(engine_error(error.clone()), DiskError::Full) => io::ErrorKind::StorageFull,
-        ErrorKind::Corruption | ErrorKind::InvalidArgument | ErrorKind::NotSupported => io::ErrorKind::InvalidData,
-        _ => io::ErrorKind::Other,
-    };
-    io::Error::new(kind, error)
+/// Whether the disk is to blame, and not the process. RocksDB passes the cause of an error on only as text.
+pub fn is_unreadable(error: &io::Error) -> bool {
+    let causes = ["No such file", "Input/output error", "Structure needs cleaning", "Bad message"];
+    trouble_of(error) == Trouble::Other && causes.iter().any(|cause| error.to_string().contains(cause))
+}
+
+/// For the error of a read that has failed for two seconds.
+pub fn lasting(error: io::Error) -> io::Error {
+    if is_unreadable(&error) { io::Error::new(io::ErrorKind::InvalidData, error) } else { error }
 }
 
 fn key_in(table: u8, partition: PartitionId) -> Vec<u8> {

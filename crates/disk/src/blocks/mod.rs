@@ -16,6 +16,7 @@ mod hang_tests;
 mod index;
 mod owner;
 mod pack;
+mod rocks;
 mod shelf;
 #[cfg(test)]
 mod tests;
@@ -44,12 +45,12 @@ use futures::{
 };
 use tokio::sync::RwLock;
 
-use self::disk::Disk;
 pub use self::{
     clearing::is_one_disk,
     disk::DiskState,
     owner::{Owner, is_unlabelled},
 };
+use self::{disk::Disk, shelf::Shelf};
 
 const TEND_EVERY: Duration = Duration::from_secs(1);
 
@@ -273,13 +274,16 @@ impl BlockStore for BlockDisks {
     fn list(&self, partition: PartitionId) -> DiskFuture<Vec<BlockHash>> {
         let disks = self.all();
         async move {
-            let list = async |disks: &[Arc<Disk>]| {
-                join_all(disks.iter().map(|disk| disk.run(move |shelf| shelf.list(partition)))).await
-            };
+            let unless_unread =
+                move |shelf: &Shelf| (!shelf.is_in_first_round()).then(|| shelf.list(partition)).transpose();
+            let list = async |disks: &[Arc<Disk>]| join_all(disks.iter().map(|disk| disk.run(unless_unread))).await;
             // In the order in which blocks move, so that one that does so meanwhile is seen twice rather than not at all.
             let (draining, others): (Vec<_>, Vec<_>) = disks[1..].iter().cloned().partition(|disk| disk.is_draining());
             let lists = [list(&draining).await, list(&disks[..1]).await, list(&others).await].concat();
-            let mut hashes: Vec<_> = lists.into_iter().flatten().flatten().collect();
+            // To leave those blocks out would have them all fetched again.
+            let lists: Option<Vec<_>> = lists.into_iter().flatten().collect();
+            let mut hashes =
+                lists.ok_or_else(|| DiskError::Io("a disk is being read, to find its blocks".into()))?.concat();
             hashes.sort_unstable();
             hashes.dedup();
             Ok(hashes)

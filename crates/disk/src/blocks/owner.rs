@@ -11,7 +11,11 @@ use std::{
 };
 
 use super::pack;
-use crate::{MountNote, watchdog::next_step};
+use crate::{
+    MountNote,
+    vfs::{Fs, REAL},
+    watchdog::next_step,
+};
 
 const CLUSTER: &str = "cluster-";
 const NODE: &str = "node-";
@@ -35,15 +39,14 @@ fn names_in(folder: &Path) -> io::Result<Vec<String>> {
 }
 
 /// What follows `kind` in the name of a file that is only a name. The folder may hold an operator's own files too.
-pub(super) fn label<'a>(folder: &Path, name: &'a str, kind: &str) -> io::Result<Option<&'a str>> {
+pub(super) fn label<'a>(fs: Fs, folder: &Path, name: &'a str, kind: &str) -> io::Result<Option<&'a str>> {
     let rest = name.strip_prefix(kind).filter(|rest| rest.bytes().all(|it| it.is_ascii_hexdigit()));
     let Some(rest) = rest else { return Ok(None) };
-    let file = fs::symlink_metadata(folder.join(name))?;
-    Ok((file.is_file() && file.len() == 0).then_some(rest))
+    Ok(fs.is_empty_file(&folder.join(name))?.then_some(rest))
 }
 
 fn labels<'a>(folder: &Path, names: &'a [String], kind: &str) -> io::Result<Vec<&'a str>> {
-    names.iter().filter_map(|name| label(folder, name, kind).transpose()).collect()
+    names.iter().filter_map(|name| label(REAL, folder, name, kind).transpose()).collect()
 }
 
 /// Whether the folder is known to name no cluster.

@@ -6,30 +6,24 @@
 //! Invariant: no page of a synced record is written again, since a power cut may spoil any sector under way.
 
 use std::{
-    fs::File,
     io,
-    num::NonZeroU64,
-    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
-use cobble_host::Buffer;
 use cobble_model::{BlockHash, PartitionId, mutation::rule};
 use crc_fast::{CrcAlgorithm, Digest};
-use rustix::{
-    fs::{Advice, FallocateFlags, SeekFrom, fadvise, fallocate, fstatfs, seek},
-    io::Errno,
-};
 
-use crate::watchdog::next_step;
+use crate::{
+    vfs::{Advice, File},
+    watchdog::next_step,
+};
 
 const PAGE: u32 = 4096;
 /// A record is the block's name, its length, a checksum of all the rest, and its bytes.
 const HEADER: usize = size_of::<Name>() + 2 * size_of::<u32>();
 /// Far above any block. It bounds what a damaged length can make us allocate.
 pub const MAX_LEN: u32 = 8 << 20;
-const BTRFS_MAGIC: u32 = 0x9123_683E;
 const EXTENSION: &str = "pack";
 
 /// The partition, then the hash, so that names sort by partition.
@@ -98,49 +92,52 @@ cobble_model::fixture!("header in a pack", bytes header(&name(PartitionId(258), 
 /// Pads the record to a whole page. If a file ends within a page, ext4 and XFS write that page again when it grows.
 pub fn write(file: &File, place: Place, name: &Name, bytes: &[u8]) -> io::Result<()> {
     next_step();
-    file.write_all_at(&header(name, bytes), place.offset.into())?;
-    file.write_all_at(bytes, place.body())?;
+    file.write(&header(name, bytes), place.offset.into())?;
+    file.write(bytes, place.body())?;
     let padding = if rule("record_fills_its_last_page") { place.span() as usize - HEADER - bytes.len() } else { 0 };
-    file.write_all_at(&[0; PAGE as usize][..padding], place.end())
+    file.write(&[0; PAGE as usize][..padding], place.end())
 }
 
 /// btrfs gives back no part of an extent while another is in use, and puts all that one sync writes into one extent.
 pub fn frees_only_whole_extents(file: &File) -> bool {
-    fstatfs(file).is_ok_and(|found| found.f_type as u32 == BTRFS_MAGIC)
+    file.is_on_btrfs()
 }
 
 /// Gives the record that was just written an extent of its own. On pages that are dirty, this advice starts their writing.
 pub fn end_extent(file: &File, place: Place) {
-    let _ = fadvise(file, place.offset.into(), NonZeroU64::new(place.span().into()), Advice::DontNeed);
+    file.advise(place.offset.into(), place.span().into(), Advice::DontNeed);
 }
 
 pub fn read(file: &File, place: Place) -> io::Result<Bytes> {
-    Buffer::read(file, place.body(), place.len as usize).map(Bytes::from)
+    file.read_bytes(place.body(), place.len as usize)
 }
 
 /// Whether the record is there. In a backup of a running node, a pack may end before it or have a hole in its place.
 /// Under a damaged header the block may be sound, and the last copy. Only its hash can tell, when it is read.
 pub fn holds(file: &File, place: Place, name: &Name) -> io::Result<bool> {
-    if file.metadata()?.len() < place.end() {
+    if file.stat()?.len < place.end() {
         return Ok(false);
     }
     let mut found = [0; size_of::<Name>()];
-    file.read_exact_at(&mut found, place.offset.into())?;
+    file.read_exact(&mut found, place.offset.into())?;
     Ok(found == *name || read(file, place)?.iter().any(|&byte| byte != 0))
 }
 
 /// On a file system that cannot make holes, only the header is wiped, and the space comes back with the whole pack.
 pub fn punch(file: &File, place: Place) -> io::Result<()> {
-    let hole = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-    fallocate(file, hole, place.offset.into(), place.span().into())
-        .or_else(|_| file.write_all_at(&[0; HEADER], place.offset.into()))
+    file.punch(place.offset.into(), place.span().into()).or_else(|_| file.write(&[0; HEADER], place.offset.into()))
 }
 
 /// Makes sure that what is read from now on is on the disk. After a sync that failed, Linux keeps the pages that it
 /// could not write, and the next sync succeeds.
 pub fn settle(file: &File) -> io::Result<()> {
-    file.sync_data()?;
-    Ok(fadvise(file, 0, None, Advice::DontNeed)?)
+    if rule("unread_pack_is_synced") {
+        file.sync_data()?;
+    }
+    if rule("unread_pack_is_read_past_the_cache") {
+        file.advise(0, 0, Advice::DontNeed);
+    }
+    Ok(())
 }
 
 /// The whole records from some place on. It passes over holes, and over whatever is torn, damaged or unreadable.
@@ -162,12 +159,14 @@ impl<'a> Records<'a> {
 
     fn record_here(&mut self) -> io::Result<Option<(Name, Place)>> {
         let (mut name, mut len, mut found) = ([0; size_of::<Name>()], [0; size_of::<u32>()], [0; HEADER]);
-        self.file.read_exact_at(&mut found, self.at.offset.into())?;
+        self.file.read_exact(&mut found, self.at.offset.into())?;
         self.jump = PAGE;
         name.copy_from_slice(&found[..size_of::<Name>()]);
         len.copy_from_slice(&found[size_of::<Name>()..][..size_of::<u32>()]);
         let place = Place { len: u32::from_be_bytes(len), ..self.at };
-        let is_whole = place.len <= MAX_LEN && header(&name, &read(self.file, place)?) == found;
+        let is_whole = place.len <= MAX_LEN
+            && (header(&name, &read(self.file, place)?) == found
+                || place.len > 0 && !rule("record_in_a_pack_is_checked"));
         self.met_garbage |= !is_whole && found != [0; HEADER];
         Ok(is_whole.then_some((name, place)))
     }
@@ -179,11 +178,10 @@ impl Iterator for Records<'_> {
     fn next(&mut self) -> Option<Self::Item> {
         loop {
             next_step();
-            let data = match seek(self.file, SeekFrom::Data(self.at.offset.into())) {
-                Ok(data) => u32::try_from(data).ok()?,
-                Err(Errno::NXIO) => return None,
+            let data = match self.file.next_data(self.at.offset.into()) {
+                Ok(data) => u32::try_from(data?).ok()?,
                 Err(error) => {
-                    self.error = Some(error.into());
+                    self.error = Some(error);
                     return None;
                 }
             };

@@ -1,4 +1,4 @@
-//! The file system, as far as the row log uses it. The product has [`Real`], and the crash simulation has a fake.
+//! The file system, as far as the row log and the packs use it. The product has [`Real`], and the crash simulations have a fake.
 //!
 //! Each method is one call of the standard library or the kernel, and promises no more than POSIX does.
 //! `docs/internals/protocols/disk.md` says what a crash may leave of each.
@@ -16,11 +16,22 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
+use cobble_host::Buffer;
 use cobble_model::mutation::rule;
 pub use rustix::fs::Advice;
-use rustix::fs::{FsWord, Timespec, Timestamps, UTIME_NOW, fadvise, futimens, statfs};
+use rustix::{
+    fs::{
+        FallocateFlags, FsWord, SeekFrom, Timespec, Timestamps, UTIME_NOW, fadvise, fallocate, fstatfs, futimens, seek,
+        statfs,
+    },
+    io::Errno,
+};
+
+use crate::watchdog::next_step;
 
 const ZFS: FsWord = 0x2fc1_2fc1;
+const BTRFS: u32 = 0x9123_683E;
 /// A read error must last this long to count as damage.
 pub const ERRORS_PASS_WITHIN: Duration = Duration::from_secs(2);
 /// It bounds the memory for a file that lies in many pieces.
@@ -39,6 +50,10 @@ pub enum Mode {
     Write,
     /// As `Write`, and the file is emptied.
     Truncate,
+    /// For reading and writing a file that exists.
+    Update,
+    /// The same for a file that does not exist yet.
+    CreateNew,
 }
 
 #[derive(Clone, Copy)]
@@ -54,6 +69,8 @@ pub trait FileSystem: Send + Sync {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<File>;
     fn stat(&self, path: &Path) -> io::Result<Stat>;
     fn list(&self, folder: &Path) -> io::Result<Vec<PathBuf>>;
+    /// A link or a folder is none.
+    fn is_empty_file(&self, path: &Path) -> io::Result<bool>;
     fn create_folder(&self, path: &Path) -> io::Result<()>;
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
     fn link(&self, from: &Path, to: &Path) -> io::Result<()>;
@@ -66,6 +83,13 @@ pub trait FileSystem: Send + Sync {
 pub trait OpenFile: Send + Sync {
     /// It may read less, as at the file's end.
     fn read(&self, into: &mut [u8], offset: u64) -> io::Result<usize>;
+    /// Reads exactly so many bytes.
+    fn read_bytes(&self, offset: u64, len: usize) -> io::Result<Bytes>;
+    /// Where the first bytes from this offset on lie that may be no hole.
+    fn next_data(&self, offset: u64) -> io::Result<Option<u64>>;
+    /// Gives these bytes' room back, after which they read as zeros. The length stays.
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()>;
+    fn is_on_btrfs(&self) -> bool;
     /// After an error, any part may have been written.
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
     fn set_len(&self, len: u64) -> io::Result<()>;
@@ -152,8 +176,9 @@ impl From<Metadata> for Stat {
 
 impl FileSystem for Real {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<File> {
-        let (writes, mut options) = (mode != Mode::Read, fs::File::options());
-        Ok(Box::new(options.read(true).write(writes).create(writes).truncate(mode == Mode::Truncate).open(path)?))
+        let mut options = fs::File::options();
+        options.read(true).write(mode != Mode::Read).create(matches!(mode, Mode::Write | Mode::Truncate));
+        Ok(Box::new(options.truncate(mode == Mode::Truncate).create_new(mode == Mode::CreateNew).open(path)?))
     }
 
     fn stat(&self, path: &Path) -> io::Result<Stat> {
@@ -161,7 +186,11 @@ impl FileSystem for Real {
     }
 
     fn list(&self, folder: &Path) -> io::Result<Vec<PathBuf>> {
-        fs::read_dir(folder)?.map(|file| Ok(file?.path())).collect()
+        fs::read_dir(folder)?.inspect(|_| next_step()).map(|file| Ok(file?.path())).collect()
+    }
+
+    fn is_empty_file(&self, path: &Path) -> io::Result<bool> {
+        fs::symlink_metadata(path).map(|found| found.is_file() && found.len() == 0)
     }
 
     fn create_folder(&self, path: &Path) -> io::Result<()> {
@@ -192,6 +221,25 @@ impl FileSystem for Real {
 impl OpenFile for fs::File {
     fn read(&self, into: &mut [u8], offset: u64) -> io::Result<usize> {
         self.read_at(into, offset)
+    }
+
+    fn read_bytes(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        Buffer::read(self, offset, len).map(Bytes::from)
+    }
+
+    fn next_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        match seek(self, SeekFrom::Data(offset)) {
+            Err(Errno::NXIO) => Ok(None),
+            found => Ok(Some(found?)),
+        }
+    }
+
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
+        Ok(fallocate(self, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len)?)
+    }
+
+    fn is_on_btrfs(&self) -> bool {
+        fstatfs(self).is_ok_and(|found| found.f_type as u32 == BTRFS)
     }
 
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

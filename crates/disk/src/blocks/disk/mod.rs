@@ -41,8 +41,7 @@ use crate::{
 const MAX_THREADS: usize = 32;
 /// What the kernel has been given cannot be overtaken, so a small read or a sync waits behind this many blocks at most.
 const MAX_READS: usize = 2;
-/// Work waits this long for an index that is being opened again. Making one again takes far longer, and work then
-/// fails.
+/// Work waits this long for an index that is being opened again, and then fails.
 const BRIEF_REOPENING: Duration = Duration::from_secs(3);
 /// Rows need room beyond their share for logs, compactions and their ballast, and while blocks are moved out of their way.
 const HEADROOM: u64 = 1 << 30;
@@ -86,8 +85,6 @@ pub struct Disk {
     /// Why the probe finds it dead, although its index still answers from memory.
     unreadable: Mutex<Option<DiskError>>,
     set_aside: Mutex<Option<DiskError>>,
-    /// How often the index has failed since it was last rebuilt.
-    index_failures: AtomicU64,
     /// How often the shelf has been opened.
     openings: AtomicU64,
     reopening_since: Mutex<Option<Instant>>,
@@ -122,7 +119,6 @@ impl Disk {
             shelf: None.into(),
             closed: None.into(),
             set_aside: None.into(),
-            index_failures: 0.into(),
             openings: 0.into(),
             reopening_since: None.into(),
             used: Arc::default(),
@@ -335,7 +331,7 @@ impl Disk {
         }
     }
 
-    /// An index that fails is first opened again, and then made again.
+    /// An index that fails is opened again, or made again if it is damaged.
     fn attempt_and_mend<T>(&self, work: impl Fn(&Shelf) -> io::Result<T>) -> Result<T, DiskError> {
         let attempt = || {
             let (openings, scheduler) = (self.openings.load(Relaxed), self.scheduler());

@@ -4,7 +4,7 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::Path,
-    sync::atomic::Ordering::Relaxed,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -16,10 +16,12 @@ use crate::{
     Probe,
     blocks::{
         index::{self, Index, Trouble},
-        shelf::Shelf,
+        rocks,
+        shelf::{Parts, Shelf},
     },
     mounts::NOT_MOUNTED,
     scheduler::Scheduler,
+    vfs::{REAL, Real},
     watchdog::{next_step, untimed},
 };
 
@@ -30,6 +32,9 @@ const LAST_RETRY: Duration = Duration::from_secs(30);
 const LAST_REREAD: Duration = Duration::from_secs(24 * 3600);
 /// The ballast is for the index's write buffers and a compaction, which follow the blocks up to this much.
 const MAX_BALLAST: u64 = 16 << 20;
+/// An opening reads unread packs for this long, which after a crash is mostly enough. Upkeep does the rest, a turn at a time.
+const READING_AT_OPENING: Duration = Duration::from_secs(5);
+const TURN_OF_READING: Duration = Duration::from_secs(2);
 const INDEX: &str = "index";
 
 /// What [`Disk::tend`] keeps between its calls.
@@ -50,6 +55,12 @@ impl Retry {
         self.0 = is_needed.then(|| if is_due { (Instant::now(), longest.min(pause * 2)) } else { (since, pause) });
         is_due
     }
+}
+
+/// Says yes for this long.
+fn within(time: Duration) -> impl Fn() -> bool {
+    let began = Instant::now();
+    move || began.elapsed() < time
 }
 
 impl Disk {
@@ -78,16 +89,28 @@ impl Disk {
         *self.faults.trial_time.lock() = probe.trial_time();
         self.save_drain_mark();
         self.reserve.tend(MAX_BALLAST.min(self.used.load(Relaxed) / 16));
+        // RocksDB takes some failures for lack of room as final, such as a quota.
+        let is_halted = |shelf: &Shelf| shelf.index().is_halted();
+        if self.why_closed().is_none()
+            && self.shelf().as_ref().is_some_and(is_halted)
+            && let Err(error) = self.attempt(|shelf| shelf.index().resume())
+        {
+            self.set_aside.lock().get_or_insert(error);
+        }
         if retry.is_due(self.refusal().is_some(), LAST_RETRY) {
             let (turns, takes_writes) = (self.watchdog.turns(), self.trial_write().is_ok());
             if takes_writes && !self.watchdog.has_hung() {
                 self.proven_at.store(turns, Relaxed);
                 *self.set_aside.lock() = None;
             }
-            self.reopen(|shelf| shelf.is_none_or(|shelf| takes_writes && shelf.index().is_read_only()));
+            self.reopen(|shelf| {
+                shelf.is_none_or(|shelf| takes_writes && (shelf.index().is_read_only() || is_halted(shelf)))
+            });
         }
         let has_unread = self.shelf().as_ref().is_some_and(Shelf::has_unread_packs);
-        if reread.is_due(has_unread, LAST_REREAD) && self.attempt(Shelf::read_unread_packs).is_err() {
+        let is_due =
+            self.shelf().as_ref().is_some_and(Shelf::is_amid_a_round) || reread.is_due(has_unread, LAST_REREAD);
+        if is_due && self.attempt(|shelf| shelf.read_unread_packs(within(TURN_OF_READING))).is_err() {
             self.reopen_if_troubled();
         }
         if self.refusal().is_none() && self.shelf().as_ref().is_some_and(Shelf::needs_new_anchor) {
@@ -169,15 +192,15 @@ impl Disk {
         self.drain_mark.load(&self.path).map_err(|error| self.failed(&error))?;
         let scheduler = Scheduler::of(&self.path);
         *self.scheduler.lock() = scheduler;
-        let open = |index| Shelf::open(&self.path, index, self.used.clone(), self.faults.clone());
+        let open = |index| {
+            let (used, faults) = (self.used.clone(), self.faults.clone());
+            let parts = Parts { fs: Arc::new(Real), index, first_anchor: rand::random(), used, faults };
+            Shelf::open(&self.path, parts, within(READING_AT_OPENING))
+        };
         let mut shelf = self.open_index(trouble).map(open);
-        // The shelf reads more of the index than opening that does. An unreadable one is given up at its second failure.
-        for _ in 0..2 {
-            if let Ok(Err(error)) = &shelf
-                && let found @ (Trouble::Unreadable | Trouble::Damaged) = index::trouble_of(error)
-            {
-                shelf = self.open_index(Some(found)).map(open);
-            }
+        // The shelf reads more of the index than opening that does.
+        if matches!(&shelf, Ok(Err(error)) if index::trouble_of(error) == Trouble::Damaged) {
+            shelf = self.open_index(Some(Trouble::Damaged)).map(open);
         }
         let shelf = shelf.flatten();
         self.openings.fetch_add(shelf.is_ok().into(), Relaxed);
@@ -207,33 +230,39 @@ impl Disk {
         Ok(())
     }
 
-    /// Opens the index. Rebuilding one takes hours, so one that is not known to be damaged gets a second chance. It is
-    /// also kept while the disk takes no writes, since it still serves reads.
-    fn open_index(&self, mut trouble: Option<Trouble>) -> io::Result<Index> {
+    /// Opens the index. Making one again takes hours, so that is done only for damage. One that cannot be written is kept, since it
+    /// still serves reads.
+    fn open_index(&self, trouble: Option<Trouble>) -> io::Result<Index> {
         let path = self.path.join(INDEX);
         fs::create_dir_all(&self.path)?;
-        loop {
-            let is_lost = match trouble {
-                Some(Trouble::Damaged) => true,
-                Some(Trouble::Unreadable) => self.index_failures.fetch_add(1, Relaxed) > 0,
-                Some(Trouble::Other) | None => false,
-            };
-            if is_lost && self.trial_write().is_ok() {
-                self.faults.note("its index is damaged, and is made again by reading the whole disk");
-                self.index_failures.store(0, Relaxed);
-                fs::remove_dir_all(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
-                return Index::open(&path);
-            }
-            let error = match Index::open(&path) {
-                Ok(index) => return Ok(index),
-                Err(error) => error,
-            };
-            trouble = Some(index::trouble_of(&error));
-            let why = self.failed(&error);
-            if is_lost || trouble == Some(Trouble::Other) {
-                *self.set_aside.lock() = Some(why);
-                return Index::open_read_only(&path).map_err(|_| error);
-            }
+        if trouble == Some(Trouble::Damaged) && self.trial_write().is_ok() {
+            self.faults.note("its index is damaged, and is made again by reading the whole disk");
+            fs::remove_dir_all(&path).or_else(|error| if path.exists() { Err(error) } else { Ok(()) })?;
+            return rocks::open(&path);
         }
+        let error = match rocks::open(&path) {
+            Ok(index) => return Ok(index),
+            Err(error) => error,
+        };
+        let (why, read_only) = (self.failed(&error), || {
+            next_step();
+            rocks::open_read_only(&path)
+        });
+        // Only an opening that writes nothing can tell whether it is a read that fails.
+        let opened = match index::is_unreadable(&error) && trouble != Some(Trouble::Damaged) {
+            true => REAL.patiently(read_only).map_err(index::lasting),
+            false => read_only(),
+        };
+        let is_damage = |error: &io::Error| index::trouble_of(error) == Trouble::Damaged;
+        if trouble != Some(Trouble::Damaged) && (is_damage(&error) || opened.as_ref().is_err_and(is_damage)) {
+            drop(opened);
+            return self.open_index(Some(Trouble::Damaged));
+        }
+        // The error may have passed.
+        if let Some(index) = opened.is_ok().then(|| rocks::open(&path).ok()).flatten() {
+            return Ok(index);
+        }
+        *self.set_aside.lock() = Some(why);
+        opened.map_err(|_| error)
     }
 }

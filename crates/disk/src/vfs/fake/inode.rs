@@ -82,6 +82,12 @@ impl Inode {
     }
 
     pub fn write(&mut self, mut bytes: &[u8], mut offset: usize, now: i64) {
+        // To extend a file, ext4 and XFS zero the rest of its last page, and write that again.
+        let (last, used) = (self.len() as usize / PAGE, self.len() as usize % PAGE);
+        if used > 0 && offset / PAGE > last && !bytes.is_empty() {
+            let page = self.page(last);
+            self.unsynced.entry(last).or_default().push(page.into());
+        }
         while !bytes.is_empty() {
             let (number, start) = (offset / PAGE, offset % PAGE);
             let (mut page, part) = (self.page(number), (PAGE - start).min(bytes.len()));

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use rustix::io::Errno;
@@ -138,11 +139,14 @@ impl State {
 
 impl FileSystem for FakeFs {
     fn open(&self, path: &Path, mode: Mode) -> io::Result<File> {
-        let is_change = mode == Mode::Truncate || mode == Mode::Write && self.state().find(path).is_err();
+        let creates = !matches!(mode, Mode::Read | Mode::Update);
+        let is_change = mode == Mode::Truncate || creates && self.state().find(path).is_err();
         let mut state = if is_change { self.step() } else { self.state() };
         state.try_reading("opening", path)?;
-        let number =
-            state.find(path).or_else(|error| if mode == Mode::Read { Err(error) } else { state.create(path) })?;
+        if mode == Mode::CreateNew && state.find(path).is_ok() {
+            return Err(Errno::EXIST.into());
+        }
+        let number = state.find(path).or_else(|error| if creates { state.create(path) } else { Err(error) })?;
         if mode == Mode::Truncate {
             let now = state.image.tick();
             state.image.inode(number).set_len(0, now);
@@ -161,6 +165,10 @@ impl FileSystem for FakeFs {
         let mut state = self.state();
         state.try_reading("listing", folder).and(state.find(folder))?;
         Ok(state.image.paths().filter(|path| path.parent() == Some(folder)).collect())
+    }
+
+    fn is_empty_file(&self, path: &Path) -> io::Result<bool> {
+        self.stat(path).map(|found| found.len == 0)
     }
 
     fn create_folder(&self, path: &Path) -> io::Result<()> {
@@ -248,6 +256,25 @@ impl OpenFile for FakeFile {
         let mut state = self.fs.state();
         state.try_reading("reading", &self.path)?;
         state.image.inodes[&self.number].read(into, offset as usize).ok_or(Errno::IO.into())
+    }
+
+    fn read_bytes(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let mut bytes = vec![0; len];
+        <dyn OpenFile>::read_exact(self, &mut bytes, offset).map(|()| bytes.into())
+    }
+
+    fn next_data(&self, offset: u64) -> io::Result<Option<u64>> {
+        self.stat().map(|found| (offset < found.len).then_some(offset))
+    }
+
+    fn punch(&self, offset: u64, len: u64) -> io::Result<()> {
+        self.change("punching", |inode, now| {
+            inode.write(&vec![0; len.min(inode.len().saturating_sub(offset)) as usize], offset as usize, now);
+        })
+    }
+
+    fn is_on_btrfs(&self) -> bool {
+        false
     }
 
     fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {

@@ -5,26 +5,30 @@
 //!
 //! Concurrent writers share one append and one sync, which on a spinning disk is one seek for all of them. The index is
 //! not synced with them: it remembers how far it has got, and opening the shelf reads the packs on from there. A pack
-//! that may hold more than the index knows is **unread**, and is read again and again until that succeeds.
+//! that may hold more than the index knows is **[unread]**, and is read again and again until that succeeds.
+
+#[cfg(test)]
+mod crashes;
+mod unread;
 
 use std::{
     cmp::Ordering,
     collections::{BTreeMap, BTreeSet},
-    fs::{self, File},
     io,
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
         mpsc,
     },
 };
 
 use bytes::Bytes;
-use cobble_model::mutation::rule;
+use cobble_model::mutation::{Limit, rule};
 use cobble_model::{BlockHash, PartitionId};
 use parking_lot::{Mutex, MutexGuard};
 
+use self::unread::Round;
 use super::{
     anchor,
     faults::Faults,
@@ -33,11 +37,12 @@ use super::{
 };
 use crate::{
     quota::is_full,
+    vfs::{File, FileSystem, Mode},
     watchdog::{next_step, untimed},
 };
 
 /// A disk of 4 TB then has 60,000 files, and a lost one costs seconds to fetch again.
-const PACK_SIZE: u32 = 64 << 20;
+const PACK_SIZE: Limit = Limit::new(64 << 20, 32 << 10);
 
 struct Waiting {
     name: Name,
@@ -46,7 +51,18 @@ struct Waiting {
     done: mpsc::Sender<Result<(), Arc<io::Error>>>,
 }
 
+/// What a shelf gets from outside. The crash simulation brings its own.
+pub struct Parts {
+    pub fs: Arc<dyn FileSystem>,
+    pub index: Index,
+    /// Any number, after which the anchors of this opening are named.
+    pub first_anchor: u32,
+    pub used: Arc<AtomicU64>,
+    pub faults: Arc<Faults>,
+}
+
 pub struct Shelf {
+    fs: Arc<dyn FileSystem>,
     root: PathBuf,
     index: Index,
     waiting: Mutex<Vec<Waiting>>,
@@ -58,6 +74,9 @@ pub struct Shelf {
     used: Arc<AtomicU64>,
     /// By number, with the place from which each has yet to be read.
     unread: Mutex<BTreeMap<u32, Place>>,
+    round: Mutex<Round>,
+    /// Whether some pack that was unread at the opening has not had its first turn.
+    is_in_first_round: AtomicBool,
     /// The first pack of this opening. Those before it no longer grow.
     first_own: u32,
     /// Their lengths, as far as they have been looked at.
@@ -65,22 +84,21 @@ pub struct Shelf {
     faults: Arc<Faults>,
     /// Whether the anchor is missing, or older than a hole.
     needs_new_anchor: AtomicBool,
+    next_anchor: AtomicU32,
 }
 
 impl Shelf {
-    pub fn open(root: &Path, index: Index, used: Arc<AtomicU64>, faults: Arc<Faults>) -> io::Result<Self> {
-        let mut packs = BTreeSet::new();
-        for file in fs::read_dir(root)? {
-            packs.extend(pack::number(&file?.path()));
-            next_step();
-        }
+    /// It reads unread packs for as long as `goes_on` says so, and leaves the others to [`Self::read_unread_packs`].
+    pub fn open(root: &Path, parts: Parts, goes_on: impl Fn() -> bool) -> io::Result<Self> {
+        let Parts { fs, index, first_anchor, used, faults } = parts;
+        let packs = BTreeSet::from_iter(fs.list(root)?.iter().filter_map(|file| pack::number(file)));
         let (covered, mut live, marked) = (index.end()?, index.live()?, index.unread()?);
         live.retain(|pack, _| packs.contains(pack));
         used.store(live.values().copied().map(u64::from).sum(), Relaxed);
         let unread_part = |&pack: &u32| match pack.cmp(&covered.pack) {
             _ if marked.contains(&pack) || !live.contains_key(&pack) => Some((pack, Place::start_of(pack))),
             Ordering::Less => None,
-            Ordering::Equal => Some((pack, covered)),
+            Ordering::Equal => rule("last_pack_is_read_on").then_some((pack, covered)),
             Ordering::Greater => Some((pack, Place::start_of(pack))),
         };
         let unread: BTreeMap<_, _> = packs.iter().filter_map(unread_part).collect();
@@ -90,7 +108,10 @@ impl Shelf {
         let (waiting, live, unread) = (Mutex::default(), live.into(), unread.into());
         let (root, first_own, lengths) = (root.into(), end.pack, Mutex::default());
         let shelf = Self {
+            fs,
             root,
+            is_in_first_round: (!index.is_read_only()).into(),
+            round: Mutex::default(),
             index,
             waiting,
             end: end.into(),
@@ -101,17 +122,18 @@ impl Shelf {
             lengths,
             faults,
             needs_new_anchor: true.into(),
+            next_anchor: first_anchor.into(),
         };
         if !shelf.index.is_read_only() {
             shelf.index.commit(&marks, end, false)?;
-            if !anchor::holds(&shelf.root, &shelf.index)? {
+            if !anchor::holds(&*shelf.fs, &shelf.root, &shelf.index)? {
                 tracing::warn!("{} was copied or restored, so each block is looked for", shelf.root.display());
                 shelf.doubt()?;
             }
             // A crash may have come between a hole and its anchor. A failure is tried again later.
             let _ = shelf.renew_anchor();
             // If the index fails here, the shelf's first use finds that too.
-            let _ = shelf.read_unread_packs().inspect_err(|error| shelf.faults.note(error));
+            let _ = shelf.read_unread_packs(goes_on).inspect_err(|error| shelf.faults.note(error));
         }
         Ok(shelf)
     }
@@ -137,11 +159,8 @@ impl Shelf {
     fn replace_anchor(&self) -> io::Result<()> {
         self.index.check_in_place()?;
         self.needs_new_anchor.store(false, Relaxed);
-        anchor::renew(&self.root, &self.index).inspect_err(|_| self.needs_new_anchor.store(true, Relaxed))
-    }
-
-    pub fn has_unread_packs(&self) -> bool {
-        !self.unread.lock().is_empty()
+        anchor::renew(&*self.fs, &self.root, &self.index, self.next_anchor.fetch_add(1, Relaxed))
+            .inspect_err(|_| self.needs_new_anchor.store(true, Relaxed))
     }
 
     pub fn put(&self, partition: PartitionId, hash: BlockHash, bytes: Bytes) -> io::Result<()> {
@@ -155,7 +174,10 @@ impl Shelf {
     }
 
     pub fn holds_as_it_is(&self, (partition, hash, bytes): &(PartitionId, BlockHash, Bytes)) -> bool {
-        self.get(*partition, *hash).is_ok_and(|held| held.as_ref() == Some(bytes))
+        // The block's removal may have failed, and show after a restart. And a hole reads as a block of zeros.
+        (!rule("halted_index_confirms_no_block") || self.index.resume().is_ok())
+            && self.get(*partition, *hash).is_ok_and(|held| held.as_ref() == Some(bytes))
+            && self.has(*partition, *hash).is_ok_and(|has| has == Some(true))
     }
 
     /// Stores the blocks with one sync.
@@ -248,12 +270,12 @@ impl Shelf {
     fn reaches(&self, place: Place) -> bool {
         let look = || {
             next_step();
-            let found = fs::metadata(pack::path(&self.root, place.pack));
+            let found = self.fs.stat(&pack::path(&self.root, place.pack));
             if found.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound) {
                 // Its blocks are not listed, and must not pass for absent.
                 self.unread.lock().entry(place.pack).or_insert(Place::start_of(place.pack));
             }
-            let length = found.ok()?.len();
+            let length = found.ok()?.len;
             self.lengths.lock().insert(place.pack, length);
             Some(length)
         };
@@ -264,7 +286,7 @@ impl Shelf {
     /// A pack that has vanished takes its blocks with it.
     fn open_pack(&self, pack: u32) -> io::Result<Option<File>> {
         next_step();
-        match File::open(pack::path(&self.root, pack)) {
+        match self.fs.open(&pack::path(&self.root, pack), Mode::Read) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 if self.live.lock().contains_key(&pack) {
                     self.set_live(pack, 0);
@@ -292,7 +314,13 @@ impl Shelf {
 
     fn apply(&self, end: &mut Place, group: &[Waiting]) -> io::Result<()> {
         self.index.check_in_place()?;
-        if end.offset >= PACK_SIZE || (end.offset > 0 && !pack::path(&self.root, end.pack).exists()) {
+        // Records that it cannot take would only fill the disk.
+        if rule("halted_index_stops_appends") {
+            self.index.resume()?;
+        }
+        if end.offset as usize >= PACK_SIZE.get()
+            || (end.offset > 0 && self.fs.stat(&pack::path(&self.root, end.pack)).is_err())
+        {
             *end = Place::start_of(end.pack + 1);
         }
         let pack = end.pack;
@@ -313,7 +341,8 @@ impl Shelf {
             return Ok(places);
         }
         let is_new = end.offset == 0;
-        let file = File::options().write(true).create_new(is_new).open(pack::path(&self.root, end.pack))?;
+        let file =
+            self.fs.open(&pack::path(&self.root, end.pack), if is_new { Mode::CreateNew } else { Mode::Update })?;
         let (start, keeps_apart) = (end.offset, pack::frees_only_whole_extents(&file));
         let write = || {
             for (name, bytes) in last_words.into_iter().filter_map(|(name, bytes)| Some((name, bytes?))) {
@@ -325,11 +354,11 @@ impl Shelf {
                 places.insert(name, Some(place));
                 *end = place.next();
             }
-            if rule("disk_syncs") {
+            if rule("pack_is_synced") {
                 file.sync_data()?;
             }
             next_step();
-            if is_new { File::open(&self.root)?.sync_all() } else { Ok(()) }
+            if is_new && rule("name_of_a_pack_is_synced") { self.fs.sync_folder(&self.root) } else { Ok(()) }
         };
         // Nobody was told of these records, and on a full disk their room is needed.
         write().inspect_err(|_| drop(file.set_len(start.into())))?;
@@ -351,15 +380,15 @@ impl Shelf {
             *bytes = bytes.saturating_add_signed(sign * place.span() as i32);
         }
         let changes = Changes { places, live, ..Changes::default() };
-        self.index.commit(&changes, end, !replaced.is_empty())?;
+        self.index.commit(&changes, end, !replaced.is_empty() && rule("index_forgets_before_a_hole"))?;
         changes.live.iter().for_each(|(&pack, &bytes)| self.set_live(pack, bytes));
-        if !replaced.is_empty() {
+        if !replaced.is_empty() && rule("index_forgets_before_a_hole") {
             // No earlier index may pass for this one once there is a hole. A full disk needs the hole first.
             let _ = self.replace_anchor();
         }
         for &place in &replaced {
             next_step();
-            let file = File::options().write(true).open(pack::path(&self.root, place.pack));
+            let file = self.fs.open(&pack::path(&self.root, place.pack), Mode::Update);
             // A record that a full disk does not let go is found again when its pack has no other.
             if let Some(error) = file.and_then(|file| pack::punch(&file, place)).err().filter(|error| !is_full(error)) {
                 self.faults.note(format_args!("cannot free a block in pack {}: {error}", place.pack));
@@ -385,7 +414,7 @@ impl Shelf {
             match (records.next(), records.error) {
                 (Some(_), _) => Ok(false),
                 (None, Some(error)) => Err(error),
-                (None, None) => fs::remove_file(pack::path(&self.root, pack)).map(|()| true),
+                (None, None) => self.fs.remove(&pack::path(&self.root, pack)).map(|()| true),
             }
         };
         let deleted = self.open_pack(pack).and_then(|file| file.map_or(Ok(true), delete));
@@ -398,50 +427,5 @@ impl Shelf {
 
     fn mark(&self, pack: u32, is_unread: bool, end: Place) -> io::Result<()> {
         self.index.commit(&Changes { unread: [(pack, is_unread)].into(), ..Changes::default() }, end, false)
-    }
-
-    /// Indexes what can be read of them. It fails only if the index does.
-    pub fn read_unread_packs(&self) -> io::Result<()> {
-        let unread = self.unread.lock().clone();
-        for (pack, from) in unread.into_iter().filter(|_| !self.index.is_read_only()) {
-            // The process that wrote the records may have died before the sync.
-            let opened =
-                self.open_pack(pack).and_then(|file| file.map(|file| pack::settle(&file).map(|()| file)).transpose());
-            let error = match opened {
-                Ok(Some(file)) => self.index_records(&file, from)?,
-                other => other.err(),
-            };
-            if let Some(error) = error {
-                self.faults.note(format_args!("cannot read all of pack {pack}, which is kept: {error}"));
-                continue;
-            }
-            let end = self.lock_end();
-            self.mark(pack, false, *end)?;
-            self.unread.lock().remove(&pack);
-            self.delete_if_empty(pack, *end);
-        }
-        Ok(())
-    }
-
-    /// Returns the error, if part of the pack could not be read.
-    fn index_records(&self, file: &File, from: Place) -> io::Result<Option<io::Error>> {
-        let (mut records, was_live) = (Records::new(file, from), self.live.lock().contains_key(&from.pack));
-        let mut found_any = false;
-        loop {
-            // Nothing may punch a record out between its being read and indexed.
-            let end = self.lock_end();
-            let Some((name, place)) = records.next() else { break };
-            if !was_live || self.index.place(&name)? != Some(place) {
-                self.record([(name, Some(place))].into(), *end)?;
-                found_any = true;
-            }
-        }
-        if found_any {
-            self.faults.note_surprise();
-        }
-        if records.met_garbage {
-            tracing::warn!("pack {} in {} has a record that is torn or damaged", from.pack, self.root.display());
-        }
-        Ok(records.error)
     }
 }
