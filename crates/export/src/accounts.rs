@@ -2,7 +2,10 @@
 //!
 //! Argon2id makes a key of the passphrase and a random salt, and ChaCha20-Poly1305 uses that key once.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashSet},
+    sync::Arc,
+};
 
 use argon2::{Algorithm, Argon2, Params, Version};
 use bytes::Bytes;
@@ -39,7 +42,7 @@ pub struct Members {
 }
 
 /// A restore reads only the record. The rest is for those who move to another kind of store.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct SavedAccount {
     id: String,
@@ -50,13 +53,22 @@ struct SavedAccount {
     record: String,
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct PlainKey {
     access_key_id: String,
     secret_access_key: String,
     /// Whether it has a scope or an end.
     is_limited: bool,
+}
+
+/// What a run does about accounts that the last one has, and of which the cluster has no record.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum LostAccounts {
+    Refuse,
+    /// With the settings and the default quota, unless the cluster has its own.
+    Keep,
+    Drop,
 }
 
 /// What a restore of accounts has done, or would do.
@@ -115,6 +127,15 @@ impl Members {
             Ok(Self { settings, default_quota: quota, accounts, deleted })
         })
         .await
+    }
+
+    /// Adds the accounts of `earlier` of which the cluster has no record, live or deleted. Says whether there were any.
+    fn take_the_lost(&mut self, earlier: &Self) -> bool {
+        let known: HashSet<_> = self.accounts.iter().map(|it| &it.id).chain(&self.deleted).collect();
+        let lost = Vec::from_iter(earlier.accounts.iter().filter(|it| !known.contains(&it.id)).cloned());
+        let are_any = !lost.is_empty();
+        self.accounts.extend(lost);
+        are_any
     }
 
     pub fn count(&self) -> usize {
@@ -198,14 +219,27 @@ impl Export {
     /// It refuses another passphrase than that of the `earlier` ones, since a slip would otherwise show only in a restore.
     pub(crate) async fn write_members(
         &self,
-        (members, passphrase): (Members, String),
-        earlier: Option<&Stored>,
+        (mut members, passphrase): (Members, String),
+        (earlier, lost): (Option<&Stored>, LostAccounts),
         namer: &Namer,
     ) -> Result<Stored> {
         if let Some(earlier) = earlier {
             match self.decrypt(earlier, &passphrase).await {
-                Ok(held) if held == members => return Ok(earlier.clone()),
-                Ok(_) | Err(Fault::Unfit(_)) => {}
+                Ok(held) => {
+                    if lost != LostAccounts::Drop && members.take_the_lost(&held) && lost == LostAccounts::Refuse {
+                        return Err(crate::run::needs_adoption("this cluster has no record of some of its accounts"));
+                    }
+                    if lost == LostAccounts::Keep {
+                        members.settings = held.settings.clone().into_iter().chain(members.settings).collect();
+                        if members.default_quota == Quota::default() {
+                            members.default_quota = held.default_quota;
+                        }
+                    }
+                    if held == members {
+                        return Ok(earlier.clone());
+                    }
+                }
+                Err(Fault::Unfit(_)) => {}
                 Err(fault) => return Err(fault),
             }
         }

@@ -4,7 +4,7 @@
 //! all its packs are durable.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, HashSet},
     sync::{Arc, atomic::Ordering::Relaxed},
 };
 
@@ -14,6 +14,7 @@ use cobble_import::{
     Counts, Error, Event, Fault, Subject, Summary,
     listing::{MAX_VERSIONS, Pair, Rows, in_cluster, rows, side_by_side},
 };
+use cobble_model::BucketId;
 use cobble_objects::{Attributes, Bucket, Error as Refusal, ListedVersion, Object, Standing, VersionId};
 use data_encoding::BASE64;
 use futures::{
@@ -29,10 +30,11 @@ use tokio::{
 
 use crate::{
     Result, begun,
-    format::{Link, VersionRow, Whole},
+    evidence::{Fate, Guard},
+    format::{BucketRow, FileId, Link, VersionRow, Whole},
     packs::{Packer, SMALL},
     run::Run,
-    tree::{Found, Walk, Writer},
+    tree::{Found, Known, Walk, Writer},
 };
 
 /// In KiB, what a run may have asked the cluster for. It fills 200 Mbit/s for a round trip of 300 ms, and more would only stand
@@ -47,8 +49,10 @@ const ATTEMPTS: usize = 4;
 
 pub(crate) struct Exporter {
     run: Arc<Run>,
-    domains: BTreeMap<String, Vec<String>>,
+    domains: BTreeMap<BucketId, Vec<String>>,
     is_full: bool,
+    /// The buckets of which the operator gives up what the cluster lacks.
+    given_up: HashSet<String>,
     under_way: Arc<Semaphore>,
 }
 
@@ -58,36 +62,41 @@ struct Job {
     bucket: Arc<Bucket>,
     packer: Packer,
     counts: Mutex<Counts>,
+    guard: Option<Guard>,
+    is_full: bool,
+    /// The numbers of this run's files that the store has not kept.
+    missing: HashSet<u64>,
 }
 
 /// `None` if the version has been deleted since it was listed.
 type Coming = BoxFuture<'static, Result<Option<VersionRow>, Error>>;
 
 impl Exporter {
-    pub(crate) fn new(run: &Arc<Run>, domains: BTreeMap<String, Vec<String>>, is_full: bool) -> Self {
-        Self { run: run.clone(), domains, is_full, under_way: Semaphore::new(UNDER_WAY as usize).into() }
+    pub(crate) fn new(run: &Arc<Run>, domains: BTreeMap<BucketId, Vec<String>>, request: &crate::Request) -> Self {
+        let given_up = request.buckets.iter().filter(|_| request.adopts).cloned().collect();
+        let under_way = Semaphore::new(UNDER_WAY as usize).into();
+        Self { run: run.clone(), domains, is_full: request.is_full, given_up, under_way }
     }
 
-    /// It fails only if the export's own store does. A bucket that cannot be listed stays as the last run has it.
-    pub(crate) async fn export(&self, name: String) -> Result<()> {
-        let run = &self.run;
-        let (had, old) = run.edit_row(&name, |row| {
-            (row.whole.is_some(), row.resume.clone().or_else(|| row.whole.as_ref()?.root.clone()))
-        });
-        let mut summary = Summary { bucket: name.clone(), is_new: !had, ..Summary::default() };
-        match Box::pin(self.write(&name, old.filter(|_| !self.is_full))).await {
-            Ok((whole, counts)) => {
+    /// It fails only if the export's own store does. A bucket that cannot be listed, or that may have been lost, stays as the
+    /// last run has it. What lay in the `missing` files is written again.
+    pub(crate) async fn export(&self, name: String, missing: HashSet<u64>) -> Result<()> {
+        let (run, before) = (&self.run, self.run.edit_row(&name, |row| row.clone()));
+        let mut summary = Summary { bucket: name.clone(), is_new: before.whole.is_none(), ..Summary::default() };
+        match Box::pin(self.write_unless_deleted(&before, missing)).await {
+            Ok(Some((whole, counts))) => {
                 (summary.counts, summary.held) = (counts, whole.versions);
                 run.edit_row(&name, |row| (row.whole, row.resume, row.lack) = (Some(whole), None, None));
                 run.has_news.fetch_or(counts.copied > 0, Relaxed);
             }
-            Err(Error::Cluster(Refusal::NoSuchBucket | Refusal::BucketReplaced)) => {
+            Ok(None) => {
                 let Some(whole) = run.remove_row(&name).and_then(|row| row.whole) else { return Ok(()) };
                 summary.counts.deleted = whole.versions;
             }
             Err(Error::Source(fault)) => return Err(fault),
             Err(error) => {
-                run.edit_row(&name, |row| row.lack = Some(error.to_string()));
+                let is_passing = matches!(error, Error::Cluster(_)) && before.awaits_restore();
+                run.edit_row(&name, |row| row.lack = if is_passing { before.lack } else { Some(error.to_string()) });
                 run.tell_skipped(&name, error.to_string()).await;
                 return Ok(());
             }
@@ -96,25 +105,48 @@ impl Exporter {
         Ok(())
     }
 
+    async fn write_unless_deleted(
+        &self,
+        row: &BucketRow,
+        missing: HashSet<u64>,
+    ) -> Result<Option<(Whole, Counts)>, Error> {
+        let guard = || Guard::new(&self.run, row, self.given_up.contains(&row.name));
+        match self.write(row, guard().await?, missing).await {
+            Err(Error::Cluster(error @ (Refusal::NoSuchBucket | Refusal::BucketReplaced))) => match guard().await? {
+                Some(Guard { fate: Fate::Here | Fate::BeingRestored, .. }) => Err(error.into()),
+                _ => Ok(None),
+            },
+            written => written.map(Some),
+        }
+    }
+
     async fn record(&self, name: &str) -> Result<Arc<Bucket>, Error> {
         let found = self.run.reporter.patiently(|| async { Ok(self.run.objects.current_bucket(name).await?) }).await?;
         if found.standing == Standing::Condemned { Err(Refusal::NoSuchBucket.into()) } else { Ok(found) }
     }
 
-    async fn write(&self, name: &str, old: Option<Link>) -> Result<(Whole, Counts), Error> {
-        let (run, bucket) = (&self.run, self.record(name).await?);
-        let packer = Packer::new(&run.export, &run.namer);
-        let job = &Arc::new(Job { run: run.clone(), bucket, packer, counts: Mutex::default() });
+    async fn write(
+        &self,
+        row: &BucketRow,
+        guard: Option<Guard>,
+        missing: HashSet<u64>,
+    ) -> Result<(Whole, Counts), Error> {
+        let (name, old) = (&row.name, row.resume.clone().or_else(|| row.whole.as_ref()?.root.clone()));
+        let (run, bucket, is_full) = (&self.run, self.record(name).await?, self.is_full);
+        let (packer, counts) = (Packer::new(&run.export, &run.namer), Mutex::default());
+        let job = &Arc::new(Job { run: run.clone(), bucket, packer, counts, guard, is_full, missing });
         let walk = Walk::new(&run.export, old.as_ref(), String::new());
-        let writer = Writer::new(&run.export, &run.namer, walk.known.clone());
+        let writer = Writer::new(&run.export, &run.namer, if is_full { Known::default() } else { walk.known.clone() });
         let (rows, coming) = mpsc::channel(ROWS_AHEAD);
         let ((), whole) =
             try_join(self.compare(job, job.clone().old_rows(walk), rows), job.write_rows(coming, writer, old)).await?;
         // It may have been given versions or locks meanwhile, and never loses those.
         let record =
             Some(self.record(name).await?).filter(|it| it.id == job.bucket.id).ok_or(Refusal::BucketReplaced)?;
-        let (record, domains) =
-            (BASE64.encode(&record.to_saved()), self.domains.get(name).cloned().unwrap_or_default());
+        let mut domains = self.domains.get(&record.id).cloned().unwrap_or_default();
+        domains.retain(|host| run.objects.known_bucket_at(host).is_some_and(|it| it.id == record.id));
+        run.note_owner(&record.owner);
+        let record = BASE64.encode(&record.to_saved());
         let counts = *job.counts.lock();
         Ok((Whole { record, domains, ..whole }, counts))
     }
@@ -127,15 +159,26 @@ impl Exporter {
             (Some(job.bucket.clone()), String::new()),
             |it| it,
         );
-        let mut pairs = side_by_side(listed, old);
+        let (mut pairs, mut drops_any) = (side_by_side(listed, old), false);
         while let Some(Pair { key, mut offered, held }) = pairs.try_next().await? {
             self.run.reporter.progress.lock().listed += offered.len() as u64;
             let mut held = BTreeMap::from_iter(held.into_iter().flatten().map(|row| (row.id.clone(), row)));
             let is_too_long = offered.len() > MAX_VERSIONS;
             offered.truncate(MAX_VERSIONS);
             let all: Arc<[VersionId]> = offered.iter().map(|it| it.summary.version).collect();
+            // A null version that is older than the export's has not taken its place.
+            let dates =
+                BTreeMap::from_iter(offered.iter().map(|it| (it.summary.id().to_string(), it.summary.modified)));
+            for row in held.values().filter(|row| dates.get(&row.id).is_none_or(|&it| it < row.modified)) {
+                let Some(guard) = &job.guard else { break };
+                guard.require_trace(&job.run, &job.bucket, Some(row)).await?;
+                if !std::mem::replace(&mut drops_any, true) {
+                    guard.require_no_loss(&job.run, &job.bucket).await?;
+                }
+            }
             for (index, listed) in offered.into_iter().enumerate() {
-                let row: Coming = match held.remove(&listed.summary.id().to_string()) {
+                let old = held.remove(&listed.summary.id().to_string());
+                let row: Coming = match old.filter(|row| job.trusts(row.body.as_ref().map(|it| it.pack))) {
                     _ if is_too_long && index + 1 == MAX_VERSIONS => {
                         let cause =
                             format!("its key has over {MAX_VERSIONS} versions, so it and all older ones are left out");
@@ -155,6 +198,13 @@ impl Exporter {
             }
             job.counts.lock().deleted += held.len() as u64;
         }
+        // A loss may have been accepted amid the listing.
+        if let Some(guard) = job.guard.as_ref().filter(|_| drops_any)
+            && let Err(error) = guard.require_no_loss(&job.run, &job.bucket).await
+        {
+            job.run.edit_row(&job.bucket.name, |row| row.resume = None);
+            return Err(error);
+        }
         Ok(())
     }
 }
@@ -166,13 +216,25 @@ fn lacking(key: &str, listed: &ListedVersion, cause: String) -> VersionRow {
 }
 
 impl Job {
+    /// Whether a row may be taken over whose body lies in this pack. A full run takes only what it has written itself.
+    fn trusts(&self, pack: Option<FileId>) -> bool {
+        let is_own = pack.is_some_and(|it| it.run == self.run.namer.run());
+        (is_own || !self.is_full) && pack.is_none_or(|it| !self.missing.contains(&it.number))
+    }
+
     fn old_rows(self: Arc<Self>, walk: Walk<VersionRow>) -> Rows<VersionRow> {
         rows(stream::try_unfold((self, walk), |(job, mut walk)| async move {
             let rows = match walk.next().await? {
                 None => return Ok(None),
                 Some(Found::Row(row)) => vec![(row.key.clone(), row)],
                 Some(Found::Gap { cause, .. }) => {
-                    job.run.tell_skipped(&job.bucket.name, format!("{cause}, so they are written again")).await;
+                    if let Some(guard) = &job.guard {
+                        guard.require_trace(&job.run, &job.bucket, None).await?;
+                        guard.require_no_loss(&job.run, &job.bucket).await?;
+                    }
+                    if !job.is_full && job.missing.is_empty() {
+                        job.run.tell_skipped(&job.bucket.name, format!("{cause}, so they are written again")).await;
+                    }
                     Vec::new()
                 }
             };

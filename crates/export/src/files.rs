@@ -34,8 +34,9 @@ pub trait Shelf: Send + Sync {
     /// `None` if there is no such file. It gives less than the range if the file is shorter.
     async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<Bytes>>;
 
-    /// The file appears whole or not at all, and is durable once this returns. One that exists stays if `must_be_new`.
-    async fn put(&self, name: &str, bytes: Bytes, must_be_new: bool) -> Result<()>;
+    /// The file appears whole or not at all, and is durable once this returns. One that exists stays if `must_be_new`, and the
+    /// result is then false. Some stores ignore that condition.
+    async fn put(&self, name: &str, bytes: Bytes, must_be_new: bool) -> Result<bool>;
 
     /// The files and folders directly in this one, which may be missing. The top one has the empty name.
     async fn list(&self, folder: &str) -> Result<Vec<String>>;
@@ -61,6 +62,10 @@ pub(crate) struct Namer {
 impl Namer {
     pub(crate) fn new(run: u32) -> Arc<Self> {
         Arc::new(Self { run, next: rand::random::<u64>().into() })
+    }
+
+    pub(crate) fn run(&self) -> u32 {
+        self.run
     }
 
     pub(crate) fn next(&self) -> FileId {
@@ -153,7 +158,14 @@ impl Export {
     }
 
     pub(crate) async fn write_checkpoint(&self, manifest: &Manifest) -> Result<()> {
-        self.shelf.put(CHECKPOINT, with_hash(manifest), false).await
+        self.shelf.put(CHECKPOINT, with_hash(manifest), false).await.map(drop)
+    }
+
+    /// Whether the store refuses to replace a file that must be new. If not, the label is written again as it was.
+    pub(crate) async fn guards_manifests(&self) -> Result<bool> {
+        let label = self.get(LABEL, None).await?;
+        serde_json::from_slice::<Label>(&label).map_err(|_| damaged(LABEL, "is damaged"))?;
+        Ok(!self.shelf.put(LABEL, label, true).await?)
     }
 
     pub(crate) async fn commit(&self, manifest: &Manifest) -> Result<()> {

@@ -11,6 +11,8 @@
 //! | `packs` | bodies |
 //! | `accounts` | the encrypted part |
 //! | `run`, `bucket` | writing a run |
+//! | `evidence` | what a run may drop |
+//! | `missing` | looking for a run's files before it ends |
 //! | `restore` | a run as the [source](cobble_import::Source) of an import |
 //! | `upkeep` | checking a run, and deleting old ones. It needs no cluster |
 //!
@@ -21,12 +23,13 @@
 
 mod accounts;
 mod bucket;
+mod evidence;
 mod files;
 mod format;
 #[cfg(feature = "fuzz")]
 pub mod fuzz;
-#[cfg(any(test, feature = "fuzz"))]
 mod memory;
+mod missing;
 mod packs;
 mod restore;
 mod run;
@@ -39,6 +42,7 @@ pub use accounts::{Members, Restoration};
 use cobble_import::Fault;
 pub use files::{Export, Shelf};
 pub use format::Manifest;
+pub use memory::Memory;
 pub use restore::{Choice, restore};
 pub use run::{Request, run};
 
@@ -55,5 +59,9 @@ fn begun<T: Send + 'static, F: Future<Output = T> + Send + 'static>(work: F) -> 
 
 /// For work that would hold up the threads that serve members.
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    // The simulator takes this rule out, so that a seed replays.
+    if !cobble_model::mutation::rule("export_computes_aside") {
+        return work();
+    }
     tokio::task::spawn_blocking(work).await.map_err(|error| Fault::Unreachable(error.to_string()))?
 }

@@ -1,4 +1,4 @@
-//! A shelf in memory.
+//! A shelf in memory, for tests.
 
 use std::{collections::BTreeMap, ops::Range};
 
@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use crate::{Result, Shelf};
 
 #[derive(Default)]
-pub(crate) struct Memory(pub Mutex<BTreeMap<String, Bytes>>);
+pub struct Memory(pub(crate) Mutex<BTreeMap<String, Bytes>>);
 
 #[async_trait]
 impl Shelf for Memory {
@@ -18,12 +18,11 @@ impl Shelf for Memory {
         Ok(self.0.lock().get(name).map(|it| it.slice(it.len().min(start as usize)..it.len().min(end as usize))))
     }
 
-    async fn put(&self, name: &str, bytes: Bytes, must_be_new: bool) -> Result<()> {
+    async fn put(&self, name: &str, bytes: Bytes, must_be_new: bool) -> Result<bool> {
         let mut files = self.0.lock();
-        if !(must_be_new && files.contains_key(name)) {
-            files.insert(name.into(), bytes);
-        }
-        Ok(())
+        let is_due = !(must_be_new && files.contains_key(name));
+        files.extend(is_due.then(|| (name.into(), bytes)));
+        Ok(is_due)
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>> {

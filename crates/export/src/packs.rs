@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// The format fixes it.
-const FILE: u64 = 8 << 20;
+pub(crate) const FILE: u64 = 8 << 20;
 /// The most that a body may have to share a pack. A shared pack is one file.
 pub(crate) const SMALL: u64 = 2 << 20;
 

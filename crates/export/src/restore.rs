@@ -10,7 +10,6 @@ use cobble_model::id::short_hash;
 use cobble_objects::{
     Acl, Attributes, Bucket, Document, Etag, Former, Import, ImportStage, Objects, Setting, Standing,
 };
-use data_encoding::BASE64;
 use futures::{StreamExt, future::BoxFuture, stream};
 use tokio::sync::mpsc;
 
@@ -151,7 +150,7 @@ fn row_of(version: &Version) -> Result<VersionRow> {
     }
 }
 
-fn listed(row: VersionRow, has_versions: bool) -> (String, Version) {
+pub(crate) fn listed(row: VersionRow, has_versions: bool) -> (String, Version) {
     let text = serde_json::to_vec(&row).expect("rows have no map").into_boxed_slice();
     let VersionRow { key, id, modified, size, etag, marker, tags, acl, .. } = row;
     // An import takes tags in a listing for a sign that the version is private.
@@ -193,9 +192,8 @@ impl Source for Snapshot {
     }
 
     async fn settings(&self, bucket: &str) -> Result<Settings> {
-        let Whole { record, domains, run, .. } = self.whole(bucket)?;
-        let record =
-            BASE64.decode(record.as_bytes()).ok().and_then(|it| Bucket::from_saved(&it).ok()).ok_or_else(unreadable)?;
+        let whole @ Whole { domains, run, .. } = self.whole(bucket)?;
+        let record = whole.bucket().ok_or_else(unreadable)?;
         let former = Former { record, domains: domains.clone(), run: *run, is_aside: false };
         let former = if self.is_aside { former.set_aside(bucket) } else { former };
         let wanted = former.record.settings.clone();

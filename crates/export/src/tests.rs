@@ -115,7 +115,7 @@ async fn bodies_of_any_size_come_back_and_a_changed_or_missing_byte_is_named() {
 
 #[tokio::test]
 async fn of_two_runs_that_overlap_only_the_first_to_end_counts() {
-    let (_, export) = new_export();
+    let export = Export::open_or_begin(Arc::new(Memory::default())).await.unwrap();
     let manifest = |run, bytes| Manifest { run, bytes, ended: Some(Date::UNIX_EPOCH), ..Manifest::default() };
     export.write_checkpoint(&Manifest { run: 1, ..Manifest::default() }).await.unwrap();
     assert!(export.manifest(None).await.is_err() && export.checkpoint(None).await.unwrap().is_some());

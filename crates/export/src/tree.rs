@@ -40,6 +40,10 @@ impl Known {
         links.truncate(REMEMBERED);
     }
 
+    pub(crate) fn clear(&self) {
+        self.0.lock().clear();
+    }
+
     fn find(&self, height: u8, hash: &str) -> Option<Link> {
         self.0.lock().get(&height)?.iter().find(|link| link.blake3 == hash).cloned()
     }

@@ -1,11 +1,13 @@
 //! Checking a run, and deleting old ones.
 //!
 //! Invariant: a file is deleted only if no run that stays leads to it, and no later run can. A later one writes under its own
-//! number, and takes the rest from the last.
+//! number, and takes the rest from the last. A rival of the last run may still replace its manifest, if the store lets it. So
+//! the files of that number stay, and on such a store the run before it too.
 
 use std::collections::HashSet;
 
 use cobble_import::{Fault, Subject};
+use cobble_model::mutation::rule;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{
@@ -16,7 +18,7 @@ use crate::{
     tree::{Found, Walk},
 };
 
-const REQUESTS_AT_ONCE: usize = 32;
+pub(crate) const REQUESTS_AT_ONCE: usize = 32;
 
 /// Runs share most of their files, so this takes 16 bytes or so for each page and pack, however many runs stay.
 type Marks = HashSet<u64>;
@@ -94,7 +96,9 @@ impl Export {
     /// Deletes all but the last `count` runs, and all files that those do not need. Returns how many runs and files it has deleted.
     pub async fn keep_last(&self, count: usize) -> Result<(usize, u64)> {
         let runs = self.runs().await?;
-        let (old, kept) = runs.split_at(runs.len().saturating_sub(count.max(1)));
+        let spares_a_rival = rule("pruning_spares_a_rival_run");
+        let needs_two = count < 2 && runs.len() > 1 && spares_a_rival && !self.guards_manifests().await?;
+        let (old, kept) = runs.split_at(runs.len().saturating_sub(if needs_two { 2 } else { count.max(1) }));
         let (last, mut marks) = (self.manifest(kept.last().copied()).await?, Marks::new());
         if last.lacking > 0 {
             return Err(Fault::Refused("the last run lacks something, which an earlier one may have".into()));
@@ -112,9 +116,14 @@ impl Export {
         for &run in old {
             self.shelf.delete(&manifest_name(run)).await?;
         }
+        if let Some(&run) = self.runs().await?.iter().find(|run| old.contains(run)) {
+            return Err(Fault::Refused(format!("the store has not deleted {}", manifest_name(run))));
+        }
         let is_spare = |name: &String| {
             let id = name.split_once('.').and_then(|(id, _)| FileId::parse(id));
-            id.is_some_and(|id| id.run <= last.run && !marks.contains(&id.number))
+            id.is_some_and(|id| {
+                (id.run < last.run || (id.run == last.run && !spares_a_rival)) && !marks.contains(&id.number)
+            })
         };
         let mut deleted = 0;
         for folder in

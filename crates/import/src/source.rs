@@ -170,7 +170,7 @@ impl Version {
     }
 
     /// An id names one version for good, except `null`.
-    pub(crate) fn origin(&self) -> Origin {
+    pub fn origin(&self) -> Origin {
         let (fingerprint, id) = match self.id.as_deref().filter(|&id| id != "null") {
             Some(id) => (short_hash(&[id.as_bytes()]), Alias::new(id).map_or(SourceId::Dropped, SourceId::Kept)),
             None => {

@@ -65,7 +65,8 @@ async fn answer(folder: &dyn Shelf, request: Request) -> Result<Response> {
         }
         Method::PUT if !name.is_empty() => {
             let bytes = to_bytes(body, MAX_ANSWER as usize).await.map_err(|it| Fault::Refused(it.to_string()))?;
-            folder.put(name, bytes, head.headers.contains_key("if-none-match")).await?.into_response()
+            let is_written = folder.put(name, bytes, head.headers.contains_key("if-none-match")).await?;
+            if is_written { StatusCode::OK } else { StatusCode::PRECONDITION_FAILED }.into_response()
         }
         Method::DELETE => folder.delete(name).await?.into_response(),
         _ => StatusCode::METHOD_NOT_ALLOWED.into_response(),

@@ -30,7 +30,7 @@ pub use crate::{
     folder::Folder,
     lending::lend,
     rewind::{Change, Plan, Rewind},
-    shelf::split_url,
+    shelf::{split_url, tells_of_a_full_store},
 };
 
 type Result<T, E = Fault> = std::result::Result<T, E>;

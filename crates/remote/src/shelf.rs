@@ -31,6 +31,11 @@ pub fn split_url(url: &str) -> (&str, &str) {
     (store, path.trim_matches('/'))
 }
 
+/// Whether this message tells of a store that has refused a file for want of room.
+pub fn tells_of_a_full_store(message: &str) -> bool {
+    message.contains("the export's store answered") && [" 507", "QuotaExceeded"].iter().any(|it| message.contains(it))
+}
+
 impl InBucket {
     pub(crate) fn new(address: Address) -> Result<Self, String> {
         let (store, path) = split_url(&address.url);
@@ -68,7 +73,7 @@ impl Shelf for InBucket {
         }
     }
 
-    async fn put(&self, name: &str, body: Bytes, must_be_new: bool) -> Result<()> {
+    async fn put(&self, name: &str, body: Bytes, must_be_new: bool) -> Result<bool> {
         let headers = Vec::from_iter(must_be_new.then(|| ("if-none-match", "*".into())));
         let request = Request { body, headers, ..self.request(Method::PUT, name) };
         let mut answer = self.client.send(request.clone()).await?;
@@ -76,7 +81,7 @@ impl Shelf for InBucket {
             answer = self.client.send(Request { headers: Vec::new(), ..request }).await?;
         }
         let is_there = must_be_new && answer.status == StatusCode::PRECONDITION_FAILED;
-        if is_there { Ok(()) } else { answer.success().map(drop) }
+        if is_there { Ok(false) } else { answer.success().map(|_| true) }
     }
 
     async fn list(&self, folder: &str) -> Result<Vec<String>> {

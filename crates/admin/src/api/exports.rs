@@ -44,7 +44,7 @@ pub struct ExportRun {
     /// Write these buckets anew, and rely on nothing that the export has of them.
     #[serde(default)]
     pub full: bool,
-    /// Go on although another cluster has written the last run.
+    /// Go on although this cluster does not have all that the last run has. That gives up what it lacks of the named buckets.
     #[serde(default)]
     pub adopt: bool,
 }

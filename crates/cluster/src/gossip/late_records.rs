@@ -6,10 +6,11 @@
 //!
 //! Invariant: a record that is newer than the mark is put back, however many tombstones have been dropped since.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{PartitionId, mutation::rule};
+use cobble_model::{Date, PartitionId, mutation::rule};
+use futures::future::try_join_all;
 
 use super::{DROPPED, GossipRecord, GossipRecords, RecordKind};
 use crate::{Cluster, Result};
@@ -33,6 +34,13 @@ impl Cluster {
         let (version, value) = (self.stamp_time().micros(), DROPPED.encode(&dropped_through));
         let mark = GossipRecord { version, kind: RecordKind::Register, value };
         self.names_of_marks(lost).into_iter().map(|name| (name, mark.clone())).collect()
+    }
+
+    /// How long ago a loss was last accepted in one of these partitions, if ever.
+    pub async fn last_loss_in(self: &Arc<Self>, partitions: BTreeSet<PartitionId>) -> Result<Option<Duration>> {
+        let names = self.names_of_marks(partitions);
+        let marks = try_join_all(Vec::from_iter(names.iter().map(|name| self.read_register(name)))).await?;
+        Ok(marks.into_iter().flatten().map(|mark| self.stamp_time().since(Date::from_micros(mark.version))).min())
     }
 
     /// Like [`Self::read_register`], but an empty one first gets this node's record, if that was never deleted.

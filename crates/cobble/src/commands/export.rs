@@ -1,6 +1,11 @@
 //! `cobble export`. The node writes a run. Listing, checking and deleting runs need no node.
 
-use anyhow::{Context, Result};
+use std::{
+    collections::BTreeSet,
+    os::unix::fs::{MetadataExt, lchown},
+};
+
+use anyhow::{Context, Result, ensure};
 use cobble_admin::{
     api::{ExportRun, import::Summary},
     words::{counted, date, size},
@@ -16,8 +21,13 @@ use super::{
     },
     say, spinner, table,
 };
-use crate::folder::Folder;
+use crate::{
+    files::{read_checked, write_checked},
+    folder::Folder,
+};
 
+/// In the node's folder: the paths to which it has exported.
+const PLACES: &str = "exports";
 const OF_A_RUN: [&str; 7] = ["buckets", "no_accounts", "new_passphrase", "full", "adopt", "keep_runs", "json"];
 
 #[derive(clap::Args)]
@@ -40,7 +50,8 @@ pub struct Export {
     /// Write these buckets anew, as after --verify has found damage
     #[arg(long)]
     full: bool,
-    /// Go on with an export that another cluster has written, once this one has been restored from it
+    /// Go on with an export after a restore or an accepted loss, or begin one anew where there was one. With buckets named,
+    /// give up what this cluster lacks of them
     #[arg(long)]
     adopt: bool,
     /// Afterwards delete all but this many runs, and what only the others have [default: keep all]
@@ -128,7 +139,13 @@ impl Export {
 
     fn write(&self, folder: &Folder, place: &Place) -> Result<()> {
         let (client, runtime) = (folder.client()?.without_time_limit(), &place.runtime);
-        let is_new = self.new_passphrase || runtime.block_on(Files::open(place.shelf.clone()))?.is_none();
+        let is_empty = runtime.block_on(Files::open(place.shelf.clone()))?.is_none();
+        ensure!(
+            !is_empty || self.adopt || !places(folder).contains(&place.name),
+            "{} had an export, and has none now: mount its disk, or add --adopt to begin a new one there",
+            place.name
+        );
+        let is_new = self.new_passphrase || is_empty;
         let request = ExportRun {
             secret_store: place.store.clone(),
             to: Some(place.name.clone()),
@@ -145,15 +162,42 @@ impl Export {
         let export = runtime
             .block_on(Files::open_or_begin(place.shelf.clone()))
             .with_context(|| format!("cannot export to {}", place.name))?;
-        let undone =
-            follow(client.follow("exports", &request)?, ("export", Meter::without_total(), self.json), line_of)?;
-        let manifest = runtime.block_on(export.manifest(None))?;
+        if let Err(error) = remember(folder, place) {
+            eprintln!("This node will not notice if that disk is missing: {error:#}");
+        }
         let tell = |line| if self.json { Ok(()) } else { say(line) };
+        let deleted = |(runs, files)| format!("Deleted {} and {}", counted(runs, "old run"), counted(files, "file"));
+        let attempt =
+            || follow(client.follow("exports", &request)?, ("export", Meter::without_total(), self.json), line_of);
+        let undone = match (attempt(), self.keep_runs) {
+            // Only now, or old runs would go on the very night that the new one fails.
+            (Err(error), Some(count)) if cobble_remote::tells_of_a_full_store(&error.to_string()) => {
+                let freed = runtime.block_on(export.keep_last(count as usize));
+                let Some(freed) = freed.ok().filter(|&(_, files)| files > 0) else { return Err(error) };
+                tell(format!("{} to make room.", deleted(freed)))?;
+                attempt()?
+            }
+            (outcome, _) => outcome?,
+        };
+        let manifest = runtime.block_on(export.manifest(None))?;
         let told = tell(format!("Run {} at {} has {}.", manifest.run, place.name, extent(&manifest)));
         undone.judge("had to be skipped or written again; run it again once the cause is mended")?;
         let Some(count) = self.keep_runs else { return told };
-        let (runs, files) =
-            runtime.block_on(export.keep_last(count as usize)).context("old runs may still be there")?;
-        tell(format!("Deleted {} and {}.", counted(runs, "old run"), counted(files, "file")))
+        let freed = runtime.block_on(export.keep_last(count as usize)).context("old runs may still be there")?;
+        tell(format!("{}.", deleted(freed)))
     }
+}
+
+fn places(folder: &Folder) -> BTreeSet<String> {
+    read_checked(&folder.path().join(PLACES)).ok().flatten().unwrap_or_default()
+}
+
+/// A disk that is not mounted leaves an empty folder, which nothing else tells from a place for a first export.
+fn remember(folder: &Folder, place: &Place) -> Result<()> {
+    let (mut places, file) = (places(folder), folder.path().join(PLACES));
+    if place.name != place.store.url && places.insert(place.name.clone()) {
+        write_checked(&file, &places)?;
+        lchown(&file, Some(folder.path().metadata()?.uid()), None)?;
+    }
+    Ok(())
 }

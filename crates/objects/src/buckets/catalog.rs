@@ -47,6 +47,17 @@ pub struct NewBucket {
     pub former: Option<(Date, Standing)>,
 }
 
+impl Bucket {
+    pub fn is_deleted(&self) -> bool {
+        !self.exists()
+    }
+
+    /// Whether its record shows that no bucket of this cluster had its name before. It may cease to after a move.
+    pub fn is_first_of_its_name(&self) -> bool {
+        self.past == KnownPast::Whole
+    }
+}
+
 impl Objects {
     /// Takes a trip only if this node knows no such bucket. Its settings may be a moment behind, and it may just have
     /// been deleted, which every operation on it then finds out.
@@ -70,6 +81,11 @@ impl Objects {
     /// The bucket as it is now, by quorum.
     pub async fn current_bucket(&self, name: &str) -> Result<Arc<Bucket>> {
         self.lookup(name).await?.filter(Bucket::exists).map(Arc::new).ok_or(Error::NoSuchBucket)
+    }
+
+    /// The same, but also one that has been deleted, whose record stays for good.
+    pub async fn last_bucket_named(&self, name: &str) -> Result<Option<Bucket>> {
+        self.lookup(name).await
     }
 
     /// Every bucket that this node has heard of.

@@ -23,6 +23,7 @@ mod dead_runs;
 mod edits;
 mod entries;
 mod expiries;
+mod exports;
 mod expulsions;
 mod failed_writes;
 mod fast_writes;
