@@ -599,6 +599,18 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A restore brings back no key or account that was ended here | `restore_replaces_no_account` | `a_restore_replaces_no_account_that_is_here_or_was_deleted` |
 | An imported key works at a node that was away | `returning_node_looks_up_an_alias` | `a_node_that_has_missed_an_import_obeys_its_keys` |
 
+## Exports
+
+The first five share one random run. `export_computes_aside` guards nothing: the simulator takes it out to stay on one thread.
+
+| Must hold | Rule | Scenario |
+|---|---|---|
+| A lost bucket stays in the backup | `export_keeps_a_lost_bucket` | `no_run_drops_a_bucket_that_was_lost` |
+| So does what has not been restored yet | `export_waits_for_a_restore` | `nor_what_a_restore_has_yet_to_bring` |
+| And what `accept-loss` has cost | `export_keeps_what_a_loss_took` | `nor_what_an_accepted_loss_has_taken` |
+| A manifest leads only to files that are there | `export_looks_for_its_files` | `a_run_ends_only_once_its_files_are_there` |
+| Also if it replaces a rival's | `pruning_spares_a_rival_run` | `the_slower_of_two_runs_is_whole_on_a_store_that_lets_it_replace_a_manifest` |
+
 ## Upgrades
 
 | Must hold | Rule | Scenario |
