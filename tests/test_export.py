@@ -127,7 +127,7 @@ def test_a_later_run_writes_only_what_has_changed_and_earlier_ones_keep_the_rest
     at_first, before = contents(s3, bucket), files(folder)
     assert {row["key"]: body_of(folder, row["body"]) for row in versions_in(folder, bucket)[1]} == bodies
     assert export(cluster, folder, bucket).startswith("Run 2")
-    assert files(folder).keys() - before.keys() == {folder / "runs/000002"}
+    assert files(folder).keys() - before.keys() == {folder / "runs/000002", *folder.glob("signatures/000002-*")}
 
     s3.put_object(**it, Key="replaced", Body=b"short")
     s3.delete_object(**it, Key="deleted")
@@ -202,7 +202,7 @@ def test_a_killed_export_passes_for_none_and_resumes_while_a_site_is_cut(new_clu
         assert "no run of this export has ended" in fails(gent, "export", "--to", place, "--verify")
         if victim == "command":
             porto.freeze()
-        written = json.loads(cli(gent, "export", "--to", place, "--json").stdout)["bucket"]["copied"]
+        written = json.loads(cli(gent, "export", "--to", place, "--no-accounts", "--json").stdout)["bucket"]["copied"]
         gate.is_open.set()
     assert 4 <= written < 12
     if victim == "command":

@@ -1,8 +1,10 @@
 """The nightly export deletes nothing that the cluster has only lost, or has not been given back yet."""
 
+import time
+
 import pytest
 from backups import attempt, blank_cluster, export, nightly, said
-from exported import cli, restore, versions_in
+from exported import answer, cli, restore, versions_in
 from harness import ZONES, wait_for
 from members import read
 
@@ -121,3 +123,20 @@ def test_a_new_cluster_deletes_no_backup_whose_manifest_is_damaged(new_cluster, 
     first, second = nightly(node, tmp_path), nightly(node, tmp_path, "--full")
     assert first.returncode == 1 and "--adopt" in second.stderr and files(tmp_path) == before, said(second)
     assert "Run 3" in export(old, tmp_path, "--full", *["--adopt"] * (damaged == "all_manifests"))
+
+
+def test_what_was_deleted_hours_before_a_run_is_known_to_be_deleted(new_cluster, tmp_path):
+    """Gossip forgets a deletion after two collection delays at most."""
+    old = new_cluster(partitions=16, settings='[tuning]\ncollection_delay = "6s"').form()
+    node, mallory = old.nodes[0], old.new_key("mallory")
+    old.s3(key=mallory).create_bucket(Bucket="phishing")
+    export(old, tmp_path)
+    cli(node, "account", "delete", "mallory", "--yes")
+    time.sleep(20)
+    for _ in range(2):
+        export(old, tmp_path)
+    new = blank_cluster(new_cluster)
+    cli(new.nodes[0], "import", "accounts", "--from", tmp_path, "--run", 1, "--yes")
+    wait_for("her key", lambda: "refused" not in answer(new.s3(key=mallory).list_buckets))
+    assert "close account mallory" in cli(new.nodes[0], "import", "accounts", "--from", tmp_path, "--yes").stdout
+    assert "refused" in answer(new.s3(key=mallory).create_bucket, Bucket="more-phishing")

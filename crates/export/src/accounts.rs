@@ -3,7 +3,7 @@
 //! Argon2id makes a key of the passphrase and a random salt, and ChaCha20-Poly1305 uses that key once.
 
 use std::{
-    collections::{BTreeMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::Arc,
 };
 
@@ -19,11 +19,12 @@ use tokio::sync::mpsc;
 
 use crate::{
     Export, Manifest, Result, aside,
-    files::{Namer, damaged},
+    files::damaged,
     format::Stored,
+    run::{Run, needs_adoption},
 };
 
-const SALT: usize = 16;
+pub(crate) const SALT: usize = 16;
 /// KiB, passes and lanes, as RFC 9106 advises where memory is short. The format fixes them.
 const COST: (u32, u32, u32) = (64 << 10, 3, 4);
 const LEAST_PASSPHRASE: usize = 8;
@@ -38,7 +39,10 @@ pub struct Members {
     accounts: Vec<SavedAccount>,
     /// The ids of accounts that have been deleted.
     #[serde(default)]
-    deleted: Vec<String>,
+    deleted: BTreeSet<String>,
+    /// Whether a line break follows the JSON. Nobody without the passphrase can take that away, as they could a signature.
+    #[serde(skip)]
+    pub(crate) demands_signature: bool,
 }
 
 /// A restore reads only the record. The rest is for those who move to another kind of store.
@@ -84,13 +88,17 @@ pub struct Restoration {
     pub flawed: Vec<(String, String)>,
 }
 
-fn key_of(passphrase: &str, salt: &[u8]) -> LessSafeKey {
+pub(crate) fn stretch(passphrase: &str, salt: &[u8]) -> [u8; 32] {
     let (params, mut key) = (Params::new(COST.0, COST.1, COST.2, None).expect("they are in range"), [0; 32]);
     let argon2 = Argon2::new(Algorithm::Argon2id, Version::V0x13, params);
     // Keyboards differ in how they write an accent.
     let passphrase = icu_normalizer::ComposingNormalizerBorrowed::new_nfc().normalize(passphrase);
     argon2.hash_password_into(passphrase.as_bytes(), salt, &mut key).expect("the lengths are in range");
-    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &key).expect("it has 32 bytes"))
+    key
+}
+
+fn key_of(passphrase: &str, salt: &[u8]) -> LessSafeKey {
+    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &stretch(passphrase, salt)).expect("it has 32 bytes"))
 }
 
 fn seal(passphrase: &str, mut text: Vec<u8>) -> Bytes {
@@ -123,19 +131,32 @@ impl Members {
             SavedAccount { id: account.id, name: account.name, keys, record }
         };
         aside(move || {
-            let (accounts, deleted) = (objects.accounts().map(save).collect(), objects.deleted_accounts());
-            Ok(Self { settings, default_quota: quota, accounts, deleted })
+            let (accounts, deleted) =
+                (objects.accounts().map(save).collect(), BTreeSet::from_iter(objects.deleted_accounts()));
+            Ok(Self { settings, default_quota: quota, accounts, deleted, demands_signature: true })
         })
         .await
     }
 
-    /// Adds the accounts of `earlier` of which the cluster has no record, live or deleted. Says whether there were any.
-    fn take_the_lost(&mut self, earlier: &Self) -> bool {
-        let known: HashSet<_> = self.accounts.iter().map(|it| &it.id).chain(&self.deleted).collect();
-        let lost = Vec::from_iter(earlier.accounts.iter().filter(|it| !known.contains(&it.id)).cloned());
-        let are_any = !lost.is_empty();
-        self.accounts.extend(lost);
-        are_any
+    /// Adds what `earlier` knows to be deleted, and those of its accounts that have been since. Returns its others that the cluster lacks.
+    async fn note_deletions(&mut self, earlier: &Self, run: &Run) -> Result<Vec<SavedAccount>, Error> {
+        let live = HashSet::<String>::from_iter(self.accounts.iter().map(|it| it.id.clone()));
+        self.deleted.extend(earlier.deleted.iter().filter(|id| !live.contains(*id)).cloned());
+        let missing = earlier.accounts.iter().filter(|it| !live.contains(&it.id) && !self.deleted.contains(&it.id));
+        let look = |account: SavedAccount| async move {
+            let is_deleted = || async { Ok(run.objects.has_deleted_account(&account.id).await?) };
+            Box::pin(run.reporter.patiently(is_deleted)).await.map(|it| (account.clone(), it))
+        };
+        let (mut found, mut lost) =
+            (stream::iter(Vec::from_iter(missing.cloned())).map(look).buffered(AT_ONCE), Vec::new());
+        while let Some((account, is_deleted)) = found.try_next().await? {
+            if is_deleted {
+                self.deleted.insert(account.id);
+            } else {
+                lost.push(account);
+            }
+        }
+        Ok(lost)
     }
 
     pub fn count(&self) -> usize {
@@ -198,15 +219,16 @@ impl Members {
 }
 
 impl Export {
-    async fn decrypt(&self, stored: &Stored, passphrase: &str) -> Result<Members> {
+    pub(crate) async fn decrypt(&self, stored: &Stored, passphrase: &str) -> Result<Members> {
         let pieces: Vec<Bytes> = self.read(stored).try_collect().await?;
         let (passphrase, name) = (passphrase.to_owned(), stored.pack.path(0));
         aside(move || {
             let mut sealed = pieces.concat();
             // Its hash is right, so it is not damaged.
             let text =
-                unseal(&passphrase, &mut sealed).ok_or(Fault::Refused("this is not the export's passphrase".into()));
-            serde_json::from_slice(text?).map_err(|_| damaged(&name, "does not hold accounts"))
+                unseal(&passphrase, &mut sealed).ok_or(Fault::Refused("this is not the export's passphrase".into()))?;
+            let members = serde_json::from_slice(text).map_err(|_| damaged(&name, "does not hold accounts"))?;
+            Ok(Members { demands_signature: text.ends_with(b"\n"), ..members })
         })
         .await
     }
@@ -221,15 +243,16 @@ impl Export {
         &self,
         (mut members, passphrase): (Members, String),
         (earlier, lost): (Option<&Stored>, LostAccounts),
-        namer: &Namer,
-    ) -> Result<Stored> {
+        run: &Run,
+    ) -> Result<Stored, Error> {
         if let Some(earlier) = earlier {
             match self.decrypt(earlier, &passphrase).await {
                 Ok(held) => {
-                    if lost != LostAccounts::Drop && members.take_the_lost(&held) && lost == LostAccounts::Refuse {
-                        return Err(crate::run::needs_adoption("this cluster has no record of some of its accounts"));
-                    }
-                    if lost == LostAccounts::Keep {
+                    let missing = members.note_deletions(&held, run).await?;
+                    if lost == LostAccounts::Refuse && !missing.is_empty() {
+                        return Err(needs_adoption("this cluster has no record of some of its accounts").into());
+                    } else if lost == LostAccounts::Keep {
+                        members.accounts.extend(missing);
                         members.settings = held.settings.clone().into_iter().chain(members.settings).collect();
                         if members.default_quota == Quota::default() {
                             members.default_quota = held.default_quota;
@@ -240,13 +263,14 @@ impl Export {
                     }
                 }
                 Err(Fault::Unfit(_)) => {}
-                Err(fault) => return Err(fault),
+                Err(fault) => return Err(fault.into()),
             }
         }
         if passphrase.chars().count() < LEAST_PASSPHRASE {
-            return Err(Fault::Refused(format!("give a passphrase of at least {LEAST_PASSPHRASE} characters")));
+            return Err(Fault::Refused(format!("give a passphrase of at least {LEAST_PASSPHRASE} characters")).into());
         }
-        let sealed = aside(move || Ok(seal(&passphrase, serde_json::to_vec(&members).expect("its keys are strings"))));
-        self.write_pack(namer.next(), stream::iter([sealed.await])).await
+        let text = move || serde_json::to_string(&members).expect("its keys are strings") + "\n";
+        let sealed = aside(move || Ok(seal(&passphrase, text().into())));
+        Ok(self.write_pack(run.namer.next(), stream::iter([sealed.await])).await?)
     }
 }

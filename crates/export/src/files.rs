@@ -81,7 +81,7 @@ pub(crate) fn manifest_name(run: u32) -> String {
     format!("{RUNS}/{run:06}")
 }
 
-fn with_hash(manifest: &Manifest) -> Bytes {
+pub(crate) fn with_hash(manifest: &Manifest) -> Bytes {
     let json = serde_json::to_string(manifest).expect("it has no map");
     format!("{json}\n{}\n", hash(json.as_bytes())).into()
 }

@@ -10,6 +10,7 @@
 //! | `tree` | a sorted list of any length, as pages |
 //! | `packs` | bodies |
 //! | `accounts` | the encrypted part |
+//! | `signature` | what shows, with the passphrase, that a run is genuine |
 //! | `run`, `bucket` | writing a run |
 //! | `evidence` | what a run may drop |
 //! | `missing` | looking for a run's files before it ends |
@@ -33,6 +34,7 @@ mod missing;
 mod packs;
 mod restore;
 mod run;
+mod signature;
 #[cfg(test)]
 mod tests;
 mod tree;

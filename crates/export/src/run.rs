@@ -31,6 +31,7 @@ use crate::{
     evidence::was_never_here,
     files::Namer,
     format::{BucketRow, Stored, VersionRow},
+    signature::{Signer, signature_name},
     tree::{Found, Known, Walk, Writer},
 };
 
@@ -119,6 +120,15 @@ async fn start_of(export: &Export, request: &Request) -> Result<(u32, Option<Man
     Ok((last.unwrap_or(0).saturating_add(1), base, runs))
 }
 
+/// `None` if the run is not to be signed. With a new passphrase it cannot check its `base`, so the operator vouches for that.
+async fn signer_for(export: &Export, request: &Request, base: &Manifest) -> Result<Option<Signer>> {
+    let Some(passphrase) = &request.passphrase else { return Ok(None) };
+    if base.run == 0 || request.adopts || request.is_new_passphrase || export.is_genuine(base, passphrase).await? {
+        return Signer::new(passphrase, rand::random()).await.map(Some);
+    }
+    Ok(None)
+}
+
 async fn write(
     cluster: &Arc<Cluster>,
     objects: Arc<Objects>,
@@ -157,6 +167,8 @@ async fn write(
     let earlier = base.accounts.as_ref().filter(|_| !request.is_new_passphrase);
     manifest.accounts = run.write_accounts(&request, earlier).await?.or(manifest.accounts);
 
+    let signer = signer_for(&run.export, &request, &base).await?;
+
     let exporter = &Exporter::new(run, domains, &request);
     let mut due = Vec::from_iter(names.into_iter().map(|name| (name, HashSet::new())));
     for look in 1..=LOOKS {
@@ -164,7 +176,7 @@ async fn write(
         tokio::select! {
             biased;
             outcome = stream::iter(due).map(Ok).try_for_each_concurrent(BUCKETS_AT_ONCE, export) => outcome?,
-            Err(fault) = run.keep_checkpoints(&manifest) => return Err(fault.into()),
+            Err(fault) = run.keep_checkpoints(&manifest, signer.as_ref()) => return Err(fault.into()),
         }
         // A bucket may have passed to a member who is younger than the run.
         if look > 1 || !run.owners.lock().is_subset(&saved) {
@@ -172,7 +184,8 @@ async fn write(
         }
         due = run.buckets_with_missing_files().await?;
         let whole = Manifest { ended: Some(run.objects.now()), ..run.with_catalog(&manifest).await? };
-        if (due.is_empty() && run.has_top_of(&whole).await?) || !rule("export_looks_for_its_files") {
+        let is_there = (due.is_empty() && run.has_top_of(&whole).await?) || !rule("export_looks_for_its_files");
+        if is_there && (if let Some(signer) = &signer { signer.sign(&run.export, &whole).await? } else { true }) {
             return Ok(run.export.commit(&whole).await?);
         }
         run.pages_of_catalog.clear();
@@ -289,7 +302,7 @@ impl Run {
         } else {
             LostAccounts::Refuse
         };
-        Ok(Some(self.export.write_members((members, passphrase), (earlier, lost), &self.namer).await?))
+        Ok(Some(self.export.write_members((members, passphrase), (earlier, lost), self).await?))
     }
 
     /// The buckets to look at, and the domains of each.
@@ -363,11 +376,22 @@ impl Run {
         Ok(Manifest { catalog: writer.finish().await?, ..manifest })
     }
 
-    async fn keep_checkpoints(&self, manifest: &Manifest) -> Result<Infallible> {
+    async fn keep_checkpoints(&self, manifest: &Manifest, signer: Option<&Signer>) -> Result<Infallible> {
+        let mut signature = None;
         loop {
             sleep(self.pause_between_checkpoints()).await;
             if self.has_news.swap(false, Relaxed) {
-                self.export.write_checkpoint(&self.with_catalog(manifest).await?).await?;
+                let checkpoint = self.with_catalog(manifest).await?;
+                if let Some(signer) = signer
+                    && !signer.sign(&self.export, &checkpoint).await?
+                {
+                    continue;
+                }
+                self.export.write_checkpoint(&checkpoint).await?;
+                let name = signer.map(|_| signature_name(&checkpoint));
+                if let Some(old) = std::mem::replace(&mut signature, name).filter(|it| Some(it) != signature.as_ref()) {
+                    let _ = self.export.shelf.delete(&old).await;
+                }
             }
         }
     }

@@ -15,6 +15,7 @@ use crate::{
     files::manifest_name,
     format::{BucketRow, FileId, Item, Keyed, Link, Stored, VersionRow},
     packs::SMALL,
+    signature::SIGNATURES,
     tree::{Found, Walk},
 };
 
@@ -136,6 +137,11 @@ impl Export {
                 async move { self.shelf.delete(&path).await }
             };
             stream::iter(spare).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, delete).await?;
+        }
+        for name in self.shelf.list(SIGNATURES).await? {
+            if FileId::parse(&name).is_some_and(|id| Some(&id.run) < kept.first()) {
+                self.shelf.delete(&format!("{SIGNATURES}/{name}")).await?;
+            }
         }
         Ok((old.len(), deleted))
     }

@@ -60,6 +60,9 @@ pub struct AccountsRestore {
     pub passphrase: String,
     #[serde(default)]
     pub no_settings: bool,
+    /// Take a run that was not signed with the passphrase.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unsigned: bool,
     #[serde(default)]
     pub dry_run: bool,
 }

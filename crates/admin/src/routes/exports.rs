@@ -61,6 +61,9 @@ async fn restore_accounts(
     let export = open(&admin, asked.secret_store.into()).await?;
     let manifest = export.manifest(asked.run).await?;
     let members = export.members(&manifest, &asked.passphrase).await?;
+    if !asked.unsigned {
+        export.require_signature(&manifest, &asked.passphrase).await?;
+    }
     let began = manifest.began.filter(|_| manifest.cluster != admin.cluster.founder().to_string());
     admin.objects.require_format(cobble_objects::Format::RELEASE_0_6)?;
     admin.cluster.catch_up().boxed().await?;

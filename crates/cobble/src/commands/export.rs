@@ -50,7 +50,7 @@ pub struct Export {
     /// Write these buckets anew, as after --verify has found damage
     #[arg(long)]
     full: bool,
-    /// Go on with an export after a restore or an accepted loss, or begin one anew where there was one. With buckets named,
+    /// Go on with an export after a restore, an accepted loss or an unsigned run, or begin one anew where there was one. With buckets named,
     /// give up what this cluster lacks of them
     #[arg(long)]
     adopt: bool,
@@ -133,6 +133,7 @@ impl Export {
                 "The passphrase opens {}.",
                 counted(export.members(&manifest, &passphrase).await?.count(), "account")
             ))?;
+            export.require_signature(&manifest, &passphrase).await?;
         }
         say(format!("Run {} is intact. It has {}.", manifest.run, extent(&manifest)))
     }
@@ -181,6 +182,11 @@ impl Export {
         };
         let manifest = runtime.block_on(export.manifest(None))?;
         let told = tell(format!("Run {} at {} has {}.", manifest.run, place.name, extent(&manifest)));
+        if let Some(passphrase) = &request.passphrase
+            && let Err(fault) = runtime.block_on(export.require_signature(&manifest, passphrase))
+        {
+            eprintln!("warning: {fault}");
+        }
         undone.judge("had to be skipped or written again; run it again once the cause is mended")?;
         let Some(count) = self.keep_runs else { return told };
         let freed = runtime.block_on(export.keep_last(count as usize)).context("old runs may still be there")?;

@@ -73,7 +73,12 @@ impl Account {
 }
 
 impl Objects {
-    /// The ids of those that this node has heard of.
+    /// Whether its register says so, which it does for good.
+    pub async fn has_deleted_account(&self, id: &str) -> Result<bool> {
+        Ok(self.lookup::<StoredAccount>(id).await?.is_some_and(|it| !Account::from(it).exists()))
+    }
+
+    /// The ids of those that this node has heard of. Gossip forgets them after some hours.
     pub fn deleted_accounts(&self) -> Vec<String> {
         self.all_cached::<StoredAccount>().map(Account::from).filter(|it| !it.exists()).map(|it| it.id).collect()
     }

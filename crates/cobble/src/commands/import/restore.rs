@@ -22,6 +22,9 @@ pub struct Restore {
     /// Leave out the cluster's settings, as for a trial beside the real cluster
     #[arg(long)]
     no_settings: bool,
+    /// Take a run that was not signed with the passphrase, as after an export with --no-accounts
+    #[arg(long)]
+    unsigned: bool,
     /// The profile of the AWS CLI that has the key of the export's store
     #[arg(long)]
     profile: Option<String>,
@@ -42,6 +45,7 @@ impl Restore {
             run: Some(place.choose(self.run)?.run),
             passphrase: passphrase.get(false)?,
             no_settings: self.no_settings,
+            unsigned: self.unsigned,
             dry_run: true,
         };
         let send = |request: &AccountsRestore| {
