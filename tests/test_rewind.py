@@ -59,10 +59,10 @@ def rewind(cluster):
 
 
 def test_the_command_shows_what_it_does_does_it_once_and_can_be_undone(cluster, s3, bucket, rewind):
-    back = [f"s3://{bucket}/docs", "--to", make_a_mistake(s3, bucket).isoformat()]
+    back = [f"s3://{bucket}/docs", "--to", make_a_mistake(s3, bucket).isoformat(), "--public"]
     had, shown = versions(s3, bucket), rewind(*back, "--dry-run").stdout.splitlines()
     assert [line.split(' "')[0] for line in shown[:-1]] == ["delete", "bring back", "bring back", "replace"]
-    assert "restores 3 files, which takes 3 B of the quota, and deletes 1" in shown[-1]
+    assert "restores 3 files (1 open to others), which takes 3 B of the quota, and deletes 1" in shown[-1]
     assert "--yes" in rewind(*back, check=False).stderr and versions(s3, bucket) == had
     undo = re.search(r"--to (\S+)", rewind(*back, "--yes").stdout)[1]
     assert "Nothing differs" in rewind(*back, "--yes").stdout
@@ -112,7 +112,10 @@ def test_the_page_shows_what_it_does_and_undoes_it(cluster, person):
     s3, bucket = person.s3, person.bucket
     preview(person, make_a_mistake(s3, bucket))
     had = versions(s3, bucket)
-    assert person.texts("dialog li") == ["deep/a+b é?", "deleted", "replaced", "added"]
+    person.wait_for("dialog", "1 file will not be opened to others again")
+    person.click("dialog [name=public]")
+    person.wait_for("dialog", "1 file will be open to others")
+    assert person.texts("dialog li") == ["deep/a+b é?", "deleted", "replaced", "added", "deleted"]
     person.press("Put back")
     person.wait_for("dialog output", "Changed 4 files")
     check_put_back(cluster, s3, bucket, had)
@@ -123,6 +126,25 @@ def test_the_page_shows_what_it_does_and_undoes_it(cluster, person):
     person.press("Close")
     person.shows("added", "replaced", "same")
     assert stored(s3, bucket) == AFTER and not person.complaints()
+
+
+def test_the_page_opens_nothing_unasked_and_goes_by_headers_and_the_end_of_an_upload(cluster, person):
+    s3, bucket = person.s3, person.bucket
+    it = {"Bucket": bucket, "Key": "docs/same"}
+    upload = {"Bucket": bucket, "Key": "docs/added"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    preview(person, make_a_mistake(s3, bucket))
+    part = {"PartNumber": 1, "ETag": s3.upload_part(**upload, PartNumber=1, Body=b"late")["ETag"]}
+    s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": [part]})
+    s3.put_object(**it, Body=b"4", Metadata={"added": "later"})
+    # Each click plans anew.
+    for fate in "will be open to others", "will not be opened":
+        person.click("dialog [name=public]")
+        person.wait_for("dialog", fate, "2 files will be replaced", "1 file will be deleted")
+    person.press("Put back")
+    person.wait_for("dialog output", "Changed 5 files")
+    assert stored(s3, bucket) == PUT_BACK and s3.head_object(**it)["Metadata"] == {}
+    assert http(f"{cluster.endpoint()}/{bucket}/docs/deleted")[0] == 403
 
 
 def test_the_page_marks_a_deleted_folder(person):

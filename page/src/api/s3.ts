@@ -34,6 +34,8 @@ export interface Listing {
   shallow?: boolean;
   versions?: boolean;
   size?: number;
+  /** Further parameters. */
+  more?: Cursor;
   signal?: AbortSignal;
 }
 
@@ -93,11 +95,11 @@ export function keepVersions(client: Client, bucket: string) {
 
 /** Among many deleted keys a page may be empty and yet not the last. This yields no such page. */
 export async function* pages(client: Client, listing: Listing, from: Cursor = {}): AsyncGenerator<Page, void> {
-  const { bucket, prefix, shallow, versions, size = 1000, signal } = listing;
+  const { bucket, prefix, shallow, versions, size = 1000, more, signal } = listing;
   const kind: Cursor = versions ? { versions: "" } : { "list-type": "2" };
   const fixed = { ...kind, prefix, "encoding-type": "url", "max-keys": `${size}`, ...(shallow && { delimiter: "/" }) };
   for (let next: Cursor | undefined = from; next;) {
-    const { xml } = await client.send({ method: "GET", path: bucket, query: { ...fixed, ...next }, signal });
+    const { xml } = await client.send({ method: "GET", path: bucket, query: { ...fixed, ...more, ...next }, signal });
     const folders = children(xml, "CommonPrefixes").map((it) => decoded(it, "Prefix"));
     const entries = [...(xml?.querySelectorAll("Contents, Version, DeleteMarker") ?? [])].map((it) => ({
       key: decoded(it, "Key"),

@@ -20,13 +20,13 @@ interface Props {
 const local = (time: number) => new Date(time - new Date(time).getTimezoneOffset() * 60_000).toISOString().slice(0, 19);
 const shown = (time: number) => exactDate(new Date(time).toISOString());
 
-function Some({ folder, changes, fate }: { folder: string; changes: Change[]; fate: string }) {
-  return changes.length ? (
+function Some({ folder, keys = [], fate }: { folder: string; keys?: string[]; fate: string }) {
+  return keys.length ? (
     <>
       <h3>
-        {count(changes.length, "file")} {fate}
+        {count(keys.length, "file")} {fate}
       </h3>
-      <Names names={changes.map((it) => nameWithin(folder, it.key))} />
+      <Names names={keys.map((it) => nameWithin(folder, it))} />
     </>
   ) : null;
 }
@@ -34,11 +34,14 @@ function Some({ folder, changes, fate }: { folder: string; changes: Change[]; fa
 export function RewindDialog({ client, bucket, folder, onClose }: Props) {
   const [time, setTime] = useState<number>();
   const [keepsNew, setKeepsNew] = useState(false);
+  const [publishes, setPublishes] = useState(false);
+  const [refused, setRefused] = useState<string[]>();
   const [{ done, undoAt, hasEnded }, setRun] = useState<{ done?: number; undoAt?: number; hasEnded?: boolean }>({});
   const [isBusy, setBusy] = useState(false);
   const plan = useLoad(
-    async (signal) => (time === undefined ? null : planRewind(client.until(signal), bucket, folder, time)),
-    time ?? null,
+    async (signal) =>
+      time === undefined ? null : planRewind(client.until(signal), { bucket, publishes }, folder, time),
+    `${time} ${publishes}`,
   );
   const changes = plan.isStale ? undefined : plan.value?.changes.filter((it) => it.past || !keepsNew);
 
@@ -51,7 +54,7 @@ export function RewindDialog({ client, bucket, folder, onClose }: Props) {
         throw new Error("Nothing was changed, since the bucket has just stopped keeping older versions.");
       }
       setRun({ undoAt: first });
-      await rewind(acting, bucket, changes ?? [], (n) => setRun({ done: n, undoAt: first }));
+      setRefused(await rewind(acting, { bucket, publishes }, changes ?? [], (n) => setRun({ done: n, undoAt: first })));
       setRun({ done: changes?.length, undoAt: first, hasEnded: true });
     } finally {
       setBusy(false);
@@ -61,6 +64,7 @@ export function RewindDialog({ client, bucket, folder, onClose }: Props) {
   function undo() {
     setTime(undoAt);
     setKeepsNew(false);
+    setPublishes(true);
     setRun({});
   }
 
@@ -72,6 +76,7 @@ export function RewindDialog({ client, bucket, folder, onClose }: Props) {
         <output>
           Changed {count(done ?? 0, "file")}. {wayBack}
         </output>
+        <Some folder={folder} keys={refused} fate="could not be opened to others again" />
         <div class="buttons">
           <button onClick={undo}>Undo</button>
           <button onClick={onClose}>Close</button>
@@ -79,7 +84,8 @@ export function RewindDialog({ client, bucket, folder, onClose }: Props) {
       </Dialog>
     );
   }
-  const those = (test: (it: Change) => unknown) => ({ folder, changes: changes?.filter(test) ?? [] });
+  const those = (test: (it: Change) => unknown) => ({ folder, keys: changes?.filter(test).map((it) => it.key) });
+  const narrower = changes && plan.value?.narrower;
   const bytes = changes?.reduce((sum, it) => sum + (it.past?.size ?? 0), 0) ?? 0;
   return (
     <Dialog title={title} onClose={onClose}>
@@ -106,14 +112,30 @@ export function RewindDialog({ client, bucket, folder, onClose }: Props) {
           />
           Keep the files that did not exist then
         </label>
+        <label class="choice">
+          <input
+            type="checkbox"
+            name="public"
+            checked={publishes}
+            disabled={isBusy}
+            onChange={(event) => setPublishes(event.currentTarget.checked)}
+          />
+          Let files be as public as their old versions are
+        </label>
         {time !== undefined && <Pending of={plan} />}
-        {time !== undefined && changes?.length === 0 && <p>Nothing differs from {shown(time)}.</p>}
+        {time !== undefined && changes?.length === 0 && (
+          <p>
+            Nothing {narrower?.length ? "else " : ""}differs from {shown(time)}.
+          </p>
+        )}
         <Some {...those((it) => it.past && !it.now)} fate="will come back" />
         <Some {...those((it) => it.past && it.now)} fate="will be replaced" />
         <Some {...those((it) => !it.past)} fate="will be deleted" />
+        <Some {...those((it) => it.acl > 0)} fate="will be open to others" />
+        <Some folder={folder} keys={narrower} fate="will not be opened to others again" />
         <p>
           Nothing is erased: what is there now stays as an older version.
-          {bytes > 0 && ` The restored files take ${size(bytes)} of your quota, and are as public as they were.`}
+          {bytes > 0 && ` The restored files take ${size(bytes)} of your quota.`}
         </p>
         <output>
           {isBusy && done !== undefined && `${done.toLocaleString("en")} changed so far. `}

@@ -21,6 +21,7 @@ use super::{
     etag,
     multipart::PartDestination,
     object::Destination,
+    rewind::REWIND,
 };
 use crate::{
     access::Action,
@@ -64,7 +65,8 @@ async fn source<'a>(call: &Call<'_>, named: &'a CopySource) -> Result<Source<'a>
     let now = || call.objects().known_times().latest();
     let holds = conditions::OF_COPY.check(&call.headers, &object.summary, now) == Outcome::Proceed;
     require!(holds, PreconditionFailed, "A condition on the source does not hold.");
-    let customer_key = encryption::OF_SOURCE.unlock(&call.headers, object.attributes.encryption)?;
+    let encryption = object.attributes.encryption.filter(|_| !call.headers.contains_key(REWIND));
+    let customer_key = encryption::OF_SOURCE.unlock(&call.headers, encryption)?;
     Ok(Source { bucket, key, version, object, customer_key })
 }
 
@@ -114,8 +116,16 @@ async fn copy_to(
     let algorithm = asked.or(held.map(|held| held.algorithm));
     let new_bytes = customer_key.is_some() || destination.customer_key.is_some() || !has_it;
 
-    // These are never taken from the source.
-    let is_its_own = |(field, _): &&(Field, _)| matches!(field, Field::WebsiteRedirect | Field::Class(_));
+    let rewinds = call.headers.contains_key(REWIND);
+    if rewinds {
+        let is_own_version = (bucket.id, key) == (destination.bucket.id, destination.key) && version.is_some();
+        let is_plain = is_own_version && !(new_fields || new_tags || new_bytes);
+        require!(is_plain, InvalidRequest, "With {REWIND}, a copy puts a version of its own key back as it is.");
+        destination.attributes.encryption = object.attributes.encryption;
+    }
+
+    // No other copy takes these from its source.
+    let is_its_own = |(field, _): &&(Field, _)| !rewinds && matches!(field, Field::WebsiteRedirect | Field::Class(_));
     let own: Vec<_> = destination.attributes.fields.iter().filter(is_its_own).cloned().collect();
     let changes = new_fields || new_tags || new_bytes || !own.is_empty() || input.storage_class.is_some();
     let is_onto_itself = (bucket.id, key) == (destination.bucket.id, destination.key)

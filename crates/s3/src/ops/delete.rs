@@ -117,6 +117,8 @@ async fn delete(call: &Call<'_>, bucket: &Bucket, targets: &[(&Target, Authority
 
 pub(crate) async fn delete_object(call: &Call<'_>, input: DeleteObjectInput) -> Reply<DeleteObjectOutput> {
     let target = Target { key: input.key, version: call.version()?, condition: conditions::of_change(&call.headers)? };
+    let is_clear = !(call.headers.contains_key(super::rewind::REWIND) && target.version.is_some());
+    require!(is_clear, InvalidRequest, "A rewind deletes no version.");
     let bucket = bucket_of(call, &input.bucket, slice::from_ref(&target)).await?;
     let marker = match delete(call, &bucket, &[(&target, target.check(call, &bucket)?)]).await?.pop() {
         Some(Outcome::Kept(refusal)) => return Err(refusal),

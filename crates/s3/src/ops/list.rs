@@ -242,11 +242,12 @@ pub(crate) async fn list_object_versions(
     require!(has_key || after_version.is_none(), InvalidArgument, "A version id marker needs a key marker.");
     let (page, next_version) = listing.versions(call, after_version).await?;
     let owner = Some(call.owner(&listing.bucket).await?);
-    let mut items = Vec::new();
+    let (mut items, dates_by_the_end) = (Vec::new(), call.query.get(super::rewind::REWIND).is_some());
     let mut writer = xml::Serializer::new(&mut items);
     for (key, ListedVersion { summary, is_current, .. }) in &page.items {
         let (key, owner, is_latest) = (listing.show(key), owner.clone(), Some(*is_current));
-        let (version_id, last_modified) = (Some(summary.id().to_string()), Some(timestamp(summary.last_modified())));
+        let date = if dates_by_the_end { summary.modified } else { summary.last_modified() };
+        let (version_id, last_modified) = (Some(summary.id().to_string()), Some(timestamp(date)));
         let written = if summary.is_marker {
             writer.content("DeleteMarker", &DeleteMarkerEntry { key, owner, is_latest, version_id, last_modified })
         } else {

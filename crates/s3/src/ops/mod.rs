@@ -11,6 +11,7 @@ pub(crate) mod list;
 pub(crate) mod lock;
 pub(crate) mod multipart;
 pub(crate) mod object;
+pub(crate) mod rewind;
 pub(crate) mod tags;
 
 use cobble_objects::{Bucket, Etag};

@@ -123,6 +123,9 @@ async fn read<T>(
     output: fn(Option<StreamingBlob>) -> T,
 ) -> Reply<T> {
     let (bucket, object) = call.object(bucket, Action::GET, key).await?;
+    if !wanted.body && call.headers.contains_key(super::rewind::REWIND) {
+        return Ok(S3Response::with_headers(output(None), super::rewind::describe(call, &bucket, key, &object)?));
+    }
     let Download { status, mut headers, body } = call.download(&bucket, key, &object, wanted).await?;
     for (name, value) in call.query.pairs() {
         if let Some(name) = overrides_a_header(name) {

@@ -102,6 +102,7 @@ const NEW_BUCKET: Headers =
 const BYPASS: Headers = &["bypass-governance-retention"];
 const CONDITIONS: Headers = &["if-match", "if-none-match"];
 const CONDITIONS_OF_DELETION: Headers = &["if-match", "if-match-last-modified-time", "if-match-size"];
+const REWIND: Headers = &["x-cobble-rewind"];
 const FORM_SIGNATURE: Headers = &["algorithm", "credential", "signature"];
 
 /// Headers of HTTP's own that would make a request act on a piece of an object, or with another method.
@@ -131,9 +132,9 @@ const PART: &[&str] = &["partNumber", "uploadId"];
 /// Of two that differ only in having a source, the one that has comes first.
 #[rustfmt::skip]
 pub(crate) static CHANGES: &[Operation] = &[
-    operation("CopyObject", ("PUT", Object, &[]), &[SOURCE, DIRECTIVES, NEW_OBJECT, CONDITIONS], EMPTY),
+    operation("CopyObject", ("PUT", Object, &[]), &[SOURCE, DIRECTIVES, NEW_OBJECT, CONDITIONS, REWIND], EMPTY),
     operation("PutObject", ("PUT", Object, &[]), &[DIRECTIVES, NEW_OBJECT, CONDITIONS], Streamed),
-    operation("DeleteObject", ("DELETE", Object, &[]), &[BYPASS, CONDITIONS_OF_DELETION], EMPTY),
+    operation("DeleteObject", ("DELETE", Object, &[]), &[BYPASS, CONDITIONS_OF_DELETION, REWIND], EMPTY),
     operation("DeleteObjects", ("POST", Bucket, &["delete"]), &[BYPASS],
         xml(LONG_LIST, &grammar::DELETE, Action::DELETE)),
     operation("CreateMultipartUpload", ("POST", Object, &["uploads"]), &[DIRECTIVES, NEW_OBJECT], EMPTY),
