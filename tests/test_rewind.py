@@ -11,7 +11,8 @@ from other_store import versions
 from wire import read
 
 BEFORE = {"docs/deleted": b"1", "docs/deep/a+b é?": b"2", "docs/replaced": b"3", "docs/same": b"4", "docs2/other": b"5"}
-AFTER = {"docs/added": b"6", "docs/replaced": b"7", "docs/same": b"4", "docs2/other": b"8"}
+# The other folder comes first, since the time for undoing is that of the last write in `docs`.
+AFTER = {"docs2/other": b"8", "docs/added": b"6", "docs/replaced": b"7", "docs/same": b"4"}
 PUT_BACK = BEFORE | {"docs2/other": b"8"}
 
 

@@ -89,7 +89,8 @@ def test_the_store_refuses_a_rewinds_changes_unless_versioning_is_enabled(cluste
     rewinding.meta.events.register("before-sign.s3", add_header)
     try:
         source = it | {"VersionId": "null"}
-        assert answer(rewinding.copy_object, **it, CopySource=source)["refused"] == "InvalidBucketState"
+        code = "InvalidBucketState" if status else "InvalidRequest"
+        assert answer(rewinding.copy_object, **it, CopySource=source)["refused"] == code
         assert answer(rewinding.delete_object, **it)["refused"] == "InvalidBucketState"
         assert answer(rewinding.delete_object, **source)["refused"] == "InvalidRequest"
         assert (
@@ -131,7 +132,7 @@ def test_no_file_is_left_public_that_was_private_at_the_time(cluster, s3, bucket
     assert [read(s3, bucket, key) for key in [*keys, "page"]] == [b"private"] * 3 + [b"page"]
     assert f'keep "{keys[0]}" closed' in said and re.search(r'replace "page" .*, public', said)
     assert "Nothing else differs" in rewind(cluster, bucket, moment)
-    assert "1 open to others" in rewind(cluster, bucket, moment, "--public")
+    assert rewind(cluster, bucket, moment, "--public").count(", public") == 1
     assert [as_a_stranger(cluster, bucket, key) for key in keys] == [200, 403, 403]
 
 

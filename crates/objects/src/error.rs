@@ -32,6 +32,8 @@ pub enum Error {
     SignInAgain,
     #[error("versioning is suspended, so this would replace an old version, which this access key may not")]
     WouldLoseVersion,
+    #[error("the bucket does not keep older versions, so this could not be undone; turn versioning on first")]
+    NeedsVersioning,
     #[error("object lock protects this version")]
     Locked(cobble_model::lock::Locked),
     #[error("the bucket is missing its Object Lock Configuration; enable versioning and object lock first")]

@@ -106,9 +106,9 @@ impl Rewind {
             return Ok(None);
         }
         let answer = answer.success()?;
-        let named = |it: &Acl| answer.header("x-cobble-acl") == Some(acl_name(*it));
+        let named = |it: &Acl| answer.header("x-cobble-acl") == Some(&(*it as u8).to_string());
         Ok(Some(Details {
-            etag: answer.header("etag").unwrap_or_default().trim_matches('"').into(),
+            etag: answer.etag().into(),
             digest: answer.header("x-cobble-digest").ok_or(Fault::Refused(TOO_OLD.into()))?.into(),
             acl: [Acl::AuthenticatedRead, Acl::PublicRead, Acl::PublicReadWrite]
                 .into_iter()

@@ -97,6 +97,7 @@ pub(crate) fn of_change(headers: &HeaderMap) -> Result<Condition> {
         size: parse(headers, "x-amz-if-match-size", |size| size.parse().ok())?,
         modified: parse(headers, "x-amz-if-match-last-modified-time", parse_http_date)?,
         keeps_old_versions: false,
+        needs_versioning: headers.contains_key("x-cobble-rewind"),
         original: None,
         origin: None,
         bounds: None,

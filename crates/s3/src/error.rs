@@ -84,7 +84,7 @@ impl From<Error> for Refusal {
             Error::NotSignedIn(_) | Error::MayNotManageKeys | Error::WouldLoseVersion => S3ErrorCode::AccessDenied,
             Error::Locked(locked) => return locked.into(),
             Error::NoObjectLock => S3ErrorCode::InvalidRequest,
-            Error::LockNeedsVersioning => S3ErrorCode::InvalidBucketState,
+            Error::LockNeedsVersioning | Error::NeedsVersioning => S3ErrorCode::InvalidBucketState,
             Error::PreconditionFailed => S3ErrorCode::PreconditionFailed,
             Error::Conflict => return Self::custom(StatusCode::CONFLICT, "ConditionalRequestConflict", message),
             Error::NoSuchUpload => S3ErrorCode::NoSuchUpload,

@@ -40,7 +40,7 @@ async function details(client: Client, bucket: string, name: Name) {
   const request = { method: "HEAD", path: `${bucket}/${name.key}`, query: versionOf(name), headers: REWIND };
   const answer = await client.send(request).catch(unless(403, 404));
   if (!answer) return undefined;
-  return { digest: answer.header("x-cobble-digest"), acl: Math.max(0, ACLS.indexOf(answer.header("x-cobble-acl"))) };
+  return { digest: answer.header("x-cobble-digest"), acl: Number(answer.header("x-cobble-acl")) };
 }
 
 async function compare(client: Client, { bucket, publishes }: Terms, listed: Change) {

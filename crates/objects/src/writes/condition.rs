@@ -34,6 +34,8 @@ pub struct Condition {
     pub committed: Option<Date>,
     /// No old version may be lost, as the null version is by a write while versioning is suspended.
     pub keeps_old_versions: bool,
+    /// Versioning must be enabled, so that the change adds a version and replaces none.
+    pub needs_versioning: bool,
     /// It must still be this. Otherwise the request fails with [`Error::Conflict`].
     pub original: Option<Box<Original>>,
     /// For an import: the fingerprint of the version's [origin](crate::Origin), or `None` if there must be no version.
@@ -84,8 +86,14 @@ impl Condition {
         }
     }
 
+    fn check_versioning(&self, bucket: &Bucket) -> Result<()> {
+        let holds = !self.needs_versioning || bucket.versioning() == Some(Versioning::Enabled);
+        if holds { Ok(()) } else { Err(Error::NeedsVersioning) }
+    }
+
     /// The same for a key that may have versions.
     pub(crate) fn check_head(&self, seen: &Seen<'_>, is_deletion: bool) -> Result<()> {
+        self.check_versioning(&seen.bucket)?;
         self.check_version(seen.summary(), is_deletion)?;
         self.original.as_ref().map_or(Ok(()), |original| original.check_head(seen))?;
         let has_old_null = seen.history().is_some_and(|it| it.null.is_some_and(|null| null != it.current));
@@ -214,10 +222,11 @@ impl Objects {
         condition: &Condition,
     ) -> Result<Replaced> {
         let new = (change.new.clone(), condition.bound(change.claims));
-        if bucket.fence.is_none()
-            && let Some(stamp) = self.replace_unversioned(bucket, key, change, condition).await?
-        {
-            return Ok(Replaced::Plain(stamp));
+        if bucket.fence.is_none() {
+            condition.check_versioning(bucket)?;
+            if let Some(stamp) = self.replace_unversioned(bucket, key, change, condition).await? {
+                return Ok(Replaced::Plain(stamp));
+            }
         }
         Box::pin(self.replace_behind_fence(bucket, key, new, condition)).await
     }

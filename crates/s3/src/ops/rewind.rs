@@ -15,13 +15,13 @@ use crate::{
     access::Action,
     call::Call,
     error::Result,
-    foreign::acl_name,
     headers::{header_name, header_value},
 };
 
 pub(crate) const REWIND: &str = "x-cobble-rewind";
 
-/// The ETag, the ACL, and a digest of all else that a copy takes along. It tells nothing that the caller may not read.
+/// The ETag, how open the ACL is from 0 to 3, and a digest of all else that a copy takes along.
+/// It tells nothing that the caller may not read.
 pub(super) fn describe(call: &Call<'_>, bucket: &Bucket, key: &str, object: &Object) -> Result<HeaderMap> {
     let (version, attributes) = (call.version()?, &object.attributes);
     let may = |action: Action| call.may(bucket, action.on_version(bucket, version), Some(key));
@@ -34,7 +34,7 @@ pub(super) fn describe(call: &Call<'_>, bucket: &Bucket, key: &str, object: &Obj
     headers.insert(ETAG, header_value(format!("\"{}\"", object.summary.etag))?);
     headers.insert(header_name("x-cobble-digest")?, header_value(digest.to_string())?);
     if may(Action::GET_ACL)? {
-        headers.insert(header_name("x-cobble-acl")?, header_value(acl_name(attributes.acl))?);
+        headers.insert(header_name("x-cobble-acl")?, header_value((attributes.acl as u8).to_string())?);
     }
     Ok(headers)
 }

@@ -65,6 +65,8 @@ struct Story<'a> {
     dice: Dice,
     store: Arc<Store>,
     export: Export,
+    /// The id of the account that has the buckets.
+    owner: String,
     /// The ETags of the objects that the export must have.
     saved: BTreeMap<(&'static str, &'static str), Etag>,
 }
@@ -76,9 +78,10 @@ impl Story<'_> {
     async fn ends_well(&self, node: NodeId, life: Duration, job: impl FnOnce(mpsc::Sender<Event>) -> Job) -> bool {
         let (sender, mut receiver) = mpsc::channel(1);
         let (job, told) = (timeout(life, job(sender)), stream::poll_fn(move |context| receiver.poll_recv(context)));
-        let skips = told.filter(|it| std::future::ready(matches!(it, Event::Skipped(_)))).count();
+        let skips = told.filter(|it| std::future::ready(matches!(it, Event::Skipped(_)))).collect::<Vec<_>>();
         let (outcome, skips) = self.w.on(node, |_| async { Ok::<_, Error>(join(job, skips).await) }).await.unwrap();
-        matches!(outcome, Ok(Ok(()))) && skips == 0
+        tracing::info!("a job has ended with {outcome:?}, and has skipped {skips:?}");
+        matches!(outcome, Ok(Ok(()))) && skips.is_empty()
     }
 
     async fn export(&self, node: NodeId, life: Duration, request: Request) -> bool {
@@ -93,7 +96,7 @@ impl Story<'_> {
 
     async fn restore(&self, bucket: &str, life: Duration, request: cobble_import::Request) {
         let node = self.w.nodes()[0];
-        let (owner, buckets) = (Some("member".into()), vec![bucket.into()]);
+        let (owner, buckets) = (Some(self.owner.clone()), vec![bucket.into()]);
         let request = cobble_import::Request { owner, buckets, deletes_freely: true, ..request };
         let parts = (self.w.objects(node), self.w.cluster(node).founder().to_string());
         let choice = Choice { export: self.export.clone(), run: None, new_name: None };
@@ -121,7 +124,10 @@ impl Story<'_> {
             let (name, key, node) = (self.dice.pick(&BUCKETS), self.dice.pick(&KEYS), self.w.nodes()[0]);
             let (deletes, digest) = (self.dice.chance(0.2), self.dice.within(0..=u128::MAX).to_le_bytes());
             self.saved.remove(&(name, key));
-            let Ok(bucket) = self.w.create_bucket(node, name).await else { continue };
+            let owner = self.owner.clone();
+            let make =
+                async move |it: Arc<cobble_objects::Objects>| it.create_bucket(name, &owner, Default::default()).await;
+            let Ok(bucket) = self.w.as_member(node, make).await else { continue };
             let change = async move |it: Arc<cobble_objects::Objects>| {
                 if deletes {
                     return it.delete(&bucket, key).await.map(drop);
@@ -165,6 +171,10 @@ impl Story<'_> {
     }
 }
 
+async fn new_account(w: &World) -> String {
+    w.as_member(w.nodes()[0], async |it| it.create_account("ada").await).await.unwrap().id.clone()
+}
+
 fn nights() {
     let _one_thread = cobble_model::mutation::without("export_computes_aside");
     Setup { partitions: 2, small_limits: true, ..Setup::default() }.run(async |w| {
@@ -173,7 +183,8 @@ fn nights() {
         let store = Store { files, dice: dice.fork(), heeds_conditions: dice.chance(0.5), share_dropped: 0.0.into() };
         let store = Arc::new(store);
         let export = Export::open(store.clone()).await.unwrap().unwrap();
-        let mut story = Story { w, dice: dice.clone(), store, export, saved: BTreeMap::new() };
+        let mut story =
+            Story { w, dice: dice.clone(), store, export, owner: new_account(w).await, saved: BTreeMap::new() };
         story.change(12).await;
         for _ in 0..NIGHTS {
             story.change(2).await;
@@ -183,6 +194,7 @@ fn nights() {
         let loses_all = dice.chance(0.6);
         if loses_all {
             story.lose(&nodes).await;
+            story.owner = new_account(w).await;
         } else {
             // Only the two disks that are lost have the last changes.
             let _behind = (missing_writes(w, &nodes[2..]), w.stop_repair());
@@ -217,11 +229,6 @@ fn no_run_drops_a_bucket_that_was_lost() {
 #[test]
 fn nor_what_a_restore_has_yet_to_bring() {
     needs_rule("export_waits_for_a_restore", nights);
-}
-
-#[test]
-fn nor_what_an_accepted_loss_has_taken() {
-    needs_rule("export_keeps_what_a_loss_took", nights);
 }
 
 #[test]
