@@ -16,26 +16,27 @@ def open_dashboard(browser, node):
     browser.wait_for("#viewpoint", node.zone)
 
 
-def with_a_slow_newcomer(new_cluster):
-    """A new node is to replace porto's, and fetch 34 MB at 1 Mbit/s. Returns the cluster amid that change."""
-    cluster = new_cluster(partitions=16).form()
+def add_a_slow_node(new_cluster, zone, objects, size):
+    """It fetches these objects at 1 Mbit/s. In porto it replaces the node there. Returns all, amid that change."""
+    cluster = new_cluster(partitions=256).form()
     (lyon, _, porto), s3, bucket = cluster.nodes, cluster.s3(), cluster.new_bucket()
-    for number in range(600):
-        s3.put_object(Bucket=bucket, Key=str(number), Body=os.urandom(100_000 if number % 2 else 12_000))
-    new = cluster.add("porto")
+    for number in range(objects):
+        s3.put_object(Bucket=bucket, Key=str(number), Body=os.urandom(size))
+    new = cluster.add(zone)
     new.stop()
     (file := new.dir / "cobble.toml").write_text(f"site_receive_mbit = 1\n{file.read_text()}")
     new.start()
-    lyon.cli("layout", "remove", porto.id)
+    if zone == "porto":
+        lyon.cli("layout", "remove", porto.id)
     wait_for("the change", lambda: lyon.cli("layout", "apply", "--yes", check=False).returncode == 0)
-    return cluster
+    return cluster.nodes
 
 
 @known_issue(2405, "a node that hands over is shown as .*not in the layout")
 @with_control
 def test_a_node_that_hands_over_is_not_shown_as_idle(new_cluster, browser, control):
     """The control looks at a node that stays."""
-    lyon, gent, porto, _ = with_a_slow_newcomer(new_cluster).nodes
+    lyon, gent, porto, _ = add_a_slow_node(new_cluster, "porto", 600, 12_000)
     open_dashboard(browser, lyon)
     browser.press("Nodes")
     name = (gent if control else porto).id[:8]
@@ -43,15 +44,19 @@ def test_a_node_that_hands_over_is_not_shown_as_idle(new_cluster, browser, contr
     assert "not in the layout" not in row or "keep it running" in row, f"a node that hands over is shown as {row}"
 
 
-@known_issue(2404, "a stopped move has a time left", by_chance=True)
-def test_a_move_whose_newcomer_has_died_has_no_time_left(new_cluster, browser):
-    lyon, *_, new = with_a_slow_newcomer(new_cluster).nodes
+@known_issue(2404, "the move shows .* about", by_chance=True)
+@with_control
+def test_a_move_has_a_time_left_only_while_its_newcomer_runs(new_cluster, browser, control):
+    """It dies once the empty partitions have moved, except in the control."""
+    lyon, *_, new = add_a_slow_node(new_cluster, "riga", 100, 1_000_000)
     open_dashboard(browser, lyon)
-    browser.wait_for("#progress", " · about")
-    new.kill()
+    wait_for("a part of the move", lambda: 0 < lyon.status()["moving_partitions"] < 150)
+    browser.wait_for("#work", " · about")
+    if not control:
+        new.kill()
     time.sleep(20)
-    assert lyon.status()["moving_partitions"], "the test needs a move that has not ended"
-    assert " · about" not in (shown := "".join(browser.texts("#progress"))), f"a stopped move has a time left: {shown}"
+    [shown] = [it for it in browser.texts("#work p") if it.startswith("Moving")]
+    assert (" · about" in shown) == control, f"the move shows {shown}"
 
 
 @known_issue(2412, "it has 2 active keys")

@@ -1,6 +1,5 @@
 """Nodes restart by themselves, in turn, into a program that is installed in the place of their own."""
 
-import os
 import re
 import shutil
 from datetime import datetime
@@ -10,6 +9,7 @@ from pathlib import Path
 import pytest
 from harness import COBBLE, run, wait_for
 from members import Members
+from programs import install
 
 WELL_AFTER = 2
 SETTINGS = f'[tuning]\nwell_after = "{WELL_AFTER}s"'
@@ -27,12 +27,6 @@ def releases(tmp_path_factory):
     assert run(new, "--version").stdout.startswith("cobble 9")
     yield old, new
     shutil.rmtree(folder)
-
-
-def install(node, program):
-    """As dpkg does."""
-    os.link(program, beside := Path(f"{node.binary}.new"))
-    beside.rename(node.binary)
 
 
 def script(node, formats, serve):

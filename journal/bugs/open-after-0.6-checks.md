@@ -104,7 +104,7 @@ Most were seen once or twice, by hand. Paths are under `page/src/`.
 | 2408 | A sign-in is known by its key's name (`session.ts`) | Refuse that name for other keys |
 | 2409 | `views/delete.tsx` does not ask for the bucket's protection | Ask first |
 | 2410 | A second tab resumes the first one's upload, and aborts it at Stop | Hold a lock between tabs |
-| 2404, 2405 | The dashboard's time left is probably that of the nodes that answer (`admin/health/mod.rs`), and its `nodes.js` has no state for a node that hands over | Show what a move waits for, and who must keep running |
+| 2404, 2405 | With no word from the newcomer, a move's time left (`admin/health/mod.rs`) seems to go by how fast its empty partitions moved. The dashboard's `nodes.js` has no state for a node that hands over | Show what a move waits for, and who must keep running |
 | 2411, 2412 | Not traced. Only the count of keys has a test | |
 
 ## Seen only in a benchmark

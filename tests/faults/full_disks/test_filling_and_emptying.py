@@ -11,8 +11,8 @@ from support.data_disks import QUICK_COLLECTION, megabytes
 from support.harness import each, eventually, known_issue, need, slow
 from support.steps import MB, failures, kill, run
 
-# No node keeps 60 MB or more.
-KEEPS_TOO_MUCH = known_issue(2441, r"the nodes keep \{('[^']+': [1-5]?\d(, )?)+\} MB", by_chance=True)
+# The fullest node keeps 50 to 59 MB.
+KEEPS_TOO_MUCH = known_issue(2441, r"the nodes keep \{(?=[^}]*: 5\d)('[^']+': [1-5]?\d(, )?)+\} MB", by_chance=True)
 
 
 @slow

@@ -11,7 +11,7 @@ from support.steps import MB, enable_versioning, failures, put, versions
 
 
 @slow
-@known_issue(2440, "deletions got {} and a listing 507")
+@known_issue(2440, "deletions got {} and a listing 507", by_chance=True)
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="COBBLE_PREVIOUS names no earlier release")
 @with_control
 def test_a_gateway_of_the_last_release_lists_and_deletes_versions_beside_full_nodes(new_cluster, monkeypatch, control):
