@@ -593,6 +593,14 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | A member's object is not replaced | `import_replaces_only_what_it_saw` | `a_write_amid_a_run_is_not_replaced` |
 | Nor is anything beneath it changed | `import_reaches_under_no_members_version` | `nothing_beneath_a_version_that_a_member_writes_amid_a_run_is_retagged_or_removed` |
 | An expiry keeps no later version out | `import_passes_an_expiry` | `what_a_rule_has_expired_stays_gone_and_the_sources_later_versions_arrive` |
+| No Allow is in force before the copying | `import_closes_before_it_copies` | `no_allow_is_in_force_before_the_copying` |
+| Nor while an old version is on top | `import_closes_for_old_versions` | `no_allow_is_in_force_while_an_old_version_is_on_top` |
+| Nor while a step is left undone | `import_opens_only_a_whole_bucket` | `a_bucket_is_opened_only_once_it_is_whole` |
+| An old version is not served as the current one | `import_covers_a_half_copied_key` | `a_key_whose_newest_version_is_missing_shows_no_other` |
+| No rule deletes a stale copy | `imported_rules_spare_imported_versions` | `imported_rules_delete_nothing_that_the_source_has` |
+| Another store's bucket is not poured in | `import_fills_no_namesake` | `a_namesake_in_another_store_changes_nothing_unasked` |
+| An earlier run undoes nothing unasked | `earlier_run_only_adds` | `an_earlier_run_only_adds_unasked` |
+| Nor does any run in the bucket that was exported | `restore_only_adds_to_the_original` | `a_restore_only_adds_to_the_bucket_that_was_exported` |
 | No listing deletes by itself | `import_asks_before_it_deletes` | `a_listing_that_breaks_or_leaves_a_key_out_deletes_nothing` |
 | A key that was deleted here stays so | `import_revives_no_key` | `no_import_revives_a_key_that_was_deleted_during_it_or_before` |
 | No key opens a namesake's buckets | `import_joins_no_strangers_account` | `no_key_joins_the_account_of_a_namesake_or_one_whose_first_key_was_revoked` |

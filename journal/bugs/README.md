@@ -328,3 +328,5 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-2220-exports-that-lost-the-backup.md](bug-2220-exports-that-lost-the-backup.md): after a disaster the nightly export deleted the backup, and runs ended without their files
 - [bug-2328-2508-forged-exports-and-deleted-accounts.md](bug-2328-2508-forged-exports-and-deleted-accounts.md): a forged export was restored, and an export forgot deleted accounts
 - [bug-2190-rewinds-that-erased-and-published.md](bug-2190-rewinds-that-erased-and-published.md): a rewind erased versions, published files, and missed what differed
+- [bug-2070-close-copy-open.md](bug-2070-close-copy-open.md): imported rules deleted what the source had kept, and an imported policy published deleted files
+- [bug-2074-buckets-that-do-not-follow.md](bug-2074-buckets-that-do-not-follow.md): a run overwrote, opened or locked a bucket that did not follow its source

@@ -91,8 +91,9 @@ pub fn restore(
         let manifest = export.manifest(run).await?;
         let (mut snapshot, gaps) = Snapshot::open(export, &manifest).await?;
         let is_last = snapshot.export.runs().await?.last() == Some(&manifest.run);
-        if is_last && manifest.cluster != founder && gaps.is_empty() && request.buckets.is_empty() {
-            suspend_the_deleted(&objects, &snapshot, request.is_dry_run, &events).await?;
+        (request.run, request.has_later_runs) = (manifest.run, !is_last);
+        if manifest.cluster != founder && gaps.is_empty() && request.buckets.is_empty() {
+            suspend_the_deleted(&objects, &snapshot, &request, &events).await?;
         }
         for cause in gaps {
             let subject = Subject { bucket: "the list of buckets".into(), cause, ..Subject::default() };
@@ -117,10 +118,12 @@ pub fn restore(
 async fn suspend_the_deleted(
     objects: &Objects,
     snapshot: &Snapshot,
-    is_dry_run: bool,
+    &Request { is_dry_run, run, has_later_runs, .. }: &Request,
     events: &mpsc::Sender<Event>,
 ) -> Result<(), Error> {
-    let follows = |it: &Import| it.stage == ImportStage::Open && it.source == snapshot.identity();
+    // One that has come from a later run, or from an unknown one, may have been made after this.
+    let is_earlier = |followed| !has_later_runs || (1..=run).contains(&followed);
+    let follows = |it: &Import| it.stage == ImportStage::Open && it.run_of(snapshot.identity()).is_some_and(is_earlier);
     for bucket in objects.buckets() {
         if bucket.import.as_ref().is_some_and(follows)
             && bucket.standing == Standing::InService

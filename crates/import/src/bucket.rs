@@ -3,6 +3,7 @@
 //! Invariant: no more is deleted than a complete survey has found gone, and not much without consent.
 
 use std::{
+    collections::BTreeSet,
     future::ready,
     sync::{
         Arc,
@@ -11,76 +12,66 @@ use std::{
 };
 
 use cobble_cluster::bulk::in_bulk;
-use cobble_objects::{
-    Acl, Bucket, BucketSettings, Document, Former, Import, ImportStage, Setting, VersionId, Versioning,
-};
-use futures::{
-    StreamExt, TryStreamExt,
-    stream::{self, BoxStream},
-};
+use cobble_objects::{Acl, Bucket, Former, Setting, VersionId, Versioning};
+use futures::{StreamExt, TryStreamExt, stream::BoxStream};
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 
 use crate::{
     Counts, Error, Event, REMEMBERED, Result, Run, Settings, Subject, Summary,
     listing::{Pair, pairs},
-    owners::Birth,
     plan::{Plan, Step, Terms, plan},
     review::Task,
+    settings::{LIFECYCLE, POLICY, spell_policy_like},
+    tie::{AsksFor, Evidence, Tie, lacks_versions},
 };
 
 /// Each review is a trip or two, which bulk work bundles.
 const REVIEWS_AT_ONCE: usize = 1024;
-const TASKS_AT_ONCE: usize = 256;
 const NO_ACL: &str = "its ACL: it opens the bucket to others; give it that ACL here, or use `cobble bucket grant`";
 const IS_GIVEN_UP: &str =
     "it has been deleted here, or another bucket has its name; name it to restore it all the same";
-const LIFECYCLE: Setting = Setting::Document(Document::Lifecycle);
 
 /// The work on one bucket.
 pub(crate) struct Job {
     pub run: Arc<Run>,
     pub name: String,
     pub terms: Terms,
-    settings: Settings,
+    pub settings: Settings,
     pub summary: Mutex<Summary>,
     /// Whether a later run, or another part, has more to bring.
     pub is_incomplete: AtomicBool,
     /// Until it has, the copying does not read traces before each step too. That takes two trips, and half of all calls.
     pub has_met_traces: AtomicBool,
-    deletions_left: AtomicU64,
+    /// How many more steps it may take of those that need consent.
+    pub deletions_left: AtomicU64,
+    /// Whether those are all that do more than add, and not only deletions.
+    pub is_wary: AtomicBool,
+    pub may_configure: AtomicBool,
+    /// The bucket's record, once it has been closed amid the copying.
+    pub closed: OnceCell<Arc<Bucket>>,
 }
 
 pub(crate) struct Survey {
-    job: Arc<Job>,
-    bucket: Option<Arc<Bucket>>,
-    due: Counts,
+    pub job: Arc<Job>,
+    pub bucket: Option<Arc<Bucket>>,
+    pub due: Counts,
     /// `None` if they were too many to remember.
-    tasks: Option<Vec<Task>>,
-    has_ambiguous_ids: bool,
-    is_behind: bool,
+    pub tasks: Option<Vec<Task>>,
+    pub has_ambiguous_ids: bool,
+    pub is_behind: bool,
+    pub has_steps: bool,
+    /// How many of the steps do more than add.
+    pub displacing: u64,
+    /// What an earlier run of the export had closed, and is open here.
+    pub wider: Vec<&'static str>,
+    pub asks: AsksFor,
 }
 
-/// Whether so many deletions need consent, in a bucket that holds so many imported versions.
-fn is_much(deletions: u64, held: u64) -> bool {
-    deletions > (held / 2).min(20).max(held / 10).min(1000)
-}
-
-fn name_of(setting: Setting) -> &'static str {
-    match setting {
-        Setting::Versioning => "versioning",
-        Setting::Lock => "object lock",
-        Setting::Quota => "quota",
-        Setting::Document(Document::Cors) => "CORS rules",
-        Setting::Document(Document::Lifecycle) => "lifecycle rules",
-        Setting::Document(Document::Policy) => "policy",
-        Setting::Document(Document::Tagging) => "tags",
-        Setting::Document(Document::Website) => "website",
-        Setting::Document(Document::PublicAccessBlock) => "public access block",
-    }
-}
+type Closed = (Arc<Bucket>, Vec<&'static str>);
 
 impl Run {
-    async fn give_up(&self, bucket: String, error: Error) {
+    pub(crate) async fn give_up(&self, bucket: String, error: Error) {
         self.reporter.tell(Event::Skipped(Subject { bucket, cause: error.to_string(), ..Subject::default() })).await;
     }
 }
@@ -116,24 +107,35 @@ impl Job {
         self.deletions_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()
     }
 
+    pub(crate) fn needs_consent(&self, step: &Step) -> bool {
+        if self.is_wary.load(Relaxed) { step.does_more_than_add() } else { step.counts().deleted > 0 }
+    }
+
     /// For a step that has failed, and may be taken again.
     pub(crate) fn take_back(&self, step: &Step) {
-        self.deletions_left.fetch_add(step.counts().deleted, Relaxed);
+        self.deletions_left.fetch_add(self.needs_consent(step).into(), Relaxed);
     }
 
-    pub(crate) async fn withhold(&self, key: &str, step: &Step) {
-        self.summary.lock().withheld += 1;
-        self.tell_of_deletion(key, step).await;
+    pub(crate) async fn withhold(&self, key: &str, steps: &[Step]) {
+        self.is_incomplete.store(true, Relaxed);
+        for step in steps.iter().filter(|step| self.needs_consent(step)) {
+            self.summary.lock().withheld += 1;
+            self.tell_of_deletion(key, step).await;
+        }
     }
 
-    async fn tell_of_deletion(&self, key: &str, step: &Step) {
-        let cause =
-            if self.terms.replaces { "the export's would take its place" } else { "it is gone from the source" };
+    pub(crate) async fn tell_of_deletion(&self, key: &str, step: &Step) {
+        let cause = match step {
+            Step::PutBack { .. } => "the export's would take its place",
+            Step::Amend(..) => "the source's tags, ACL and lock would take the place of its own",
+            Step::Add { deletes: false, .. } => "the source's would take its place",
+            Step::Add { .. } | Step::Remove(_) => "it is gone from the source",
+        };
         self.run.reporter.tell(Event::WouldDelete(self.subject_of(key, step, cause))).await;
     }
 
     /// A task for each key of this part that differs. `note` is shown every key.
-    fn tasks<'a>(
+    pub(crate) fn tasks<'a>(
         self: &'a Arc<Self>,
         (bucket, is_survey): (Option<&'a Arc<Bucket>>, bool),
         note: impl FnMut(&Pair) + Send + 'a,
@@ -141,8 +143,7 @@ impl Job {
         let differs = move |Pair { key, offered, held }: &Pair| {
             let plan = held.as_ref().map(|held| plan(offered, held, self.terms));
             let is_ours = self.run.is_in_part(key);
-            let adds = |plan: &Plan| plan.steps.iter().any(|step| matches!(step, Step::Add { .. }));
-            self.is_incomplete.fetch_or(!is_ours && plan.as_ref().is_none_or(adds), Relaxed);
+            self.is_incomplete.fetch_or(!is_ours && plan.as_ref().is_none_or(|it| !it.steps.is_empty()), Relaxed);
             ready(is_ours && plan != Some(Plan::default()))
         };
         let review = move |Pair { key, offered, held }| async move {
@@ -159,34 +160,10 @@ impl Job {
         pairs.try_filter(differs).map_ok(review).try_buffer_unordered(REVIEWS_AT_ONCE).boxed()
     }
 
-    /// Those that differ here, and are not the bucket's own.
-    fn due_settings(&self, bucket: Option<&Bucket>) -> Vec<Setting> {
-        let unset = BucketSettings::default();
-        let differs = |it: &Setting| it.differs(bucket.map_or(&unset, |it| &it.settings), &self.settings.wanted);
-        self.settings
-            .known
-            .iter()
-            .copied()
-            .filter(differs)
-            .filter(|&it| !bucket.is_some_and(|of| of.has_own(it)))
-            .collect()
-    }
-
-    fn about_setting(&self, setting: Setting, cause: &str) -> Subject {
-        Subject { bucket: self.name.clone(), cause: format!("its {}: {cause}", name_of(setting)), ..Subject::default() }
-    }
-
-    async fn set(&self, bucket: Arc<Bucket>, is_meant: impl Fn(Setting) -> bool) -> Result<Arc<Bucket>> {
-        let (run, Settings { wanted, known, .. }) = (&self.run, &self.settings);
-        let is_noted = |it: Setting| !bucket.has_own(it) && !it.differs(&bucket.settings, wanted);
-        let settings = Vec::from_iter(known.iter().copied().filter(|&it| is_meant(it) && !is_noted(it)));
-        if settings.is_empty() {
-            return Ok(bucket);
-        }
-        let due = self.due_settings(Some(&bucket)).into_iter().filter(|it| settings.contains(it));
-        let names = Vec::from_iter(due.map(|it| name_of(it).to_owned()));
-        let set = || async { Ok(run.objects.import_settings(&bucket, &settings, wanted).await?) };
-        run.reporter.patiently(set).await.inspect(|_| self.summary.lock().settings.extend(names))
+    /// Takes from a restored bucket what the export's did not allow. Gives its record, and the names of what has been wider.
+    pub(crate) async fn close_like(run: &Run, former: &Former, copy: Arc<Bucket>, is_dry_run: bool) -> Result<Closed> {
+        let close = || async { Ok(run.objects.close_like(former, copy.clone(), is_dry_run).await?) };
+        Box::pin(run.reporter.patiently(close)).await
     }
 }
 
@@ -209,27 +186,30 @@ impl Survey {
         {
             return Err(Error::Refused(IS_GIVEN_UP.into()));
         }
-        let (mut left_alone, mut rights) = (Vec::new(), Vec::new());
-        match settings.former.as_ref().zip(bucket.clone()) {
-            _ if run.request.replaces => settings.known.clear(),
-            // It comes first, since the rest may take days, or fail.
-            Some((former, here)) if former.has_its_copy_in(&here) => {
-                let close =
-                    || async { Ok(run.objects.close_like(former, here.clone(), run.request.is_dry_run).await?) };
-                let (closed, wider) = Box::pin(run.reporter.patiently(close)).await?;
-                let verb = if run.request.is_dry_run { "would close" } else { "closed" };
-                rights.extend((!wider.is_empty()).then(|| format!("{verb} it as in the export: {}", wider.join(", "))));
-                bucket = Some(closed);
-            }
-            // Its owner may have removed a policy or a rule since the export, which nothing here would show.
-            Some(_) => {
-                let holds_versions = |it: &Setting| [Setting::Versioning, Setting::Lock].contains(it);
-                (settings.known, left_alone) = settings.known.iter().partition(|it| holds_versions(it));
-            }
-            None => {}
+        let (mut left_alone, mut rights, mut wider) = (Vec::new(), Vec::new(), Vec::new());
+        let tie = bucket.as_ref().map_or(Tie::Follows, |it| run.tie_of(it, settings.former.as_ref()));
+        if let Some(here) = &bucket {
+            spell_policy_like(&mut settings.wanted, &here.settings);
+            left_alone = Box::pin(run.leave_alone(here, &mut settings)).await?;
         }
-        let followed = bucket.as_ref().and_then(|it| it.import.as_ref()).map_or(0, |it| it.source);
-        let has_other_source = ![0, run.source.identity()].contains(&followed);
+        let copy = settings.former.as_ref().zip(bucket.clone()).filter(|(former, here)| former.has_its_copy_in(here));
+        let mut seen = Evidence { shares: copy.is_some(), is_export: settings.former.is_some(), ..Evidence::default() };
+        let has_consent = run.request.deletes_freely || run.request.agreed_deletions.contains_key(&name);
+        let adds_privately =
+            seen.is_export && bucket.is_some() && (copy.is_none() || (tie == Tie::Ahead && !has_consent));
+        // It comes first, since the rest may take days, or fail.
+        if let Some((former, here)) = copy.filter(|_| !settings.known.is_empty()) {
+            let (closed, names) =
+                Job::close_like(&run, former, here, run.request.is_dry_run || tie == Tie::Ahead).await?;
+            bucket = Some(closed);
+            if tie == Tie::Ahead {
+                wider = names;
+            } else if !names.is_empty() {
+                let verb = if run.request.is_dry_run { "would close" } else { "closed" };
+                rights.push(format!("{verb} it as in the export: {}", names.join(", ")));
+            }
+        }
+        let has_other_source = tie == Tie::Elsewhere;
         if bucket.is_none() {
             rights = run.birth_of(&name, settings.former.as_ref()).await?.words;
         }
@@ -237,12 +217,13 @@ impl Survey {
             Summary { bucket: name.clone(), is_new: bucket.is_none(), has_other_source, rights, ..Summary::default() };
         let terms = Terms {
             has_locks: settings.wanted.lock.is_some(),
-            has_other_source,
+            tie,
+            adds_privately,
             replaces: run.request.replaces,
             keeps_versions: bucket.as_ref().is_some_and(|it| it.versioning() == Some(Versioning::Enabled)),
         };
-        let (is_incomplete, (has_met_traces, deletions_left)) =
-            ((!run.request.only.is_empty()).into(), Default::default());
+        let (has_met_traces, deletions_left, is_wary, may_configure, closed) = Default::default();
+        let is_incomplete = (!run.request.only.is_empty()).into();
         let job = Arc::new(Job {
             run,
             name,
@@ -252,6 +233,9 @@ impl Survey {
             is_incomplete,
             has_met_traces,
             deletions_left,
+            is_wary,
+            may_configure,
+            closed,
         });
         let (job, run) = (&job, &job.run);
 
@@ -281,14 +265,26 @@ impl Survey {
             run.reporter.progress.lock().listed += offered.len() as u64;
             let imported = held.iter().flatten().filter(|it| it.origin.is_some() && run.is_in_part(key));
             job.summary.lock().held += imported.count() as u64;
+            job.summary.lock().overdue += u64::from(offered.first().is_some_and(|it| job.is_overdue(key, it)));
+            seen.has_members_objects |= held.iter().flatten().any(|it| it.origin.is_none());
+            if has_other_source && !seen.shares {
+                // Two stores may count their ids alike, so the date must agree too.
+                let theirs = BTreeSet::from_iter(offered.iter().map(|it| (it.origin().fingerprint, it.modified)));
+                let is_theirs = |it: &cobble_objects::Summary| {
+                    it.origin.is_some_and(|of| theirs.contains(&(of.fingerprint, it.modified)))
+                };
+                seen.shares = held.iter().flatten().any(is_theirs);
+            }
         };
-        let (mut due, mut remembered) = (Counts::default(), Some(Vec::new()));
+        let (mut due, mut remembered, mut has_steps, mut displacing) = (Counts::default(), Some(Vec::new()), false, 0);
         let mut tasks = job.tasks((bucket.as_ref(), true), note);
         while let Some(task) = tasks.try_next().await? {
             for step in task.steps.iter().filter(|step| run.request.is_dry_run && step.counts().deleted > 0) {
                 job.tell_of_deletion(&task.key, step).await;
             }
             is_behind |= task.is_behind;
+            has_steps |= !task.steps.is_empty();
+            displacing += task.steps.iter().filter(|step| step.does_more_than_add()).count() as u64;
             due += task.counts();
             run.reporter.progress.lock().due += task.counts();
             if let Some(all) = remembered.as_mut().filter(|_| !task.steps.is_empty() && !run.request.is_dry_run) {
@@ -298,133 +294,17 @@ impl Survey {
             }
         }
         drop(tasks);
-        Ok(Self { job: job.clone(), bucket, due, tasks: remembered, has_ambiguous_ids, is_behind })
-    }
-
-    fn import(&self) -> Option<&Import> {
-        self.bucket.as_ref()?.import.as_ref()
-    }
-
-    /// Once it has been needed, the bucket's growth does not make it needless.
-    fn lacks_consent(&self) -> bool {
-        let (request, deletions) = (&self.job.run.request, self.due.deleted);
-        let is_needed = request.replaces
-            || self.job.terms.has_other_source
-            || self.import().is_some_and(|it| it.awaits_consent)
-            || is_much(deletions, self.job.summary.lock().held);
-        is_needed
-            && !request.deletes_freely
-            && deletions > request.agreed_deletions.get(&self.job.name).copied().unwrap_or(0)
-    }
-
-    pub(crate) async fn carry_out(self) {
-        let (job, withheld) = (&self.job, if self.lacks_consent() { self.due.deleted } else { 0 });
-        job.deletions_left.store(self.due.deleted - withheld, Relaxed);
-        if job.run.request.is_dry_run {
-            let mut summary = job.summary.lock();
-            summary.settings =
-                job.due_settings(self.bucket.as_deref()).into_iter().map(|it| name_of(it).into()).collect();
-            (summary.counts, summary.withheld) = (self.due, withheld);
-        } else if let Err(error) = self.copy().await {
-            job.run.give_up(job.name.clone(), error).await;
-        }
-        self.tasks.inspect(|all| forget(&job.run, all));
-        let summary = job.summary.lock().clone();
-        job.run.reporter.tell(Event::Bucket(summary)).await;
-    }
-
-    async fn copy(&self) -> Result<()> {
-        let (job, run, lacks_consent) = (&self.job, &self.job.run, self.lacks_consent());
-        if let Some(bucket) = self.bucket.as_ref().filter(|_| run.request.replaces) {
-            return Box::pin(self.settle_all(bucket)).await;
-        }
-        let is_partial = run.request.part.is_some() || !run.request.only.is_empty();
-        let note = |import: &mut Import| {
-            import.has_ambiguous_ids |= self.has_ambiguous_ids;
-            // A part cannot tell what the others lack.
-            import.awaits_consent = lacks_consent || (import.awaits_consent && is_partial);
-            if !job.terms.has_other_source || !(self.is_behind || lacks_consent) {
-                import.source = run.source.identity();
-            }
-        };
-        let mut noted = self.import().cloned();
-        noted.iter_mut().for_each(note);
-        let is_open = self.import().is_some_and(|it| it.stage == ImportStage::Open && Some(it) == noted.as_ref());
-        if is_open && self.due.steps() == 0 && job.due_settings(self.bucket.as_deref()).is_empty() {
-            return Ok(());
-        }
-        let open = || async { Ok(run.objects.open_import(&*self.make().await?, run.request.again, note).await?) };
-        let opened = run.reporter.patiently(open).await?;
-        // A new quota could refuse what the source holds, and new rules would judge half of a key's versions. But old ones
-        // must not stay in force once the source has changed them.
-        let is_late = |setting: Setting| {
-            [Setting::Quota, LIFECYCLE].contains(&setting)
-                && !setting.differs(&opened.settings, &BucketSettings::default())
-        };
-        let bucket = job.set(opened.clone(), |it| !is_late(it)).await?;
-        self.settle_all(&bucket).await?;
-        let waits = job.is_incomplete.load(Relaxed) && job.due_settings(Some(&bucket)).contains(&LIFECYCLE);
-        job.summary.lock().lifecycle_waits = waits;
-        job.set(bucket, |it| is_late(it) && !(waits && it == LIFECYCLE)).await.map(drop)
-    }
-
-    /// The bucket, which it makes if need be.
-    async fn make(&self) -> Result<Arc<Bucket>> {
-        let (job, run) = (&self.job, &self.job.run);
-        let bucket = match run.find(&job.name, job.former()).await? {
-            Some(bucket) => bucket,
-            None => {
-                let Birth { owner, mut new, .. } = run.birth_of(&job.name, job.former()).await?;
-                (new.settings.versioning, new.settings.lock) =
-                    (job.settings.wanted.versioning, job.settings.wanted.lock);
-                run.objects.create_bucket(&job.name, &owner, new).await?
-            }
-        };
-        if let Some(former) = job.former().filter(|_| bucket.import_stage() < Some(ImportStage::Open)) {
-            for host in run.objects.take_the_place_of(former, &bucket).await? {
-                run.give_up(job.name.clone(), Error::Refused(format!("its domain {host}: another bucket has it here")))
-                    .await;
-            }
-        }
-        Ok(bucket)
-    }
-
-    async fn settle_all(&self, bucket: &Arc<Bucket>) -> Result<()> {
-        let (job, stopped) = (&self.job, Arc::new(Mutex::new(None)));
-        // `work_off` passes on only the cluster's errors, and would repeat some.
-        let stop = |stopped: &Mutex<Option<Error>>, error| {
-            stopped.lock().get_or_insert(error);
-            cobble_objects::Error::Contended
-        };
-        let tasks = match &self.tasks {
-            Some(tasks) => stream::iter(tasks).map(|task| Ok(task.clone())).boxed(),
-            None => job.tasks((Some(bucket), false), |_| {}).try_filter(|task| ready(!task.steps.is_empty())).boxed(),
-        };
-        let give_all = async |feed: cobble_objects::Feed<Task>| {
-            let mut chunks = tasks.try_ready_chunks(TASKS_AT_ONCE);
-            while let Some(chunk) = chunks.try_next().await.map_err(|error| stop(&stopped, error.1))?
-                && feed.give(chunk, |task| task.counts().bytes).await
-            {}
-            Ok(())
-        };
-        let settle_batch = |_, batch: Arc<[Task]>| {
-            let (job, bucket, stopped) = (job.clone(), bucket.clone(), stopped.clone());
-            async move {
-                let settled = futures::future::try_join_all(batch.iter().map(|task| job.settle(&bucket, task)));
-                settled.await.map(drop).map_err(|error| stop(&stopped, error))
-            }
-        };
-        let worked = job.run.objects.work_off(give_all, settle_batch).await;
-        worked.map_err(|error| stopped.lock().take().unwrap_or(error.into()))
+        // An old copy of the store has old settings too.
+        job.is_incomplete.fetch_or(is_behind, Relaxed);
+        seen.would_bind =
+            job.due_settings(bucket.as_deref()).iter().any(|it| [POLICY, LIFECYCLE, Setting::Lock].contains(it));
+        seen.lacks_versions = bucket.as_ref().is_some_and(|it| lacks_versions(it, &job.settings));
+        let asks = if run.request.replaces { AsksFor::Deletions } else { tie.asks(seen) };
+        let (job, tasks) = (job.clone(), remembered);
+        Ok(Self { job, bucket, due, tasks, has_ambiguous_ids, is_behind, has_steps, displacing, wider, asks })
     }
 }
 
-fn forget(run: &Run, tasks: &[Task]) {
+pub(crate) fn forget(run: &Run, tasks: &[Task]) {
     run.remembered.fetch_sub(tasks.iter().map(Task::weight).sum(), Relaxed);
-}
-
-#[test]
-fn much_is_more_than_half_of_a_small_bucket_a_tenth_of_a_larger_one_or_a_thousand() {
-    let most = |held| (0..).take_while(|&deletions| !is_much(deletions, held)).last();
-    assert_eq!([1, 10, 100, 5000, 1_000_000].map(most), [0, 5, 20, 500, 1000].map(Some));
 }

@@ -8,9 +8,13 @@
 //! | `plan` | the steps that make one key as it is in the source. It is pure |
 //! | `review` | drops the steps that a trace or the source itself speaks against |
 //! | `sink` | takes the steps |
+//! | `cover` | hides a key whose newest version is missing |
+//! | `settings` | closes the bucket before the copying, and opens it once it is whole |
+//! | `tie` | what the bucket here is to the source, and so what needs consent |
 //! | `owners` | who is to own and share a new bucket, by the imported accounts' claims |
 //! | `reporter` | tells of events and progress, and waits for a cluster that is in the way |
-//! | `bucket` | a **survey** of one bucket, which changes nothing, and then its copying |
+//! | `bucket` | a **survey** of one bucket, which changes nothing |
+//! | `copying` | what follows a survey, as far as it has consent |
 //!
 //! A run keeps no state of its own: each imported version's [origin](cobble_objects::Origin) says what has been done. So a run
 //! may be killed at any point, and several may work on one bucket. `docs/internals/protocols/import.md` says why that
@@ -24,6 +28,8 @@
 #![recursion_limit = "256"]
 
 mod bucket;
+mod copying;
+mod cover;
 mod doubts;
 pub mod listing;
 mod owners;
@@ -31,8 +37,10 @@ mod plan;
 mod report;
 mod reporter;
 mod review;
+mod settings;
 mod sink;
 mod source;
+mod tie;
 
 use std::{
     collections::BTreeMap,
@@ -79,10 +87,14 @@ pub struct Request {
     pub only: Vec<String>,
     /// Put back each object that differs from an export's or is missing, whatever members have done, and change nothing else.
     pub replaces: bool,
+    /// The number of the export's run, or 0 for a live store.
+    pub run: u32,
+    pub has_later_runs: bool,
+    /// Consent to whatever needs it.
     pub deletes_freely: bool,
     /// Take a body that does not match its ETag, if two reads of it agree.
     pub etags_are_not_md5: bool,
-    /// The deletions that an operator has agreed to, by bucket.
+    /// The number of changes that an operator has agreed to, by bucket.
     pub agreed_deletions: BTreeMap<String, u64>,
     /// Whether claims are about this source. Unless told, they are taken to be while no bucket has come from another.
     pub grants: Option<bool>,

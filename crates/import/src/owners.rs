@@ -10,7 +10,8 @@ use std::{
 };
 
 use cobble_objects::{
-    AccountState, Actions, Bucket, Former, ImportStage, MAX_GRANTS, NewBucket, Permits, Rights, Standing,
+    Account, AccountState, Actions, Bucket, Former, Import, ImportStage, MAX_GRANTS, NewBucket, Permits, Rights,
+    Standing,
 };
 
 use crate::{Error, Result, Run};
@@ -217,9 +218,8 @@ impl Run {
                 name: it.name,
                 claims: it.imported.claims,
             });
-            let is_other = |source| ![0, self.source.identity()].contains(&source);
-            let has_other_source =
-                self.objects.buckets().iter().flat_map(|it| &it.import).any(|it| is_other(it.source));
+            let is_other = |it: &Import| it.source != 0 && it.run_of(self.source.identity()).is_none();
+            let has_other_source = self.objects.buckets().iter().flat_map(|it| &it.import).any(is_other);
             Known { owners: Owners::new(claimants.collect()), has_other_source }
         })
     }
@@ -243,13 +243,9 @@ impl Run {
 
     /// Whether a member may have taken the name in order to be handed somebody else's objects.
     fn may_be_squatted(&self, bucket: &Bucket) -> bool {
-        if bucket.import_stage() >= Some(ImportStage::Open) {
-            return false;
-        }
-        match self.objects.known_account(&bucket.owner).filter(|it| !it.imported.is_empty()) {
-            Some(owner) => !owner.imported.claims.grant_in(&bucket.name).0.read,
-            None => !self.known().owners.propose(&bucket.name, None).words().is_empty(),
-        }
+        let could_read = |owner: Account| owner.imported.claims.grant_in(&bucket.name).0.read;
+        bucket.import_stage() < Some(ImportStage::Open)
+            && !self.objects.known_account(&bucket.owner).is_some_and(could_read)
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cobble_objects::{Acl, INLINE_LIMIT, Origin, SourceId, Summary, VersionId};
 
-use crate::{Counts, Version};
+use crate::{Counts, Version, cover::is_cover, tie::Tie};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Step {
@@ -15,6 +15,8 @@ pub(crate) enum Step {
     Add {
         version: Version,
         deletes: bool,
+        /// Whether it takes the place of a version, or goes on top of a newer one.
+        displaces: bool,
     },
     /// Its tags or its lock may have changed.
     Amend(Version, Box<Summary>),
@@ -30,12 +32,21 @@ pub(crate) enum Step {
 impl Step {
     pub(crate) fn counts(&self) -> Counts {
         match self {
-            Self::Add { version, deletes } | Self::PutBack { version, deletes, .. } => {
+            Self::Add { version, deletes, .. } | Self::PutBack { version, deletes, .. } => {
                 Counts { copied: 1, bytes: version.size, deleted: (*deletes).into(), ..Counts::default() }
             }
             Self::Amend(..) => Counts { updated: 1, ..Counts::default() },
-            Self::Remove(_) => Counts { deleted: 1, ..Counts::default() },
+            Self::Remove(_) => Counts { deleted: (!self.uncovers()).into(), ..Counts::default() },
         }
+    }
+
+    pub(crate) fn uncovers(&self) -> bool {
+        matches!(self, Self::Remove(it) if is_cover(it))
+    }
+
+    /// Whether it deletes, replaces, hides or changes something that is here.
+    pub(crate) fn does_more_than_add(&self) -> bool {
+        matches!(self, Self::Add { displaces: true, .. } | Self::Amend(..)) || self.counts().deleted > 0
     }
 }
 
@@ -52,8 +63,9 @@ pub(crate) struct Plan {
 pub(crate) struct Terms {
     /// No listing shows a lock.
     pub has_locks: bool,
-    /// It may be an old copy of the store, such as a disk that was carried here.
-    pub has_other_source: bool,
+    pub tie: Tie,
+    /// Whether versions come without their ACLs, since their owner may have withdrawn them after this run of the export.
+    pub adds_privately: bool,
     pub replaces: bool,
     /// Whether versioning is enabled here.
     pub keeps_versions: bool,
@@ -97,10 +109,11 @@ pub(crate) fn plan(offered: &[Version], held: &[Summary], terms: Terms) -> Plan 
     }
     let new = origins.iter().take_while(|it| copy_of(it).is_none()).count();
     let null = copies().find(|(origin, _)| origin.id == SourceId::Null).map(|(_, it)| it);
-    let mut plan = Plan::default();
+    let (mut plan, top) = (Plan::default(), copies().map(|(_, it)| it).find(|it| !is_cover(it)));
     for (index, (version, origin)) in offered.iter().zip(&origins).enumerate().rev() {
         let replaced = null.filter(|_| origin.id == SourceId::Null);
-        let is_older = terms.has_other_source && replaced.is_some_and(|it| it.modified > version.modified);
+        // The source may be an old copy of the store, such as a disk that was carried here.
+        let is_older = terms.tie == Tie::Elsewhere && replaced.is_some_and(|it| it.modified > version.modified);
         match copy_of(origin) {
             Some(&(ours, &copy)) => {
                 let is_same = |tags: &Vec<_>| !terms.has_locks && ours.is_of(tags, Default::default(), Acl::Private);
@@ -111,7 +124,8 @@ pub(crate) fn plan(offered: &[Version], held: &[Summary], terms: Terms) -> Plan 
             None if index >= new || is_older => plan.too_late.push(version.clone()),
             None => {
                 let deletes = version.is_marker && replaced.is_some_and(|it| !it.is_marker);
-                plan.steps.push(Step::Add { version: version.clone(), deletes });
+                let displaces = replaced.is_some() || top.is_some_and(|it| it.modified > version.modified);
+                plan.steps.push(Step::Add { version: version.clone(), deletes, displaces });
             }
         }
     }
@@ -121,6 +135,16 @@ pub(crate) fn plan(offered: &[Version], held: &[Summary], terms: Terms) -> Plan 
     );
     let is_gone = |it: &Origin| if it.id == SourceId::Null { !has_null } else { !listed.contains(&it.fingerprint) };
     plan.steps.extend(copies().rev().filter(|(origin, _)| is_gone(origin)).map(|(_, &it)| Step::Remove(it.into())));
+    if terms.tie == Tie::Original { only_adding(plan, put_back(offered, held, terms)) } else { plan }
+}
+
+/// For the bucket that an export was made of, where an earlier restore has brought the key. What is here counts as a member's.
+fn only_adding(mut plan: Plan, put_back: Option<Step>) -> Plan {
+    if plan.steps.iter().any(|it| matches!(it, Step::Add { displaces: true, .. })) {
+        return Plan { steps: Vec::from_iter(put_back), is_members: true, ..Plan::default() };
+    }
+    plan.steps.retain(|it| !it.does_more_than_add());
+    plan.steps.extend(put_back.filter(|_| plan.steps.is_empty()));
     plan
 }
 
@@ -192,8 +216,23 @@ mod tests {
 
     #[test]
     fn an_old_copy_of_the_source_takes_no_object_back() {
-        let terms = Terms { has_other_source: true, ..Terms::default() };
+        let terms = Terms { tie: Tie::Elsewhere, ..Terms::default() };
         assert_eq!([planned("1", "2", terms), planned("3", "2", terms)], ["!1", "+3"]);
+    }
+
+    #[test]
+    fn the_bucket_that_an_export_was_made_of_only_gets_what_is_missing() {
+        let terms = Terms { tie: Tie::Original, has_locks: true, ..Terms::default() };
+        for (offered, here, steps) in [
+            ("ab", "", "+a+b"),
+            ("ab", "a", "+b"),
+            ("a", "ab", ""),
+            ("a", "b", "kept"),
+            ("1", "2", "kept"),
+            ("", "1", ""),
+        ] {
+            assert_eq!(planned(offered, here, terms), steps, "{offered} onto {here}");
+        }
     }
 
     #[test]

@@ -80,12 +80,21 @@ pub struct Summary {
     pub counts: Counts,
     /// The versions that it held from earlier runs.
     pub held: u64,
-    /// Deletions that need an operator's consent.
+    /// Deletions that need an operator's consent. With `doubt`, other changes too.
     pub withheld: u64,
+    /// If the bucket does not follow this source, in words: why not, and what the run would change with consent.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
     /// Whether the bucket has last followed a source at another address. All its deletions then need consent.
     pub has_other_source: bool,
     /// Whether lifecycle rules wait for a run that finds nothing left for other parts, and fails nowhere.
     pub lifecycle_waits: bool,
+    /// The same for what its policy allows, or its public access block no longer blocks.
+    #[serde(default)]
+    pub policy_waits: bool,
+    /// The source's objects that its own lifecycle rules have expired by now. Those spare them here until the import is finished.
+    #[serde(default)]
+    pub overdue: u64,
     /// For a new bucket, in words: its owner and grants as the imported accounts tell them, and what is left out.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rights: Vec<String>,

@@ -7,7 +7,7 @@
 use std::{borrow::Cow, sync::atomic::Ordering::Relaxed};
 
 use cobble_model::mutation::rule;
-use cobble_objects::{Bucket, Origin, SourceId, Summary, is_fit_key};
+use cobble_objects::{Acl, Bucket, Origin, SourceId, Summary, is_fit_key};
 
 use crate::{
     Counts, Error, Event, Fault, Result, Version,
@@ -168,13 +168,15 @@ impl Job {
 
     async fn has_changed(&self, key: &str, version: &Version, copy: &Summary) -> Result<bool, Fault> {
         let now = self.run.source.attributes(&self.name, key, version).await?;
-        Ok(copy.origin.is_some_and(|origin| !origin.is_of(&now.tags, now.lock, now.acl)))
+        let has = |acl| copy.origin.is_none_or(|origin| origin.is_of(&now.tags, now.lock, acl));
+        Ok(!(has(now.acl) || (self.terms.adds_privately && has(Acl::Private))))
     }
 
     async fn is_gone(&self, key: &str, copy: &Summary) -> Result<bool, Fault> {
         let id = match copy.origin.as_ref().map(|origin| &origin.id) {
             Some(SourceId::Kept(alias)) => Some(alias.as_str()),
             Some(SourceId::Null) => self.has_versions().then_some("null"),
+            _ if crate::cover::is_cover(copy) => return Ok(true),
             _ => return Err(Fault::Unfit(NO_ID.into())),
         };
         Ok(!rule("import_asks_before_it_deletes") || !self.run.source.has(&self.name, key, id).await?)

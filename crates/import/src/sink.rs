@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use cobble_model::mutation::reached;
-use cobble_objects::{Arrival, Bucket, Draft, Error as Refusal, Etag, Origin, SourceId};
+use cobble_objects::{Acl, Arrival, Attributes, Bucket, Draft, Error as Refusal, Etag, Origin, SourceId};
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
@@ -15,6 +15,7 @@ use crate::{Body, Counts, Error, Event, Fault, Result, Run, Version, bucket::Job
 
 /// The most that one body takes of the run's memory for them, in KiB. Two pieces from the source fit in it.
 const LARGEST_SHARE: u64 = 8 << 10;
+const IS_PRIVATE: &str = "it comes back private, since its owner may have withdrawn it after the export";
 const DROPPED_ID: &str =
     "it was copied, but under a new id, since Cobble keeps ids of up to 39 letters, digits and -._+/=";
 
@@ -27,6 +28,8 @@ struct Work<'a> {
     uncounted: Mutex<Counts>,
     /// The versions that have been told of as unfit.
     unfit: Mutex<Vec<Origin>>,
+    /// That of the key's current version before the first attempt.
+    first_top: Option<Origin>,
 }
 
 impl Run {
@@ -54,7 +57,14 @@ impl Job {
 
     async fn settle_now(&self, bucket: &Arc<Bucket>, task: &Task) -> Result<()> {
         let (key, is_stale) = (&task.key, AtomicBool::new(false));
-        let work = Work { job: self, bucket, key, uncounted: task.counts().into(), unfit: Mutex::default() };
+        let work = Work {
+            job: self,
+            bucket,
+            key,
+            uncounted: task.counts().into(),
+            unfit: Mutex::default(),
+            first_top: task.top,
+        };
         let attempt = || async {
             if !is_stale.swap(true, Relaxed) {
                 return work.take_steps(task).await;
@@ -74,15 +84,43 @@ impl Job {
 
 impl Work<'_> {
     async fn take_steps(&self, task: &Task) -> Result<()> {
+        let is_done = self.take_all(task).await?;
+        if task.steps.iter().any(Step::uncovers) || !(is_done || task.steps.is_empty()) {
+            // What an earlier run has left on top stays in view, unless the newest version can never come.
+            let newest = task.offered.first();
+            let never_comes = newest.is_some_and(|it| self.unfit.lock().contains(&it.origin()));
+            let is_new = |top: Origin| self.first_top.is_none_or(|it| it.fingerprint != top.fingerprint);
+            let adjust = self.job.adjust_cover((self.bucket, self.key), newest, |top| never_comes || is_new(top));
+            return match Box::pin(adjust).await {
+                Err(Error::Cluster(Refusal::PreconditionFailed)) => Err(Refusal::Contended.into()),
+                adjusted => adjusted,
+            };
+        }
+        Ok(())
+    }
+
+    /// Takes all steps but those about covers. Says whether it has left none undone.
+    async fn take_all(&self, task: &Task) -> Result<bool> {
         let (job, mut top) = (self.job, task.top);
-        for step in &task.steps {
+        let mut is_done = self.unfit.lock().is_empty() && !task.events.iter().any(|it| matches!(it, Event::Skipped(_)));
+        for (index, step) in task.steps.iter().enumerate().filter(|(_, step)| !step.uncovers()) {
             let origin = if let Step::Add { version, .. } = step { Some(version.origin()) } else { None };
             if origin.is_some_and(|it| self.unfit.lock().contains(&it)) {
                 continue;
-            } else if step.counts().deleted > 0 && !job.may_delete() {
-                job.withhold(self.key, step).await;
-                // What follows a delete marker must not come before it.
+            } else if job.needs_consent(step) && !job.may_delete() {
+                // What follows a version must not come before it.
+                let rest = if origin.is_some() { &task.steps[index..] } else { &task.steps[index..=index] };
+                job.withhold(self.key, rest).await;
+                is_done = false;
                 if origin.is_some() { break } else { continue }
+            }
+            let may_show_an_old_version = match step {
+                Step::Add { version, .. } => !version.is_marker && Some(version) != task.offered.first(),
+                Step::Remove(_) => !is_done,
+                Step::Amend(..) | Step::PutBack { .. } => false,
+            };
+            if may_show_an_old_version {
+                Box::pin(job.close_for_old_versions(self.bucket)).await?;
             }
             let skip =
                 |error: Error| job.tell_all([Event::Skipped(job.subject_of(self.key, step, &error.to_string()))]);
@@ -100,6 +138,7 @@ impl Work<'_> {
                 Err(Error::Cluster(Refusal::PreconditionFailed)) => return Err(Refusal::Contended.into()),
                 Err(error @ (Error::Source(Fault::Unfit(_)) | Error::Cluster(Refusal::Locked(_)))) => {
                     self.unfit.lock().extend(origin);
+                    is_done = false;
                     skip(error).await;
                 }
                 // A later run could not put this version beneath those that follow it.
@@ -109,12 +148,12 @@ impl Work<'_> {
                 ) => {
                     job.is_incomplete.store(true, Relaxed);
                     skip(error).await;
-                    break;
+                    return Ok(false);
                 }
                 Err(error) => return Err(error),
             }
         }
-        Ok(())
+        Ok(is_done)
     }
 
     /// Gives what the version has lost on its way, if anything.
@@ -126,7 +165,8 @@ impl Work<'_> {
                 let arrival =
                     Arrival { origin: version.origin(), modified, began: None, etag: Etag::default(), follows };
                 if !is_marker {
-                    let (draft, body, _memory) = self.fetch(version).await?;
+                    let (draft, mut body, _memory) = self.fetch(version).await?;
+                    self.keep_private(step, &mut body.attributes).await;
                     let arrival = Arrival { etag: body.etag, began: body.began, ..arrival };
                     draft.commit_import(key, arrival, &body.attributes, body.parts).await?;
                     return Ok(body.loss);
@@ -136,7 +176,8 @@ impl Work<'_> {
                 run.objects.import_marker(bucket, key, arrival).await?;
             }
             Step::Amend(version, copy) => {
-                let wanted = run.source.attributes(&job.name, key, version).await?;
+                let mut wanted = run.source.attributes(&job.name, key, version).await?;
+                self.keep_private(step, &mut wanted).await;
                 run.objects.amend_imported(bucket, key, **copy, &wanted).await?;
             }
             Step::Remove(copy) => run.objects.remove_imported(bucket, key, **copy).await?,
@@ -147,6 +188,12 @@ impl Work<'_> {
             }
         }
         Ok(None)
+    }
+
+    async fn keep_private(&self, step: &Step, attributes: &mut Attributes) {
+        if self.job.terms.adds_privately && std::mem::replace(&mut attributes.acl, Acl::Private) != Acl::Private {
+            self.job.tell_all([Event::Kept(self.job.subject_of(self.key, step, IS_PRIVATE))]).await;
+        }
     }
 
     /// A draft that has the version's whole body, with the rest of what the source has told, and the memory that it takes.

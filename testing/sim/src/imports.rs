@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use cobble_import::{Body, Cursor, Event, Fault, Page, Request, Settings, Source, Version};
 use cobble_model::{Date, NodeId};
-use cobble_objects::{Attributes, Bucket, Error, Etag, Objects, Setting, Tag, Versioning};
+use cobble_objects::{Attributes, Bucket, BucketSettings, Error, Etag, Objects, Setting, Tag, Versioning};
 use futures::{StreamExt, TryStreamExt, future::join, stream};
 use parking_lot::Mutex;
 use tokio::{
@@ -46,6 +46,8 @@ pub struct OtherStore {
     pub repeated: Mutex<Option<String>>,
     /// It refuses a request about a key if this says so.
     pub refuses: Mutex<Option<Box<Refuser>>>,
+    /// Its bucket's, but for versioning.
+    pub settings: Mutex<BucketSettings>,
 }
 
 type Refuser = dyn FnMut() -> bool + Send;
@@ -141,7 +143,8 @@ impl Source for OtherStore {
     }
 
     async fn settings(&self, _: &str) -> Result<Settings, Fault> {
-        let mut settings = Settings::default();
+        let mut settings = Settings { wanted: self.settings.lock().clone(), ..Settings::default() };
+        settings.known.extend(settings.wanted.documents.keys().copied().map(Setting::Document));
         settings.wanted.versioning = *self.versioning.lock();
         settings.known.extend(settings.wanted.versioning.map(|_| Setting::Versioning));
         Ok(settings)
@@ -219,8 +222,20 @@ impl World {
         store: &Arc<OtherStore>,
         bucket: &str,
     ) -> impl Started<Vec<Event>> + use<> {
-        let (world, store, buckets) = (self.clone(), store.clone(), vec![bucket.to_owned()]);
+        let buckets = vec![bucket.to_owned()];
         let request = Request { owner: Some("member".into()), buckets, deletes_freely: true, ..Request::default() };
+        self.import_as(life, node, store.clone(), request)
+    }
+
+    /// The same for any source and request.
+    pub fn import_as(
+        &self,
+        life: Duration,
+        node: NodeId,
+        store: Arc<dyn Source>,
+        request: Request,
+    ) -> impl Started<Vec<Event>> + use<> {
+        let world = self.clone();
         self.on(node, move |_| {
             let (sender, mut receiver) = mpsc::channel(1);
             let run = timeout(life, cobble_import::run(world.objects(node), store, request, sender));

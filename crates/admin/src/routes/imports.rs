@@ -125,6 +125,7 @@ async fn import_buckets(State(admin): State<Arc<Admin>>, Json(asked): Json<Bucke
         etags_are_not_md5: asked.etags_are_not_md5,
         agreed_deletions: asked.agreed_deletions,
         grants: asked.grants,
+        ..Request::default()
     };
     let objects = admin.objects.clone();
     if asked.run.is_some() {

@@ -118,7 +118,8 @@ impl Objects {
     }
 
     /// Ends imports into this bucket for good. Its members then leave no more traces, and housekeeping clears the old ones.
-    pub async fn finish_import(&self, bucket: &Bucket) -> Result<()> {
+    /// Its lifecycle rules now act on what they have spared.
+    pub async fn finish_import(self: &Arc<Self>, bucket: &Bucket) -> Result<()> {
         for stage in [ImportStage::Closing, ImportStage::Finished] {
             let advance = |held: &mut Bucket| {
                 if let Some(import) = held.import.as_mut().filter(|it| it.stage >= ImportStage::Open) {
@@ -128,6 +129,7 @@ impl Objects {
             };
             self.change_bucket_rights(bucket, advance).await?;
         }
+        self.apply_rules_soon(bucket.clone().into()).await;
         Ok(())
     }
 }

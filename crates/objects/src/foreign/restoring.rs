@@ -106,13 +106,10 @@ impl Objects {
     }
 
     /// Leads the former bucket's links and domains to its copy. Returns the domains that belong to other buckets here.
-    pub async fn take_the_place_of(
-        &self,
-        Former { record, domains, is_aside, .. }: &Former,
-        copy: &Bucket,
-    ) -> Result<Vec<String>> {
-        let mut taken = Vec::new();
-        if *is_aside || record.id == copy.id || record.owner != copy.owner {
+    /// Any other bucket of its name gets neither.
+    pub async fn take_the_place_of(&self, former: &Former, copy: &Bucket) -> Result<Vec<String>> {
+        let (Former { record, domains, is_aside, .. }, mut taken) = (former, Vec::new());
+        if *is_aside || !former.has_its_copy_in(copy) || record.owner != copy.owner {
             return Ok(taken);
         }
         for account in record.settings.grants.keys().chain([&record.owner]) {

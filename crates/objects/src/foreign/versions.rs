@@ -70,7 +70,8 @@ impl Objects {
         let (marker, condition) = (Version { head, ..self.delete_marker() }, arrival.condition());
         let check = |seen: &Seen<'_>| condition.check(seen.summary().as_ref());
         let add = self.add_version(bucket, key, (marker, Claims::None), check);
-        self.unless_traced(bucket, (key, Some(arrival.origin)), add).await.map(drop)
+        // All covers have one origin, so the expiry of one must not keep out the next.
+        self.unless_traced(bucket, (key, Some(arrival.origin).filter(|it| !it.is_a_cover())), add).await.map(drop)
     }
 
     /// The number of the key's current version, which must have an origin.

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use cobble_model::format::digest_of;
+use cobble_model::{format::digest_of, mutation::rule};
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, BucketSettings, Document};
+use crate::{Bucket, BucketSettings, Document, Summary};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Import {
     pub stage: ImportStage,
-    /// A digest of the address of the source that the bucket has last followed.
+    /// A digest of the address of the source that the bucket has last followed. For an export, the run's number is added.
     pub source: u64,
     /// Whether a run has found more deletions than it may make unasked, and they are still due.
     pub awaits_consent: bool,
@@ -46,6 +46,11 @@ impl Import {
     pub(crate) fn inherited() -> Self {
         Self { stage: ImportStage::Inherited, ..Self::default() }
     }
+
+    /// The run that the bucket has last followed, if its source has this digest. It is 0 if no run was noted.
+    pub fn run_of(&self, source: u64) -> Option<u32> {
+        self.source.wrapping_sub(source).try_into().ok()
+    }
 }
 
 impl Setting {
@@ -71,6 +76,18 @@ impl Bucket {
 
     pub fn keeps_traces(&self) -> bool {
         matches!(self.import_stage(), Some(ImportStage::Open | ImportStage::Closing))
+    }
+
+    /// Whether an import that is not finished has set its lifecycle rules.
+    pub fn has_imported_rules(&self) -> bool {
+        let rules = Setting::Document(Document::Lifecycle);
+        self.import.as_ref().is_some_and(|it| it.settings.contains_key(&rules)) && !self.has_own(rules)
+    }
+
+    /// Whether its lifecycle rules leave this version alone. While both are an import's, the version may have been retagged or
+    /// restored in the source since the last run. If it has not, the source expires it, and the next run follows.
+    pub(crate) fn spares(&self, version: &Summary) -> bool {
+        version.origin.is_some() && self.has_imported_rules() && rule("imported_rules_spare_imported_versions")
     }
 
     /// Whether this setting is not as the last import has left it, or is set although no import has set it.

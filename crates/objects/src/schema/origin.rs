@@ -34,6 +34,9 @@ pub enum SourceId {
 impl Origin {
     pub(crate) const EXPIRY: Self = Self { fingerprint: [0; 8], digest: [0; 4], id: SourceId::Expiry };
 
+    /// Of the delete marker with which an import hides a key whose newest version it could not bring.
+    pub const COVER: Self = Self { fingerprint: [0xff; 8], digest: [0; 4], id: SourceId::Dropped };
+
     pub fn new(fingerprint: [u8; 8], id: SourceId) -> Self {
         Self { fingerprint, digest: [0; 4], id }.with(&[], Lock::default(), Acl::Private)
     }
@@ -49,6 +52,10 @@ impl Origin {
 
     pub fn is_a_copy(&self) -> bool {
         self.id != SourceId::Expiry
+    }
+
+    pub fn is_a_cover(&self) -> bool {
+        (self.fingerprint, self.id) == (Self::COVER.fingerprint, Self::COVER.id)
     }
 
     pub(crate) fn alias(self) -> Option<Alias> {

@@ -200,7 +200,7 @@ impl Objects {
         let target = move |bucket: &Bucket, row: &Row| {
             let (key, summary) = (names::parse_object(&row.key.name)?, Summary::decode(&row.head, row.stamp)?);
             let may_expire = bucket.fence.is_none() && bucket.settings.may_expire(&key, &summary, now);
-            Ok(may_expire.then_some(Target::Object(key)))
+            Ok((may_expire && !bucket.spares(&summary)).then_some(Target::Object(key)))
         };
         let expire_all = |objects: Arc<Self>, rows: Arc<[Row]>| {
             let bucket = bucket.clone();
@@ -221,7 +221,9 @@ impl Objects {
         // A listing does not show the tags, and a swap that is refused would still get in the way of the key's writers.
         let (place, Some(entry)) = self.read_entry(bucket, &row.key).await? else { return Ok(()) };
         let key = names::parse_object(&place.name)?;
-        let is_due = |it: &Object| bucket.settings.has_expired(&key, &it.summary, &it.attributes.tags, now);
+        let is_due = |it: &Object| {
+            bucket.settings.has_expired(&key, &it.summary, &it.attributes.tags, now) && !bucket.spares(&it.summary)
+        };
         // The rules were read after the listing, and may have been removed before a later version was stored.
         let listed = Summary::decode(&row.head, row.stamp)?;
         let Some(object) = Object::decode(place, entry)?.filter(|it| it.summary == listed && is_due(it)) else {

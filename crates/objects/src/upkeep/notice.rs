@@ -119,11 +119,16 @@ impl Objects {
             let recalls = stream::iter(0..notices.len()).map(Ok).try_for_each_concurrent(MANY_NOTICES, recall);
             if notices.len() > FEW_NOTICES.get() { in_bulk(recalls).await } else { recalls.await }?;
         }
+        self.apply_rules_soon(bucket).await;
+        Ok(())
+    }
+
+    /// Begins a pass of the bucket's rules in the background, which is owed until it has succeeded.
+    pub(crate) async fn apply_rules_soon(self: &Arc<Self>, bucket: Arc<Bucket>) {
         if bucket.settings.has_rules() {
             self.note_pass_as_owed(&bucket).await;
             self.tidy_soon(bucket);
         }
-        Ok(())
     }
 
     /// Has `apply` judge each of `items` by the record in force, and delete what is due. It may be dropped at any point,

@@ -14,8 +14,7 @@ use cobble_model::{
 };
 
 use crate::{
-    Bucket, BucketSettings, Error, ListRequest, ListedVersion, Object, Objects, Origin, Result, Summary, Tag,
-    VersionPage,
+    Bucket, Error, ListRequest, ListedVersion, Object, Objects, Origin, Result, Summary, Tag, VersionPage,
     entries::{
         change::Claims,
         pace::{Feed, size_of_entry},
@@ -47,37 +46,39 @@ impl Versions {
     }
 
     /// Whether some rule may delete any of them, depending on their tags.
-    fn may_be_due(&self, settings: &BucketSettings, key: &str, now: Proven) -> bool {
-        self.old.iter().any(|(version, rank)| is_due(settings, key, (&version.summary, *rank), None, now))
+    fn may_be_due(&self, bucket: &Bucket, key: &str, now: Proven) -> bool {
+        self.old.iter().any(|(version, rank)| is_due(bucket, key, (&version.summary, *rank), None, now))
             || self.current.is_some_and(|(ListedVersion { summary, .. }, is_alone)| match summary.is_marker {
-                true => is_alone && is_marker_due(settings, key, &summary, now),
-                false => settings.may_expire(key, &summary, now),
+                true => is_alone && is_marker_due(bucket, key, &summary, now),
+                false => may_expire(bucket, key, &summary, now),
             })
     }
 }
 
+/// Of a current version, whatever its tags.
+fn may_expire(bucket: &Bucket, key: &str, summary: &Summary, now: Proven) -> bool {
+    bucket.settings.may_expire(key, summary, now) && !bucket.spares(summary)
+}
+
 /// Of an old version. Without tags, it says whether some might make it due.
-fn is_due(
-    settings: &BucketSettings,
-    key: &str,
-    (summary, rank): (&Summary, Rank),
-    tags: Option<&[Tag]>,
-    now: Proven,
-) -> bool {
-    let rules = settings.version_rules.iter().filter(|it| tags.is_none_or(|tags| it.filter.matches(tags)));
+fn is_due(bucket: &Bucket, key: &str, (summary, rank): (&Summary, Rank), tags: Option<&[Tag]>, now: Proven) -> bool {
+    let rules = bucket.settings.version_rules.iter().filter(|it| tags.is_none_or(|tags| it.filter.matches(tags)));
     rules.filter_map(|it| it.expires(key, summary, rank)).any(|time| time <= now.for_age(rank.1))
+        && !bucket.spares(summary)
 }
 
 /// As in S3, a rule that expires objects after some days does the same to lone markers.
-fn is_marker_due(settings: &BucketSettings, key: &str, marker: &Summary, now: Proven) -> bool {
-    settings.version_rules.iter().any(|it| it.removes_lone_markers && it.filter.applies(key, marker))
-        || settings.has_expired(key, marker, &[], now)
+fn is_marker_due(bucket: &Bucket, key: &str, marker: &Summary, now: Proven) -> bool {
+    let is_due =
+        bucket.settings.version_rules.iter().any(|it| it.removes_lone_markers && it.filter.applies(key, marker))
+            || bucket.settings.has_expired(key, marker, &[], now);
+    is_due && !bucket.spares(marker)
 }
 
 impl Objects {
     pub(crate) async fn expire_versions(self: &Arc<Self>, bucket: &Bucket, prefix: &str, now: Proven) -> Result<()> {
         let target = move |bucket: &Bucket, (key, versions): &(String, Versions)| {
-            Ok(versions.may_be_due(&bucket.settings, key, now).then(|| Target::Object(key.clone())))
+            Ok(versions.may_be_due(bucket, key, now).then(|| Target::Object(key.clone())))
         };
         let expire_all = |objects: Arc<Self>, keys: Arc<[(String, Versions)]>| {
             let bucket = bucket.clone();
@@ -132,7 +133,7 @@ impl Objects {
             {
                 undecided = Some((key.clone(), Versions { current: Some((*marker, true)), old: Vec::new() }));
             }
-            keys.retain(|key, versions| versions.may_be_due(&bucket.settings, key, now));
+            keys.retain(|key, versions| versions.may_be_due(bucket, key, now));
             let goes_on = feed.give(Vec::from_iter(keys), |(key, versions)| key.len() as u64 + versions.size()).await;
             let Some(next) = page.next.filter(|_| goes_on) else { return Ok(()) };
             (request.after, after_version) = (next, next_version);
@@ -146,8 +147,7 @@ impl Objects {
         Versions { current, mut old }: Versions,
         now: Proven,
     ) -> Result<()> {
-        let is_due =
-            |summary: &Summary, rank, tags: Option<&[Tag]>| is_due(&bucket.settings, key, (summary, rank), tags, now);
+        let is_due = |summary: &Summary, rank, tags: Option<&[Tag]>| is_due(bucket, key, (summary, rank), tags, now);
         old.retain(|(version, rank)| is_due(&version.summary, *rank, None));
         let is_still_due = |index: usize, object: &Object, history: &History, newest: &[Number]| {
             let (listed, mut rank) = old[index];
@@ -180,7 +180,7 @@ impl Objects {
 
     async fn expire_lone_marker(&self, bucket: &Bucket, key: &str, marker: ListedVersion, now: Proven) -> Result<()> {
         let summary = &marker.summary;
-        if is_marker_due(&bucket.settings, key, summary, now) {
+        if is_marker_due(bucket, key, summary, now) {
             // Versions are only ever added above it, so it is alone whenever it is the current one.
             let is_alone = |_, object: &Object, history: &History, _: &[_]| {
                 object.summary == *summary && history.current == marker.number
@@ -193,7 +193,7 @@ impl Objects {
     }
 
     async fn expire_current(&self, bucket: &Bucket, key: &str, listed: ListedVersion, now: Proven) -> Result<()> {
-        if !bucket.settings.may_expire(key, &listed.summary, now) {
+        if !may_expire(bucket, key, &listed.summary, now) {
             return Ok(());
         }
         let is_still_due = |seen: &Seen<'_>| {

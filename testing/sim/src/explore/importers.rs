@@ -1,7 +1,7 @@
 //! Importers at any nodes, which are often killed, copy a store that keeps changing. Members meanwhile take keys over.
 //!
 //! Once a member's change is acknowledged, no import may change that key. At the end, one undisturbed run must make every
-//! other key just as it is in the source.
+//! other key just as it is in the source, so the source's lifecycle rules must have deleted nothing here.
 
 use std::{
     cell::{Cell, RefCell},
@@ -11,7 +11,9 @@ use std::{
 
 use cobble_import::Event;
 use cobble_model::NodeId;
-use cobble_objects::{Acl, Bucket, Condition, Error, Removal, Summary, Versioning};
+use cobble_objects::{
+    Acl, Bucket, Condition, Document, Error, Expiry, Objects, Removal, Rule, Summary, VersionRule, Versioning,
+};
 use futures::{future::join_all, join};
 use tokio::time::{sleep, timeout};
 
@@ -37,6 +39,13 @@ pub struct Importers {
 impl Importers {
     pub async fn new(world: &World) -> Self {
         let store = OtherStore::new(world.dice().pick(&[None, Some(Versioning::Enabled)]));
+        {
+            // By these rules nearly every imported version is due, and no member's. The source never applies them.
+            let (mut settings, filter) = (store.settings.lock(), Rule { larger_than: Some(20), ..Rule::default() });
+            settings.lifecycle = vec![Rule { expiry: Some(Expiry::AfterDays(1)), ..filter.clone() }];
+            settings.version_rules = vec![VersionRule { filter, keep_days: Some(1), ..VersionRule::default() }];
+            settings.documents.insert(Document::Lifecycle, "rules".into());
+        }
         world.import(world.nodes()[0], &store, NAME).await.expect("nothing has failed yet");
         let (shared_keys, touched, settled) = Default::default();
         Self { store, bucket: world.bucket_named(NAME).await, shared_keys, touched, settled }
@@ -52,6 +61,13 @@ impl Importers {
         while !weather.is_over() {
             sleep(dice.millis(1..=2_000)).await;
             let life = dice.millis(1..=dice.pick(&[3_000, 10_000, 30_000]));
+            let (bucket, node) = (self.bucket.clone(), dice.pick(&world.nodes()));
+            // It sets off a pass of the rules, which goes on beside the run.
+            let pass = async move |objects: Arc<Objects>| {
+                objects.tidy_soon(bucket);
+                Ok::<_, Error>(())
+            };
+            let _ = timeout(PROMPT, world.as_member(node, pass)).await;
             // One whose node is paused goes on later, beside the next.
             let _ = timeout(life, world.import_for(life, dice.pick(&world.nodes()), &self.store, NAME)).await;
         }

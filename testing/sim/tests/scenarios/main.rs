@@ -40,6 +40,7 @@ mod housekeeping;
 mod hung_disks;
 mod idle_nodes;
 mod import_listings;
+mod import_order;
 mod imported_accounts;
 mod imports;
 mod invitations;

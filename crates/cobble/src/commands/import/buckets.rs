@@ -29,7 +29,7 @@ pub struct Buckets {
     /// The profile that has the key [default: AWS_PROFILE, or `default`]
     #[arg(long)]
     profile: Option<String>,
-    /// Who is to own the buckets. It may be left out for those that exist here, or where the imported accounts tell
+    /// Who is to own the buckets. It may be left out once they have had an import, or where the imported accounts tell
     #[arg(long, value_name = "ACCOUNT")]
     owner: Option<String>,
     /// Take no owner and no grant from the imported accounts, as for a store that they did not come from
@@ -70,7 +70,19 @@ pub struct Buckets {
 }
 
 fn line_of(summary: &Summary, is_dry_run: bool, replaces: bool) -> String {
-    let Summary { bucket, is_new, settings, counts, withheld, lifecycle_waits, rights, .. } = summary;
+    let Summary {
+        bucket,
+        is_new,
+        settings,
+        counts,
+        withheld,
+        doubt,
+        lifecycle_waits,
+        policy_waits,
+        overdue,
+        rights,
+        ..
+    } = summary;
     let verb = |done: &str, due: &str| if is_dry_run { format!("would {due}") } else { done.to_owned() };
     let (deleted, delete) = if replaces { ("overwrote", "overwrite") } else { ("deleted", "delete") };
     let parts = [
@@ -79,7 +91,12 @@ fn line_of(summary: &Summary, is_dry_run: bool, replaces: bool) -> String {
         (counts.updated > 0).then(|| format!("{} the tags or locks of {}", verb("updated", "update"), counts.updated)),
         (counts.deleted > 0).then(|| format!("{} {}", verb(deleted, delete), counts.deleted)),
         (!settings.is_empty()).then(|| format!("{} its {}", verb("set", "set"), listed(settings))),
-        (*withheld > 0).then(|| format!("consent is needed for {}", counted(withheld, "deletion"))),
+        (*withheld > 0).then(|| {
+            format!("consent is needed for {}", counted(withheld, if doubt.is_some() { "change" } else { "deletion" }))
+        }),
+        policy_waits.then(|| "it stays closed to strangers until a run finds all else here".to_owned()),
+        (*overdue > 0)
+            .then(|| format!("its rules will expire {} at `cobble import finish`", counted(overdue, "object"))),
         lifecycle_waits.then(|| "its lifecycle rules wait for a run that finds all else here".to_owned()),
     ];
     let parts = Vec::from_iter(parts.into_iter().flatten().chain(rights.iter().cloned()));
@@ -98,7 +115,10 @@ fn question(withheld: &[Summary], replaces: bool) -> String {
         let source = if it.has_other_source { ", which last came from another address" } else { "" };
         format!("{} of the {} imported into {}{source}", it.withheld, it.held, it.bucket)
     };
-    format!("the source no longer has {}", listed(withheld.iter().map(about)))
+    let gone = Vec::from_iter(withheld.iter().filter(|it| it.doubt.is_none()).map(about));
+    let gone = (!gone.is_empty()).then(|| format!("the source no longer has {}", listed(gone)));
+    let doubts = withheld.iter().filter_map(|it| Some(format!("{} {}", it.bucket, it.doubt.as_ref()?)));
+    Vec::from_iter(gone.into_iter().chain(doubts)).join("; ")
 }
 
 impl Buckets {
@@ -139,8 +159,12 @@ impl Buckets {
         while !undone.withheld.is_empty() && !self.dry_run {
             let question = question(&undone.withheld, self.replace);
             let may_ask = io::stdin().is_terminal() && !self.consent.yes;
-            ensure!(may_ask, "{question}, and they were not deleted here: check that, and run it again with --yes");
-            self.consent.ask(&format!("All else is done, but {question}. Delete them here too?"))?;
+            let (undone_here, ask) = match undone.withheld.iter().all(|it| it.doubt.is_none()) {
+                true => (", and they were not deleted here", "Delete them here too?"),
+                false => (". That was not done", "Do that too?"),
+            };
+            ensure!(may_ask, "{question}{undone_here}: check that, and run it again with --yes");
+            self.consent.ask(&format!("All else is done, but {question}. {ask}"))?;
             if self.new_name.is_none() {
                 request.buckets = undone.withheld.iter().map(|it| it.bucket.clone()).collect();
             }

@@ -25,7 +25,8 @@ enum Action {
     Accounts(Box<accounts::Accounts>),
     /// Copy buckets from an S3 store or an export. Run it again to resume, or to bring what has changed
     Buckets(Box<buckets::Buckets>),
-    /// End imports into buckets for good, once their members have switched over
+    /// End imports into buckets for good, once their members have switched over. Imported lifecycle rules then act on
+    /// imported objects
     Finish {
         /// [default: all that have been imported]
         buckets: Vec<String>,
@@ -42,7 +43,8 @@ impl Import {
             Action::Buckets(buckets) => buckets.run(client),
             Action::Finish { buckets, consent } => {
                 let which = if buckets.is_empty() { "any bucket that has had one" } else { "them" };
-                consent.ask(&format!("No import can then bring more into {which}. Go ahead?"))?;
+                let rules = "Imported lifecycle rules then delete whatever is due by its old date";
+                consent.ask(&format!("No import can then bring more into {which}. {rules}. Go ahead?"))?;
                 let finished: FinishedImports = client.post("imports/finish", &FinishedImports { buckets })?;
                 say(format!("Finished the import of {}.", counted(finished.buckets.len(), "bucket")))
             }
