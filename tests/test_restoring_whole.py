@@ -1,9 +1,12 @@
 """A restore brings each version that its export has, or names it."""
 
+import json
+import subprocess
+
 import pytest
 from exported import cli, path_of, versions_in
 from moving import both_ways
-from other_store import contents
+from other_store import contents, versions
 from wire import keys, read
 
 
@@ -34,6 +37,26 @@ def test_a_file_that_is_away_keeps_no_version_out_for_good(cluster, s3, bucket, 
     else:
         assert restore("--yes").returncode == 1
         assert keys(s3, copy) == ["replaced"] and read(s3, copy, "replaced") == b"later"
+
+
+def test_a_page_that_is_away_keeps_no_version_out_for_good(cluster, s3, bucket, tmp_path):
+    """Long tags make one key's versions fill more than a page of the export. The page with the oldest is away."""
+    node, place, copy = cluster.nodes[0], tmp_path / "export", f"copy-of-{bucket}"
+    keep_versions(s3, bucket)
+    tags = "&".join(f"{str(number) * 128}={'x' * 256}" for number in range(10))
+    for _ in range(300):
+        s3.put_object(Bucket=bucket, Key="diary", Body=b"x", Tagging=tags)
+    cli(node, "export", "--to", place, "--no-accounts", bucket)
+    root = path_of(place, versions_in(place, bucket)[0]["file"], "page")
+    *_, last = subprocess.run(["zstd", "-dc", root], capture_output=True, check=True).stdout.splitlines()
+    file = path_of(place, json.loads(last)["page"]["file"], "page")
+    restore = lambda: cli(node, "import", "buckets", "--from", place, bucket, "--as", copy, check=False)
+
+    file.rename(tmp_path / "away")
+    assert restore().returncode == 1
+    (tmp_path / "away").rename(file)
+    done = restore()
+    assert done.returncode == 0 and versions(s3, copy) == versions(s3, bucket), done.stdout[:500]
 
 
 @both_ways

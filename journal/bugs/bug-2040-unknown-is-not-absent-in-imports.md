@@ -1,6 +1,6 @@
 # An import took "cannot tell" for "absent"
 
-Bugs 2040, 2048, 2073, 2075, 2092, 2101 to 2104, 2108, 2109, 2112, 2113, 2118, 2119, 2224 and 2331.
+Bugs 2040, 2048, 2073, 2075, 2092, 2101 to 2104, 2108, 2109, 2112, 2113, 2118, 2119, 2224, 2331 and 2520.
 Models that worked as testers found them, with real MinIO, Garage and SeaweedFS, and with proxies in front of those.
 
 ## How they showed
@@ -13,6 +13,7 @@ Models that worked as testers found them, with real MinIO, Garage and SeaweedFS,
 | 2102 | Ceph encodes keys but not the marker, so the listing jumped over keys | 0 |
 | 2092, 2331 | A quota or a bucket's ACL that could not be read counted as none | 0 |
 | 2224 | A file of an export that was away for one run kept its versions out for good | 1 |
+| 2520 | So did a page of an export that ends amid a key. Reading the code for 2224 showed it | 1 |
 | 2108, 2112, 2113 | Garage's empty 404 and ACL without an owner, and a listing or a body in answer to an unknown parameter, failed every run | 1 |
 | 2109, 2118, 2119 | ETags that only look like MD5s, `RequestTimeout`, and an object with 120 headers each ended the work with no way on | 1 |
 
@@ -29,7 +30,7 @@ Absent needs one of S3's error codes, and a document needs its own root. An answ
 - An empty 404 means "not set" only for CORS and lifecycle rules, and only if it comes again after a good answer. For a policy it would open the bucket.
 - In a locked bucket, a version without a lock's header is asked for `?retention` or `?legal-hold`, which refuse aloud. If they do, the version is not copied.
 - Tags are hidden in the same way, so any store but MinIO is asked for them. A later run no longer makes an object private because it cannot read the ACL.
-- A file that an export lacks stops its key. `--yes` goes on, since true damage would otherwise withhold the newest version for good.
+- A file that an export lacks stops its key, and a key that has versions in a missing page is left out whole. `--yes` goes on, since true damage would otherwise withhold the newest version for good.
 - An ETag that only looks like an MD5 cannot be told from damage, so that needs `--etags-are-not-md5`.
 
 ## What it costs
@@ -50,4 +51,4 @@ A wrong address that answers with a web page takes eight seconds to fail. None o
 
 `test_import_unknowns.py` has the cases. It also fills a store at random, and replaces each request of a clean run in turn by a 404, a page, a 403 or a 503.
 Either the stores are then equal or the exit is 1, nothing is opened or unlocked, and a clean run makes them equal.
-`test_import_other_stores.py` imports from a real Garage and a real SeaweedFS, and `test_restoring_whole.py` has 2224.
+`test_import_other_stores.py` imports from a real Garage and a real SeaweedFS, and `test_restoring_whole.py` has 2224 and 2520.

@@ -18,7 +18,7 @@ In a bucket with versions the plain listing is walked beside the other. A key on
 If that does not settle it, it is told and gets no step. A key whose listing keeps changing is being written, and is taken as it was last listed, so a source in use does not fail for that.
 
 Comparing both stores anew before exit 0 was not built: a source in use always differs, and the pause of the switch would double.
-Dropping repeated ids is not enough for 2079, since the repeat may begin with a newer version.
+Dropping repeated ids is not enough for 2079, since the repeat may begin with a newer version. For that reason a run that finds versions doubled already removes the upper of each two.
 
 ## What it costs
 

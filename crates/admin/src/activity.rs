@@ -34,7 +34,7 @@ impl Admin {
         spawn_blocking(move || activity.tend(now, keep_for, is_stopping)).await?
     }
 
-    pub(crate) fn note_own_change(&self, OwnChange { bucket, key, action, via }: OwnChange<'_>) {
+    pub(crate) fn note_own_change(&self, OwnChange { bucket, key, action, via, is_done }: OwnChange<'_>) {
         if !self.front.names.settings().keep_changes_for.is_zero() {
             let (time, (version, account, account_id, access_key_id, address, forwarded_for)) =
                 (self.cluster.now(), Default::default());
@@ -44,7 +44,7 @@ impl Admin {
                 key,
                 version,
                 action,
-                is_done: true,
+                is_done,
                 via,
                 account,
                 account_id,

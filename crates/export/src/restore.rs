@@ -33,6 +33,9 @@ pub(crate) struct Snapshot {
     pub prefix: String,
     /// Whether its buckets have other names than they had. All in them is then private and unlocked.
     pub is_aside: bool,
+    /// Whether it leaves out each key that has some of its versions in a damaged page. A later run could not put those
+    /// beneath the others.
+    pub lists_whole_keys: bool,
 }
 
 /// What to restore from.
@@ -56,7 +59,7 @@ impl Snapshot {
                 Found::Gap { cause, .. } => gaps.push(cause),
             }
         }
-        Ok((Self { export, catalog, prefix: String::new(), is_aside: false }, gaps))
+        Ok((Self { export, catalog, prefix: String::new(), is_aside: false, lists_whole_keys: false }, gaps))
     }
 
     /// A mistyped key must not pass for one that needs nothing.
@@ -100,6 +103,7 @@ pub fn restore(
             let _ = events.send(Event::Skipped(subject)).await;
         }
         (snapshot.prefix, snapshot.is_aside) = (request.prefix().into(), new_name.is_some());
+        snapshot.lists_whole_keys = !request.deletes_freely && !request.replaces;
         if let [bucket] = &mut request.buckets[..] {
             for path in &request.only {
                 snapshot.require(bucket, path).await?;
@@ -208,6 +212,8 @@ impl Source for Snapshot {
     async fn list(&self, bucket: &str, has_versions: bool, cursor: Cursor) -> Result<Page> {
         let mut walk = self.walk(bucket, cursor.first().map_or(self.prefix.clone(), |(_, key)| after(key)))?;
         let (mut page, mut last) = (Page { versions: Vec::new(), next: None, gaps: Vec::new() }, String::new());
+        // The keys on either side of each gap.
+        let mut edges = Vec::new();
         while let Some(found) = walk.next().await? {
             match found {
                 Found::Row(row) if !row.key.starts_with(&self.prefix) => break,
@@ -221,8 +227,14 @@ impl Source for Snapshot {
                 }
                 Found::Gap { cause, last: end } => {
                     page.gaps.push(cause);
-                    last = end;
+                    edges.extend([std::mem::replace(&mut last, end.clone()), end]);
                 }
+            }
+        }
+        for key in edges.iter().filter(|_| self.lists_whole_keys) {
+            match self.list_key(bucket, key, has_versions).await {
+                Err(Fault::Unfit(_)) => page.versions.retain(|(of, _)| of != key),
+                listed => drop(listed?),
             }
         }
         Ok(page)

@@ -11,6 +11,7 @@
 //! | `cover` | hides a key whose newest version is missing |
 //! | `settings` | closes the bucket before the copying, and opens it once it is whole |
 //! | `tie` | what the bucket here is to the source, and so what needs consent |
+//! | `log` | puts each step into the log of changes |
 //! | `owners` | who is to own and share a new bucket, by the imported accounts' claims |
 //! | `reporter` | tells of events and progress, and waits for a cluster that is in the way |
 //! | `bucket` | a **survey** of one bucket, which changes nothing |
@@ -32,6 +33,7 @@ mod copying;
 mod cover;
 mod doubts;
 pub mod listing;
+mod log;
 mod owners;
 mod plan;
 mod report;

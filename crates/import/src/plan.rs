@@ -134,7 +134,11 @@ pub(crate) fn plan(offered: &[Version], held: &[Summary], terms: Terms) -> Plan 
         origins.iter().any(|it| it.id == SourceId::Null),
     );
     let is_gone = |it: &Origin| if it.id == SourceId::Null { !has_null } else { !listed.contains(&it.fingerprint) };
-    plan.steps.extend(copies().rev().filter(|(origin, _)| is_gone(origin)).map(|(_, &it)| Step::Remove(it.into())));
+    // A version is here twice if a listing that repeated it was believed. The lower one came from the newer page.
+    let is_double =
+        |origin: &Origin, it: &Summary| copy_of(origin).is_some_and(|(_, lowest)| lowest.version != it.version);
+    let surplus = copies().rev().filter(|(origin, it)| is_gone(origin) || is_double(origin, it));
+    plan.steps.extend(surplus.map(|(_, &it)| Step::Remove(it.into())));
     if terms.tie == Tie::Original { only_adding(plan, put_back(offered, held, terms)) } else { plan }
 }
 

@@ -4,7 +4,7 @@
 //! Invariant: the source is asked after the key was read here, and a step then replaces only what was read. So a stale
 //! listing, or a stalled importer, never undoes what another run has brought. Each difference ends as a step or as an event.
 
-use std::{borrow::Cow, sync::atomic::Ordering::Relaxed};
+use std::{borrow::Cow, collections::BTreeSet, sync::atomic::Ordering::Relaxed};
 
 use cobble_model::mutation::rule;
 use cobble_objects::{Acl, Bucket, Origin, SourceId, Summary, is_fit_key};
@@ -126,10 +126,13 @@ impl Job {
             let cause = format!("it has over {MAX_VERSIONS} versions; delete some old ones in the source");
             task.events.push(Event::Skipped(about(None, &cause)));
         } else {
+            let listed = BTreeSet::from_iter(offered.iter().map(|it| it.origin().fingerprint));
             for step in plan.steps {
                 let is_due = match &step {
                     Step::Add { version, .. } => Ok(!is_traced(Some(version.origin())).await?),
                     Step::Amend(version, copy) => self.has_changed(key, version, copy).await,
+                    // It is the double of a version that stays.
+                    Step::Remove(copy) if copy.origin.is_some_and(|it| listed.contains(&it.fingerprint)) => Ok(true),
                     Step::Remove(copy) => self.is_gone(key, copy).await,
                     Step::PutBack { .. } => Ok(false),
                 };

@@ -7,11 +7,17 @@ use std::sync::{
 
 use cobble_model::mutation::reached;
 use cobble_objects::{Acl, Arrival, Attributes, Bucket, Draft, Error as Refusal, Etag, Origin, SourceId};
-use futures::TryStreamExt;
+use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
 
-use crate::{Body, Counts, Error, Event, Fault, Result, Run, Version, bucket::Job, plan::Step, review::Task};
+use crate::{
+    Body, Counts, Error, Event, Fault, Result, Run, Version,
+    bucket::Job,
+    log::{logged, may_have_taken_effect},
+    plan::Step,
+    review::Task,
+};
 
 /// The most that one body takes of the run's memory for them, in KiB. Two pieces from the source fit in it.
 const LARGEST_SHARE: u64 = 8 << 10;
@@ -28,6 +34,8 @@ struct Work<'a> {
     uncounted: Mutex<Counts>,
     /// The versions that have been told of as unfit.
     unfit: Mutex<Vec<Origin>>,
+    /// The step that has failed last, if it may have taken effect all the same.
+    in_doubt: Mutex<Option<Box<Step>>>,
     /// That of the key's current version before the first attempt.
     first_top: Option<Origin>,
 }
@@ -35,16 +43,6 @@ struct Work<'a> {
 impl Run {
     pub(crate) async fn memory_for(&self, version: &Version) -> Option<SemaphorePermit<'_>> {
         self.body_memory.acquire_many(version.size.div_ceil(1024).min(LARGEST_SHARE) as u32).await.ok()
-    }
-}
-
-/// For the log of changes.
-fn action_of(step: &Step) -> &'static str {
-    match step {
-        Step::Add { version, .. } if !version.is_marker => "PutObject",
-        Step::PutBack { .. } => "PutObject",
-        Step::Amend(..) => "AmendObject",
-        _ => "DeleteObject",
     }
 }
 
@@ -63,6 +61,7 @@ impl Job {
             key,
             uncounted: task.counts().into(),
             unfit: Mutex::default(),
+            in_doubt: Mutex::default(),
             first_top: task.top,
         };
         let attempt = || async {
@@ -72,6 +71,10 @@ impl Job {
             reached("import_planned_again");
             let held = self.held(Some(bucket), key).await?;
             let again = self.review(Some(bucket), key, (&task.offered, &held), true).await?;
+            let is_needless = |step: &Step| !again.steps.contains(step) && again.events.is_empty();
+            if let Some(step) = work.in_doubt.lock().take().filter(|step| is_needless(step)) {
+                self.summary.lock().counts += step.counts();
+            }
             work.take_steps(&again).await?;
             self.tell_all(again.events).await;
             Ok(())
@@ -126,7 +129,6 @@ impl Work<'_> {
                 |error: Error| job.tell_all([Event::Skipped(job.subject_of(self.key, step, &error.to_string()))]);
             match self.take(step, top).await.inspect_err(|_| job.take_back(step)) {
                 Ok(loss) => {
-                    job.run.objects.note_change(self.bucket, self.key, action_of(step), "import");
                     top = origin.or(top);
                     job.summary.lock().counts += step.counts();
                     let is_dropped = origin.is_some_and(|it| it.id == SourceId::Dropped);
@@ -168,26 +170,37 @@ impl Work<'_> {
                     let (draft, mut body, _memory) = self.fetch(version).await?;
                     self.keep_private(step, &mut body.attributes).await;
                     let arrival = Arrival { etag: body.etag, began: body.began, ..arrival };
-                    draft.commit_import(key, arrival, &body.attributes, body.parts).await?;
+                    self.write(step, draft.commit_import(key, arrival, &body.attributes, body.parts)).await?;
                     return Ok(body.loss);
                 } else if version.row.is_none() && !run.source.has(&job.name, key, version.id.as_deref()).await? {
                     return Err(Fault::Gone.into());
                 }
-                run.objects.import_marker(bucket, key, arrival).await?;
+                self.write(step, run.objects.import_marker(bucket, key, arrival)).await?;
             }
             Step::Amend(version, copy) => {
                 let mut wanted = run.source.attributes(&job.name, key, version).await?;
                 self.keep_private(step, &mut wanted).await;
-                run.objects.amend_imported(bucket, key, **copy, &wanted).await?;
+                self.write(step, run.objects.amend_imported(bucket, key, **copy, &wanted)).await?;
             }
-            Step::Remove(copy) => run.objects.remove_imported(bucket, key, **copy).await?,
+            Step::Remove(copy) => self.write(step, run.objects.remove_imported(bucket, key, **copy)).await?,
             Step::PutBack { version, over, .. } => {
                 let (draft, body, _memory) = Box::pin(self.fetch(version)).await?;
-                Box::pin(draft.put_back((key, over.as_deref().copied()), body.etag, body.attributes, body.parts))
-                    .await?;
+                let put_back = draft.put_back((key, over.as_deref().copied()), body.etag, body.attributes, body.parts);
+                self.write(step, Box::pin(put_back)).await?;
             }
         }
         Ok(None)
+    }
+
+    /// The future is boxed, or each layer around it would hold a copy.
+    fn write<'a, T: Send + 'a>(
+        &'a self,
+        step: &'a Step,
+        write: impl Future<Output = Result<T, Refusal>> + Send + 'a,
+    ) -> impl Future<Output = Result<T, Refusal>> + 'a {
+        logged((&self.job.run.objects, self.bucket, self.key), step, write.boxed()).inspect(|outcome| {
+            *self.in_doubt.lock() = outcome.as_ref().is_err_and(may_have_taken_effect).then(|| step.clone().into());
+        })
     }
 
     async fn keep_private(&self, step: &Step, attributes: &mut Attributes) {

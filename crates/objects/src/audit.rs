@@ -93,6 +93,8 @@ pub struct OwnChange<'a> {
     pub action: &'static str,
     /// Such as `import`.
     pub via: &'static str,
+    /// Otherwise it has failed or was broken off, in a way that may have left it in effect.
+    pub is_done: bool,
 }
 
 pub(crate) type ChangeRecorder = std::sync::OnceLock<Box<dyn Fn(OwnChange<'_>) + Send + Sync>>;
@@ -117,7 +119,11 @@ impl Objects {
     }
 
     pub fn note_change(&self, bucket: &Bucket, key: &str, action: &'static str, via: &'static str) {
-        self.changes.get().inspect(|record| record(OwnChange { bucket: &bucket.name, key, action, via }));
+        self.note_own_change(OwnChange { bucket: &bucket.name, key, action, via, is_done: true });
+    }
+
+    pub fn note_own_change(&self, change: OwnChange<'_>) {
+        self.changes.get().inspect(|record| record(change));
     }
 
     pub(crate) fn note_expiry(&self, bucket: &Bucket, key: &str) {

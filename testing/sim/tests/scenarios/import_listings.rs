@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use cobble_import::Event;
+use cobble_model::mutation;
 use cobble_objects::Versioning;
 use cobble_sim::{OtherStore, Setup, World, needs_rule};
 
@@ -72,4 +73,19 @@ fn a_version_that_is_listed_twice_arrives_once() {
 #[test]
 fn a_key_that_only_the_plain_listing_shows_arrives() {
     needs_rule("import_compares_two_listings", || runs_against_a_faulty_source(Some(Versioning::Enabled)));
+}
+
+#[test]
+fn versions_that_an_earlier_run_has_doubled_are_single_after_the_next() {
+    Setup::default().run(async |w| {
+        let store = OtherStore::new(Some(Versioning::Enabled));
+        [Some(40), None, Some(40)].into_iter().for_each(|size| store.put("a", size));
+        *store.repeated.lock() = Some("a".into());
+        let credulous = mutation::without("import_doubts_a_repeated_version");
+        w.import(w.nodes()[0], &store, NAME).await.unwrap();
+        drop(credulous);
+        assert_eq!(w.shown(w.nodes()[0], &w.bucket_named(NAME).await, "a").await.unwrap().len(), 6);
+        store.put("a", Some(40));
+        assert_eq!(import_and_compare(w, &store).await, 0);
+    });
 }
