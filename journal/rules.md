@@ -602,6 +602,9 @@ The scenarios are in `versions/`. The model is `versions.rs` in `testing/proofs`
 | An earlier run undoes nothing unasked | `earlier_run_only_adds` | `an_earlier_run_only_adds_unasked` |
 | Nor does any run in the bucket that was exported | `restore_only_adds_to_the_original` | `a_restore_only_adds_to_the_bucket_that_was_exported` |
 | No listing deletes by itself | `import_asks_before_it_deletes` | `a_listing_that_breaks_or_leaves_a_key_out_deletes_nothing` |
+| A key that exists and is not listed is told | `import_tells_of_an_unlisted_key` | `a_key_that_the_source_has_and_does_not_list_is_told` |
+| No version arrives twice | `import_doubts_a_repeated_version` | `a_version_that_is_listed_twice_arrives_once` |
+| A listing of versions that lacks a key is noticed | `import_compares_two_listings` | `a_key_that_only_the_plain_listing_shows_arrives` |
 | A key that was deleted here stays so | `import_revives_no_key` | `no_import_revives_a_key_that_was_deleted_during_it_or_before` |
 | No key opens a namesake's buckets | `import_joins_no_strangers_account` | `no_key_joins_the_account_of_a_namesake_or_one_whose_first_key_was_revoked` |
 | A restore brings back no key or account that was ended here | `restore_replaces_no_account` | `a_restore_replaces_no_account_that_is_here_or_was_deleted` |

@@ -10,6 +10,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-337-upload-dated-before-its-predecessor.md](bug-337-upload-dated-before-its-predecessor.md): a cache got 304 for an upload in parts that had replaced its copy
 - [bug-2040-unknown-is-not-absent-in-imports.md](bug-2040-unknown-is-not-absent-in-imports.md): an import took a proxy's 404, or a lock that it could not read, for absence
 - [bug-2078-differences-that-an-import-kept-to-itself.md](bug-2078-differences-that-an-import-kept-to-itself.md): an import exited with 0 although a listing had repeated or lacked versions
+- [bug-2337-imported-but-not-logged.md](bug-2337-imported-but-not-logged.md): an import made objects that were in no log of changes
 - [bug-02-given-up-requests.md](bug-02-given-up-requests.md): a request that its client had given up undid later writes
 - [bug-03-uploads-once.md](bug-03-uploads-once.md): a multipart upload could take effect twice, or after its abort
 - [bug-04-copy-onto-itself.md](bug-04-copy-onto-itself.md): a copy onto itself undid a write that came between
