@@ -1,6 +1,7 @@
 """What the dashboard says of a change of the layout that is held up, and of an account's keys."""
 
 import os
+import re
 import time
 
 import pytest
@@ -57,6 +58,17 @@ def test_a_move_has_a_time_left_only_while_its_newcomer_runs(new_cluster, browse
     time.sleep(20)
     [shown] = [it for it in browser.texts("#work p") if it.startswith("Moving")]
     assert (" · about" in shown) == control, f"the move shows {shown}"
+
+
+@known_issue(2411, "MB are shown as stored", by_chance=True)
+@with_control
+def test_what_is_stored_does_not_grow_in_a_move(new_cluster, browser, control):
+    """Members hold 20 MB. The control looks before much is copied."""
+    lyon, *_ = add_a_slow_node(new_cluster, "riga", 20, 1_000_000)
+    open_dashboard(browser, lyon)
+    shown = lambda: re.search(r"([\d.]+) MB stored, counting one", browser.texts("body")[0])
+    sizes = [time.sleep(2) or float(wait_for("the size", shown)[1]) for _ in range(1 if control else 40)]
+    assert max(sizes) < 21, f"{max(sizes)} MB are shown as stored"
 
 
 @known_issue(2412, "it has 2 active keys")
