@@ -3,10 +3,11 @@
 import shutil
 import subprocess
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 
 from support.absences import await_stand_ins, row_of
 from support.checked_load import Load, fill
+from support.folders import use_up
 from support.harness import each, eventually, known_issue, need, slow, with_control
 from support.injector import hold_the_same
 from support.layouts import await_absence, join, stand_ins_after
@@ -92,14 +93,6 @@ def with_a_disk_for_meta(node):
     finally:
         kill(node)
         subprocess.run(["umount", disk], check=False)
-
-
-def use_up(path):
-    with open(path, "ab", buffering=0) as file:
-        for size in (4 << 20, 256 << 10, 4 << 10):
-            with suppress(OSError):
-                while file.write(b"x" * size):
-                    pass
 
 
 @slow

@@ -3,11 +3,12 @@
 import os
 import subprocess
 import time
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 from support.data_disks import packed
+from support.folders import use_up
 from support.harness import Node, each, eventually, need, slow, with_control
 from support.injector import hold_the_same
 from support.packages import needs_program
@@ -117,14 +118,6 @@ def test_deleting_makes_room_on_a_disk_at_its_quota(new_cluster, folders, contro
         assert eventually(lambda: packed(blocks) < before / 2 and is_safe(lyon), 90), (
             f"{packed(blocks) >> 20} MiB stay: {lyon.headline()} {porto.cli('disk', 'list')}"
         )
-
-
-def use_up(path):
-    with open(path, "ab", buffering=0) as file:
-        for size in (4 << 20, 256 << 10, 4 << 10):
-            with suppress(OSError):
-                while file.write(b"x" * size):
-                    pass
 
 
 @slow

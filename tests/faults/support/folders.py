@@ -55,6 +55,15 @@ def fill_up(folder, with_bytes):
                 os.posix_fallocate(file.fileno(), step * size, size)
 
 
+def use_up(path):
+    """Writes to this file until not a page is left, under a quota too."""
+    with open(path, "ab", buffering=0) as file:
+        for size in (4 << 20, 256 << 10, 4 << 10):
+            with suppress(OSError):
+                while file.write(b"x" * size):
+                    pass
+
+
 @pytest.fixture
 def mount(new_cluster):
     """Mounts a folder, which stands for a disk. It needs `new_cluster` so as to unmount before that deletes."""
