@@ -1,6 +1,6 @@
 //! Collecting this node's own problems, for [the assessment of safety](cobble_model::safety).
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use cobble_model::{NodeId, PartitionId, mutation::rule, safety::Problems};
 use tokio::time::Instant;
@@ -34,6 +34,11 @@ impl Cluster {
 
     pub fn problems(&self) -> Problems {
         let (room, state) = (self.room(), self.table.replica.state());
+        // A replica cannot tell what it lacks until it has pulled the references. It owes a count from just before, so
+        // this is looked at first.
+        let is_unaware =
+            |&it: &PartitionId| !state.has_joined(it) || self.table.may_lack_references_since(it).is_some();
+        let unaware = Vec::from_iter(state.own_partitions().map(|(it, _)| it).filter(is_unaware));
         let mut lacking = self.blocks.lacking_blocks();
         let disks = self.host.blocks.health();
         let has_no_disk = disks.working == 0 && disks.failed > 0;
@@ -44,10 +49,7 @@ impl Cluster {
         });
         // Without a single entry, it has no reference that an audit has yet to look at.
         lacking.retain(|&partition, _| self.table.replica.tree(partition).is_none_or(|tree| tree.root().count > 0));
-        // A replica cannot tell what it lacks until it has pulled the references.
-        let is_unaware =
-            |&it: &PartitionId| !state.has_joined(it) || self.table.may_lack_references_since(it).is_some();
-        lacking.extend(state.own_partitions().map(|(it, _)| it).filter(is_unaware).map(|it| (it, Vec::new())));
+        lacking.extend(unaware.into_iter().map(|it| (it, Vec::new())));
         // Others may have a layout that gives this node any partition.
         lacking
             .extend((0..self.partitions()).filter(|_| state.layout.is_none()).map(|it| (PartitionId(it), Vec::new())));
@@ -57,7 +59,7 @@ impl Cluster {
             (self.blocks.lacks_references(it) || state.acceptance(it).is_some_and(|it| !it.unreviewed.is_empty()))
                 && rule("safety_waits_for_claims_after_a_loss")
         };
-        let mut lacking_many = self.blocks.lacking_many_blocks();
+        let mut lacking_many = BTreeSet::new();
         for partition in state.own_partitions().map(|(it, _)| it).filter(is_unclaimed) {
             lacking.insert(partition, Vec::new());
             lacking_many.insert(partition);

@@ -24,10 +24,10 @@ pub struct Problems {
     pub not_counting: BTreeSet<PartitionId>,
     /// Partitions in which it cannot vote on some keys.
     pub damaged: BTreeSet<PartitionId>,
-    /// Partitions of which it may lack blocks, each with the nodes that were found to have those. To keep surveys
+    /// Partitions of which it may lack blocks, each with the nodes that are known to have all those. To keep surveys
     /// small, a node that takes blocks leaves a partition out if those include both other replicas: any quorum has one of them.
     pub lacking: BTreeMap<PartitionId, Vec<NodeId>>,
-    /// Partitions of which it lacks so many blocks that it has looked for only some, or cannot know which it lacks.
+    /// Partitions of which it cannot know which blocks it lacks. Older programs add those of which they know only a sample.
     pub lacking_many: BTreeSet<PartitionId>,
     /// Missing blocks of which at most one copy was reachable.
     pub blocks_endangered: u64,
@@ -214,8 +214,8 @@ impl Partition<'_> {
         up.map(|node| &node.problems).filter(cannot_tell).count() > 1
     }
 
-    /// Whether every block survives the loss of this site. Each was saved on two replicas, so one of those is left, and
-    /// it has the block or knows that it lacks it.
+    /// Whether every block survives the loss of this site. Each was saved on two replicas, so one of those is left. That
+    /// one has the block, or else it or its successor has asked who does.
     fn keeps_blocks(&self, lost: &Site) -> bool {
         let survivor = |node: &NodeId| self.survivor(node, Some(lost));
         let left = || self.placement.replicas.iter().filter_map(survivor).map(|node| &node.problems);

@@ -4,7 +4,7 @@
 //! is live. One that it has not heard of yet was acknowledged by two others, so it asks a quorum too. A node that has left a
 //! partition frees only [spares](super::spares) until the layout no longer lists it, and then each block as a [stray](super::strays).
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_host::DiskError;
@@ -45,8 +45,10 @@ pub(super) struct AuditFindings {
     pub named: Vec<BlockRef>,
     /// The damaged blocks of a full node, which can fetch no others. They join the sample at the end.
     mendable: Vec<BlockRef>,
+    /// The blocks that a [count](super::count) has found short of copies. They too join the sample at the end.
+    pub short: BTreeSet<BlockRef>,
     /// No sample shows that all the missing blocks are lost, and a move waits for that.
-    names_all: bool,
+    pub names_all: bool,
     /// The old blocks that a stand-in does without.
     pub deferred: u64,
     /// Whether a missing block may have been left out since it is not wanted or not known yet.
@@ -54,13 +56,22 @@ pub(super) struct AuditFindings {
     pub has_open_mark: bool,
     /// The names of lost references whose blocks it has [retained](super::retain).
     pub retained: Option<Ranges>,
-    /// A stand-in could not ask about, or has no room for, its [second copies](super::second_copies).
-    pub awaits_replica: bool,
     /// When there will be more to do even if nothing else happens.
     pub again_in: Option<Duration>,
 }
 
 impl AuditFindings {
+    pub(super) fn note_short(&mut self, block: BlockRef) {
+        self.missing += 1;
+        self.missing_bytes += u64::from(block.len);
+        self.short.insert(block);
+    }
+
+    /// The missing blocks that the sample stands for.
+    pub(super) fn unlisted(&self) -> u64 {
+        self.missing - self.short.len() as u64
+    }
+
     pub(super) fn look_again_in(&mut self, pause: Duration) {
         self.again_in = Some(self.again_in.map_or(pause, |sooner| sooner.min(pause)));
     }
@@ -71,15 +82,13 @@ impl AuditFindings {
 pub(super) struct BlockNeed {
     /// The block, and the time of its oldest live reference.
     pub live: Option<(BlockRef, u64)>,
-    /// The time of its newest live reference.
-    newest: u64,
     /// The time of the latest release.
     released: Option<u64>,
 }
 
 impl Blocks {
     pub(super) async fn audit(self: &Arc<Self>, partition: PartitionId) -> Result<AuditFindings, DiskError> {
-        let duty = self.duty(partition);
+        let (duty, mut count) = self.begin_count(partition);
         let names_all = self.backlog.ledger(partition, |ledger| ledger.found_only_lost);
         let mut findings = AuditFindings { duty, names_all, ..AuditFindings::default() };
         if duty.is_whole {
@@ -107,7 +116,7 @@ impl Blocks {
             skips_damaged_ranges: mutation::rule("audit_steps_over_damaged_ranges"),
             ..BlockNeeds::new(partition, &[])
         };
-        let mut second_copies = self.second_copies(partition, duty);
+        let short = self.backlog.ledger(partition, |ledger| ledger.doubt.counted().map(|it| it.short.clone()));
         while (duty.resyncs || duty.frees)
             && let Some((hash, need)) = scan.next(self).await?
         {
@@ -121,16 +130,23 @@ impl Blocks {
                 && duty.resyncs
                 && (index.is_none() || self.holdings.is_damaged(partition, hash))
             {
-                match second_copies.as_mut().filter(|it| index.is_none() && it.covers(time, need.newest)) {
-                    Some(second_copies) => second_copies.add(block, &mut findings).await,
-                    None => self.note_missing(&mut findings, block, index.is_none().then_some(time)),
+                let awaited_since = index.is_none().then_some(time);
+                match &mut count {
+                    Some(count) => count.add(block, awaited_since, &mut findings).await,
+                    None if short.as_ref().is_some_and(|it| it.contains_key(&block)) => findings.note_short(block),
+                    None => self.note_missing(&mut findings, block, awaited_since),
                 }
             }
         }
-        if let Some(second_copies) = second_copies {
-            second_copies.finish(&mut findings).await;
+        if let Some(count) = count {
+            let counted = count.finish(&mut findings).await;
+            self.backlog.ledger(partition, |ledger| ledger.doubt.end_count(counted));
+        } else if !scan.has_skipped {
+            let is_lacking = |block: &BlockRef, _: &mut bool| findings.short.contains(block);
+            self.backlog.ledger(partition, |ledger| ledger.doubt.revise(|counted| counted.short.retain(is_lacking)));
         }
         findings.named.append(&mut findings.mendable);
+        findings.named.extend(&findings.short);
         let unneeded: Vec<_> =
             held.into_iter().zip(needed).filter(|(_, needed)| !needed).map(|(hash, _)| hash).collect();
         if scan.has_skipped {
@@ -141,14 +157,13 @@ impl Blocks {
         Ok(findings)
     }
 
+    pub(super) fn may_be_on_its_way(&self, awaited_since: Option<u64>) -> bool {
+        awaited_since.is_some_and(|time| self.peers.now().micros().abs_diff(time) < ON_ITS_WAY)
+    }
+
     /// `awaited_since` is the time of its reference, unless the block has arrived before and is damaged.
-    fn note_missing(&self, findings: &mut AuditFindings, block: BlockRef, awaited_since: Option<u64>) {
-        // A block that was lost with the disk is not on its way, however new it is.
-        let doubted = self.backlog.ledger(block.partition, |ledger| ledger.doubted);
-        let may_be_lost = doubted.is_some_and(|at| at.elapsed() < Duration::from_micros(ON_ITS_WAY))
-            && mutation::rule("refilled_disk_has_lost_its_newest_blocks");
-        let may_be_on_its_way =
-            awaited_since.is_some_and(|time| self.peers.now().micros().abs_diff(time) < ON_ITS_WAY) && !may_be_lost;
+    pub(super) fn note_missing(&self, findings: &mut AuditFindings, block: BlockRef, awaited_since: Option<u64>) {
+        let may_be_on_its_way = self.may_be_on_its_way(awaited_since);
         if findings.duty.defers && awaited_since.is_some() {
             findings.deferred += u64::from(!may_be_on_its_way);
             findings.awaits_more = true;
@@ -160,21 +175,23 @@ impl Blocks {
             findings.awaits_more |= !mutation::rule("refill_waits_for_no_new_block");
             return findings.look_again_in(Duration::from_micros(ON_ITS_WAY));
         }
-        self.count_missing(findings, block, awaited_since.is_none());
-    }
-
-    pub(super) fn count_missing(&self, findings: &mut AuditFindings, block: BlockRef, is_damaged: bool) {
         findings.missing += 1;
         findings.missing_bytes += u64::from(block.len);
-        if is_damaged && findings.mendable.len() < MAX_NAMED.get() && self.condition().full {
+        if awaited_since.is_none() && findings.mendable.len() < MAX_NAMED.get() && self.condition().full {
             findings.mendable.push(block);
         } else if findings.named.len() < MAX_NAMED.get()
             || findings.names_all && mutation::rule("every_lost_block_is_named")
         {
             findings.named.push(block);
-        } else if let Some(named) = findings.named.get_mut((self.peers.random() % findings.missing) as usize) {
+        } else if let Some(named) = findings.named.get_mut((self.peers.random() % findings.unlisted()) as usize) {
             *named = block;
         }
+    }
+
+    /// Whether this replica has a live reference to the block.
+    pub(crate) async fn knows_of(&self, block: &BlockRef) -> bool {
+        let need = BlockNeeds::new(block.partition, &block.hash.0).next(self).await;
+        matches!(need, Ok(Some((_, BlockNeed { live: Some(_), .. }))))
     }
 
     /// How much longer a released block is kept for those who may still be reading the version that it belonged to.
@@ -296,7 +313,6 @@ impl BlockNeeds {
                 match row.head.as_ref().map(|head| Reference::block_of(&key, head)) {
                     Some(Some(block)) => {
                         need.live = Some((block, need.live.map_or(time, |(_, oldest)| oldest.min(time))));
-                        need.newest = need.newest.max(time);
                     }
                     Some(None) if !mutation::rule("unreadable_reference_is_no_release") => need.released = Some(time),
                     // A live reference that cannot be understood is treated as damage.

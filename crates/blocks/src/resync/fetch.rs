@@ -36,6 +36,7 @@ use crate::{
     calls::{FetchBlock, HasBlocks, MAX_BATCH},
     store::{
         backlog::{AuditState, Fetching},
+        doubt::Loss,
         duty::Duty,
     },
 };
@@ -77,6 +78,10 @@ pub(super) struct MissingBlock {
 impl MissingBlock {
     pub(super) fn has_one_copy(&self) -> bool {
         self.sources.len() == 1
+    }
+
+    pub(super) fn is_on_all(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().all(|node| self.sources.contains(node))
     }
 
     fn is_lost(&self) -> bool {
@@ -139,6 +144,8 @@ impl AuditTrigger {
             // In a new cluster, this run has seen every reference arrive, and so knows which blocks to expect.
             let is_founder = seen.as_ref().is_some_and(|seen| seen.layout.is_none() && !seen.disk.forgot)
                 && mutation::rule("founder_doubts_no_blocks");
+            // In a partition that it is given while it runs, a node has had nothing to lose.
+            let loss = if seen.as_ref().is_some_and(|seen| seen.layout.is_some()) { Loss::Known } else { Loss::Own };
             for partition in (0..blocks.table.partitions()).map(PartitionId) {
                 let duty = blocks.duty(partition);
                 let before =
@@ -151,7 +158,7 @@ impl AuditTrigger {
                     backlog.ledger(partition, |ledger| {
                         ledger.complete_since = None;
                         if is_joining && !(is_founder && duty.has_joined) {
-                            ledger.doubt_all();
+                            ledger.doubt_all(loss);
                         }
                     });
                     backlog.audit_soon(partition);
@@ -202,19 +209,13 @@ impl Blocks {
         let asking: Vec<_> =
             outcomes.values().map(|it| self.losses(it.unreadable.clone(), it.out_of_reach.clone())).collect();
         let losses: Vec<_> = stream::iter(asking).buffered(MAX_ASKING).collect().await;
-        let unwanted: BTreeSet<_> = losses.iter().flat_map(|losses| &losses.unwanted).collect();
-        for wanted in wanted.iter().filter(|wanted| !unwanted.contains(&wanted.block)) {
-            let outcome = outcomes.entry(wanted.block.partition).or_default();
-            outcome.endangered += u64::from(wanted.sources.len() <= 1);
-            let holders = outcome.holders.get_or_insert_with(|| wanted.sources.clone());
-            holders.retain(|node| wanted.sources.contains(node));
-        }
-        for ((&partition, outcome), Losses { objects, unwanted }) in outcomes.iter().zip(losses) {
-            let (findings, lost_objects) = (&audited[&partition], objects.into_iter().collect());
-            let endangered = findings.missing * outcome.endangered / findings.named.len() as u64;
+        let mut by_partition = BTreeMap::<PartitionId, Vec<&MissingBlock>>::new();
+        wanted.iter().for_each(|wanted| by_partition.entry(wanted.block.partition).or_default().push(wanted));
+        for (((&partition, named), outcome), losses) in by_partition.iter().zip(outcomes.values()).zip(losses) {
+            self.note_copies(partition, &audited[&partition], named, &losses.unwanted);
+            let Losses { objects, unwanted } = losses;
             self.backlog.ledger(partition, |ledger| {
-                (ledger.endangered, ledger.holders) = (endangered, outcome.holders.clone().unwrap_or_default());
-                (ledger.unreadable, ledger.lost_objects) = (outcome.unreadable.len() as u64, lost_objects);
+                (ledger.unreadable, ledger.lost_objects) = (outcome.unreadable.len() as u64, Vec::from_iter(objects));
                 ledger.unwanted = (unwanted.len() as u64, unwanted.iter().map(|block| u64::from(block.len)).sum());
                 ledger.note_checked();
             });
@@ -269,10 +270,8 @@ impl Blocks {
                         backlog.ledger(partition, |ledger| {
                             (ledger.missing, ledger.missing_bytes) = (findings.missing, findings.missing_bytes);
                             (ledger.deferred, ledger.has_open_mark) = (findings.deferred, findings.has_open_mark);
-                            ledger.awaits_replica = findings.awaits_replica;
-                            ledger.has_unnamed = findings.missing > findings.named.len() as u64;
                             if findings.missing == 0 {
-                                (ledger.holders, ledger.unreadable, ledger.lost_objects, ledger.unwanted) =
+                                (ledger.has_three_copies, ledger.unreadable, ledger.lost_objects, ledger.unwanted) =
                                     Default::default();
                                 ledger.note_checked();
                             }
@@ -380,6 +379,7 @@ impl Blocks {
                 ledger.missing = ledger.missing.saturating_sub(1);
                 ledger.missing_bytes = ledger.missing_bytes.saturating_sub(block.len.into());
                 ledger.endangered = ledger.endangered.saturating_sub(is_endangered.into());
+                ledger.doubt.revise(|counted| _ = counted.short.remove(&block));
             });
         }
         (block.partition, fetched)
@@ -438,6 +438,10 @@ impl Blocks {
                 ledger.complete_since = findings.duty.knows_all_references;
             }
             ledger.found_only_lost = outcome.lost > 0 && outcome.lost == findings.named.len() as u64;
+            if let Some(again_at) = ledger.doubt.counted().and_then(|counted| counted.again_at) {
+                let pause = if outcome.fetched > 0 { Duration::ZERO } else { UNAVAILABLE_PAUSE };
+                ledger.audit_by(again_at.max(Instant::now() + pause));
+            }
             let pause = match outcome {
                 _ if findings.missing == outcome.fetched => return,
                 _ if is_full => UNAVAILABLE_PAUSE,
@@ -454,9 +458,6 @@ impl Blocks {
 /// What became of the blocks that an audit named.
 #[derive(Default)]
 struct FetchOutcome {
-    /// The nodes that have them all.
-    holders: Option<Vec<NodeId>>,
-    endangered: u64,
     /// Every holder has said that it lacks them, so waiting will not bring them.
     lost: u64,
     /// Every holder has answered, and none can read them.

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Notify, time::Instant};
 
+use super::doubt::{Counted, Doubt, Loss};
 use crate::Blocks;
 
 /// In microseconds. A reference may arrive by repair this long before its block arrives from the gateway.
@@ -79,22 +80,15 @@ pub(crate) struct AuditState {
     /// The missing blocks that no holder can read, and some of the objects that they belong to.
     pub unreadable: u64,
     pub lost_objects: Vec<Key>,
-    /// The nodes that had all the missing blocks that the last audit named.
-    pub holders: Vec<NodeId>,
-    /// More are missing than it named.
-    pub has_unnamed: bool,
+    /// Three nodes had each of the missing blocks that the last audit named.
+    pub has_three_copies: bool,
     /// All that it named were lost.
     pub found_only_lost: bool,
     /// Blocks may have gone missing since the last audit.
     pub is_unchecked: bool,
-    /// When [`Self::doubt_all`] was last called.
-    pub doubted: Option<Instant>,
+    pub doubt: Doubt,
     /// The partition's [mark](crate::resync::marks) is open, so blocks may be missing that no reference names yet.
     pub has_open_mark: bool,
-    /// A stand-in has yet to ask about its [second copies](crate::resync::second_copies), since a replica is away.
-    pub awaits_replica: bool,
-    /// The [`Backlog::disks_found`] for which it has asked, and found no block with one copy.
-    pub second_copies_checked: Option<Instant>,
     /// The placement under which this replica was found to lack nothing that any holder could give it.
     pub complete_since: Option<Epoch>,
 }
@@ -104,20 +98,15 @@ impl AuditState {
         self.missing.saturating_sub(self.unwanted.0)
     }
 
-    /// The sample may leave out a lost block that the third replica still takes to be on its way, and so does not miss.
-    fn may_hide_a_new_block(&self) -> bool {
-        let is_recent = |at: Instant| at.elapsed() < 2 * Duration::from_micros(ON_ITS_WAY);
-        self.has_unnamed && self.doubted.is_some_and(is_recent) && rule("sample_vouches_for_no_new_block")
-    }
-
     /// Whether a node's return calls for another audit.
     pub(crate) fn waits_for_holders(&self) -> bool {
-        self.missing > 0 || self.awaits_replica
+        self.missing > 0 || self.doubt.counted().is_some_and(Counted::is_partial)
     }
 
-    /// Any block may be missing, however new: the node has started, a disk has changed, or references have come back.
-    pub(crate) fn doubt_all(&mut self) {
-        (self.is_unchecked, self.doubted) = (true, Some(Instant::now()));
+    /// Any block may be missing, and may have had its second copy here or on a node that has left.
+    pub(crate) fn doubt_all(&mut self, loss: Loss) {
+        self.is_unchecked = true;
+        self.doubt.raise(loss);
     }
 
     /// An audit has ended. Whatever happened while it ran has made another one due.
@@ -148,7 +137,6 @@ struct Notes {
     was_joining: bool,
     /// The disks' [surprises](cobble_host::BlockStore::surprises) by then.
     surprises: Option<u64>,
-    disks_found: Option<Instant>,
     /// For the partitions that have not been found whole since the start: when they last were. It is only for reports.
     inherited: BTreeMap<PartitionId, Instant>,
 }
@@ -218,7 +206,9 @@ impl Observer for Backlog {
 
     fn entry_changed(&self, key: &Key, entry: Option<&Entry>) {
         if key.kind() == Kind::LOSS {
-            self.ledger(key.partition, |ledger| ledger.is_unchecked |= *key == Key::loss_mark(key.partition));
+            if *key == Key::loss_mark(key.partition) {
+                self.ledger(key.partition, |ledger| ledger.doubt_all(Loss::Own));
+            }
             return self.audit_soon(key.partition);
         }
         let live =
@@ -232,14 +222,25 @@ impl Observer for Backlog {
     /// Notes that a partition was refilled. Call it before the replica votes again, so that there is no moment in which
     /// it seems to have every block.
     fn partition_refilled(&self, partition: PartitionId) {
-        self.ledger(partition, AuditState::doubt_all);
-        self.audit_soon(partition);
+        self.doubt(partition, Loss::Own);
+    }
+
+    fn partition_taken_over(&self, partition: PartitionId) {
+        self.doubt(partition, Loss::Known);
     }
 }
 
 impl Backlog {
     pub fn new(keep_released: Duration) -> Self {
         Self { notes: Mutex::default(), owing: Notify::new(), keep_released, replaced: Default::default() }
+    }
+
+    /// Calls for a count at once.
+    pub(crate) fn doubt(&self, partition: PartitionId, loss: Loss) {
+        self.ledger(partition, |ledger| {
+            ledger.doubt_all(loss);
+            ledger.audit_by(Instant::now());
+        });
     }
 
     /// Notes that this node may have been meant to hold the block since `time`.
@@ -305,15 +306,7 @@ impl Backlog {
     /// Call it once the audit states are up to date.
     pub(crate) fn note_looked(&self, is_joining: bool, surprises: u64) {
         let mut notes = self.notes.lock();
-        if notes.surprises != Some(surprises) {
-            notes.disks_found = Some(Instant::now());
-        }
         (notes.was_joining, notes.surprises) = (is_joining, Some(surprises));
-    }
-
-    /// When the node started, or its disks last changed. Any block from before may have been lost.
-    pub(crate) fn disks_found(&self) -> Option<Instant> {
-        self.notes.lock().disks_found
     }
 
     pub(crate) fn note_whole(&self, partition: PartitionId) {
@@ -346,8 +339,8 @@ impl Backlog {
     pub(super) fn found_damage(&self, partition: PartitionId) {
         self.count(|totals| totals.damaged += 1);
         self.notes.lock().last_damage = Some(Instant::now());
-        self.ledger(partition, |ledger| (ledger.complete_since, ledger.is_unchecked) = (None, true));
-        self.audit_soon(partition);
+        self.ledger(partition, |ledger| ledger.complete_since = None);
+        self.doubt(partition, Loss::Known);
     }
 
     pub(crate) fn count(&self, change: impl FnOnce(&mut BlockBacklog)) {
@@ -398,7 +391,7 @@ impl Blocks {
         let state = self.table.replica.state();
         let notes = self.backlog.notes.lock();
         let is_moving_in = |partition: PartitionId| {
-            let has_fewer = |it: &AuditState| !it.is_unchecked && it.holders.len() < 3;
+            let has_fewer = |it: &AuditState| !it.is_unchecked && !it.has_three_copies;
             state.placement(partition).is_some_and(|placement| match placement.old {
                 Some(old) => !old.contains(&state.id),
                 None => placement.has_leavers() && !notes.ledgers.get(&partition).is_some_and(has_fewer),
@@ -434,6 +427,7 @@ impl Blocks {
 
     /// See [`cobble_model::safety::Problems::lacking`].
     pub fn lacking_blocks(&self) -> BTreeMap<PartitionId, Vec<NodeId>> {
+        let state = self.table.replica.state();
         let (surprises, notes) = (self.disk.surprises(), self.backlog.notes.lock());
         // The audit states hear of a change of disks only between two rounds of resyncing.
         if notes.surprises != Some(surprises) && rule("change_of_disks_voids_every_audit") {
@@ -441,15 +435,17 @@ impl Blocks {
             let own = (0..self.table.partitions()).map(PartitionId).filter(|&partition| self.duty(partition).resyncs);
             return own.map(|partition| (partition, Vec::new())).collect();
         }
-        let cannot_tell = |it: &AuditState| it.is_unchecked || it.awaits_replica || it.may_hide_a_new_block();
-        let lacking = notes.ledgers.iter().filter(|(_, ledger)| cannot_tell(ledger) || ledger.missed() > 0);
-        let holders = |ledger: &AuditState| if cannot_tell(ledger) { Vec::new() } else { ledger.holders.clone() };
-        lacking.map(|(&partition, ledger)| (partition, holders(ledger))).collect()
-    }
-
-    pub fn lacking_many_blocks(&self) -> BTreeSet<PartitionId> {
-        let notes = self.backlog.notes.lock();
-        notes.ledgers.iter().filter(|(_, ledger)| ledger.has_unnamed).map(|(&partition, _)| partition).collect()
+        let holders = |partition, ledger: &AuditState| {
+            let placement = state.placement(partition)?;
+            let others = placement.holders().filter(|&node| node != state.id);
+            match ledger.doubt.holders() {
+                Some(holders) => Some(others.filter(|node| holders.contains(node)).collect()),
+                None if ledger.missed() == 0 => None,
+                None if !rule("late_copy_calls_for_no_proof") => Some(Vec::new()),
+                None => Some(others.filter(|node| placement.replicas.contains(node)).collect()),
+            }
+        };
+        notes.ledgers.iter().filter_map(|(&partition, ledger)| Some((partition, holders(partition, ledger)?))).collect()
     }
 
     /// Some of the objects with a block that no node can read.

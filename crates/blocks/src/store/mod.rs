@@ -5,6 +5,7 @@
 //! differ, and [`duty`] what the layout asks of this node about that.
 
 pub(crate) mod backlog;
+pub(crate) mod doubt;
 pub(crate) mod duty;
 pub(crate) mod format;
 pub(crate) mod holdings;

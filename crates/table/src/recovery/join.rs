@@ -390,10 +390,13 @@ async fn pull_and_finish(table: &Arc<Table>, sources: &[NodeId], joins: Vec<Join
         .repair
         .backlog
         .refilled(pulled.values().filter(|join| join.forgot).map(|join| join.partition_epoch.partition));
-    pulled
-        .values()
-        .filter(|join| join.forgot)
-        .for_each(|join| table.observer.partition_refilled(join.partition_epoch.partition));
+    for (&partition, join) in &pulled {
+        if join.forgot {
+            table.observer.partition_refilled(partition);
+        } else if rule("learner_owes_a_count_before_it_has_joined") {
+            table.observer.partition_taken_over(partition);
+        }
+    }
     let (ended, now) = (Vec::from_iter(pulled.keys().copied()), Instant::now());
     table.joins.settling.begin(&ended, now);
     let finish = move |txn: &mut Txn| {

@@ -124,7 +124,7 @@ impl Table {
         self.repair.backlog.caught_up(partition);
         self.repair.late.caught_up(partition, at);
         if let Some(since) = self.may_lack_references_since(partition) {
-            self.observer.partition_refilled(partition);
+            self.observer.partition_taken_over(partition);
             self.repair.beside_stand_ins.lock().insert(partition, since);
         }
     }

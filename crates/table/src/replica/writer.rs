@@ -73,6 +73,9 @@ pub trait Observer: Send + Sync {
 
     /// The replica has pulled back what it had forgotten of a partition, and is about to count there again.
     fn partition_refilled(&self, partition: PartitionId);
+
+    /// The partition has lost a replica, and this one now has the entries that were acknowledged until then.
+    fn partition_taken_over(&self, _: PartitionId) {}
 }
 
 type Finish = Box<dyn FnOnce(Result<(), DiskError>) + Send>;

@@ -232,6 +232,7 @@ async fn tell(world: &World, mix: &Mix, is_storm: bool, spares: usize) -> Report
         sleep(world.setup().tuning.collection_delay * 3).await;
     }
     world.converge().await;
+    verdict::demand_safety(world).await;
     load.read_everything().await;
     if let Some(editors) = &editors {
         editors.read_everything(world).await;

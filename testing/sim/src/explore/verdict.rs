@@ -1,7 +1,7 @@
 //! The judge of the verdict on safety, on whose word operators switch machines off and throw disks away.
 //!
 //! Whenever it says that any site can be lost, every [saved](crate::custody) object has its entry and all its blocks on
-//! the disks of running nodes in two sites. The judge only looks, so it changes no run.
+//! the disks of running nodes in two sites. And once all has healed, it does say so.
 //!
 //! The verdict cannot count what no node knows. So a rotten block counts as a copy, and an old disk as a whole one
 //! until its node has noticed.
@@ -31,6 +31,17 @@ pub(super) async fn keep_judging(world: &World, weather: &Weather<'_>) {
             demand_two_sites(world);
         }
     }
+}
+
+/// # Panics
+/// If some site stays needed although every fault is over.
+pub(super) async fn demand_safety(world: &World) {
+    let is_safe = async || {
+        let needed = world.needed_sites();
+        needed.is_empty().then_some(()).ok_or_else(|| format!("{needed:?} are needed: {:?}", world.survey()))
+    };
+    world.until_ok(is_safe).await;
+    demand_two_sites(world);
 }
 
 /// # Panics

@@ -4,6 +4,7 @@ mod changes_beside_stand_ins;
 mod crowding;
 mod freeing;
 mod full_replicas;
+mod late_and_lost;
 mod long_uploads;
 mod losses;
 mod moving;

@@ -179,7 +179,7 @@ async fn harm_one_site_after_another(w: &World) -> usize {
 
 #[test]
 fn an_operator_who_follows_the_assessment_loses_nothing_under_load() {
-    needs_rule("refilled_disk_has_lost_its_newest_blocks", || {
+    needs_rule("count_skips_no_new_block", || {
         let setup = |seed| Setup { seed, sites: 3 + seed as usize % 2, partitions: 4, ..collecting() };
         let harmed: usize = (0..24).map(|seed| setup(seed).run(harm_one_site_after_another)).sum();
         assert!(harmed > 100, "only {harmed} sites were said to be spare");

@@ -1,7 +1,7 @@
 //! Blocks that have lost copies where no replica expects any, and what operators are told of them.
 
 use cobble_model::PartitionId;
-use cobble_sim::{Calls, Shows, known_issue, needs_rule};
+use cobble_sim::{Calls, needs_rule};
 use tokio::time::sleep;
 
 use super::{
@@ -94,16 +94,15 @@ async fn lose_a_new_block_among_many(w: &World, hears_of_it: bool) {
 
 #[test]
 fn data_is_not_called_safe_while_a_new_block_that_was_lost_may_seem_to_be_on_its_way() {
-    needs_rule("sample_vouches_for_no_new_block", || {
+    needs_rule("count_skips_no_new_block", || {
         Setup { partitions: 1, small_limits: true, ..Setup::default() }
             .run(async |w| lose_a_new_block_among_many(w, true).await)
     });
 }
 
-/// Known issue 1580.
 #[test]
 fn nor_while_the_third_replica_has_not_heard_of_that_block() {
-    known_issue(Shows::OnSomeDraws, "called safe with one copy", || {
+    needs_rule("loss_calls_for_a_count", || {
         Setup { partitions: 1, small_limits: true, ..Setup::default() }
             .run(async |w| lose_a_new_block_among_many(w, false).await)
     });
