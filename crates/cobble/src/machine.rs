@@ -117,7 +117,7 @@ impl RealMachine {
         tokio::spawn(size_caches(store.clone()));
         let store = Arc::new(TimedStore::new(store, reserve.clone()));
         tokio::spawn(tend(reserve.clone(), store.clone()));
-        tokio::spawn(watch_for_death(Probe::new(&folder.rows().join("index")), store.clone()));
+        tokio::spawn(watch_for_death(Probe::new(&folder.rows().join("index")), store.clone(), reserve.clone()));
         let of_kernel = || fs::read_to_string(HOST_NAME_FILE).unwrap_or_default().trim().to_owned();
         let host_name = settings.host_name.clone().unwrap_or_else(of_kernel);
         let (tell, ailing_disks) = watch::channel(Vec::new());
@@ -226,11 +226,11 @@ async fn tend(reserve: Arc<Reserve>, store: Arc<TimedStore>) {
     }
 }
 
-async fn watch_for_death(mut probe: Probe, store: Arc<TimedStore>) {
+async fn watch_for_death(mut probe: Probe, store: Arc<TimedStore>, reserve: Arc<Reserve>) {
     loop {
-        let store = store.clone();
+        let (store, reserve) = (store.clone(), reserve.clone());
         let look = move || {
-            store.note_probe(store.inner().probe(&mut probe));
+            store.note_probe(store.inner().probe(&mut probe, &reserve));
             probe
         };
         let Ok(back) = tokio::task::spawn_blocking(look).await else { return };

@@ -2,6 +2,7 @@
 //!
 //! A probe reads one of a few small files, past the page cache. Any of them will do, so a bad sector is no dead disk.
 //! Now and then it also syncs a page. If either never returns, the [watchdog](crate::watchdog) notices.
+//! That trial asks for a block's worth of room, so a [quota](crate::quota) is found before it refuses a member's upload.
 
 use std::{
     fs::{self, File},
@@ -10,12 +11,13 @@ use std::{
     time::{Duration, Instant},
 };
 
+use cobble_model::BLOCK_SIZE;
 use rustix::{
-    fs::{Advice, fadvise},
+    fs::{Advice, FallocateFlags, fadvise, fallocate},
     io::Errno,
 };
 
-use crate::{scheduler::Scheduler, watchdog::next_step};
+use crate::{Reserve, quota::is_full, scheduler::Scheduler, watchdog::next_step};
 
 /// A single error may be a cable's, and pass.
 const FAILURES_IN_A_ROW: u32 = 3;
@@ -75,15 +77,28 @@ impl Probe {
     }
 
     /// Call it after each look. It fails once the disk has refused writes for a while, other than for lack of room.
-    pub(crate) fn try_writing(&mut self) -> io::Result<()> {
+    pub(crate) fn try_writing(&mut self, reserve: &Reserve) -> io::Result<()> {
         self.looks = self.looks.saturating_add(1);
         if self.looks < LOOKS_PER_TRIAL {
             return Ok(());
         }
         let (path, began) = (self.index.with_file_name("probe"), Instant::now());
-        // It loses its name at once, so that no backup meets it.
-        let outcome = File::create(&path)
-            .and_then(|mut file| fs::remove_file(&path).and(file.write_all(&[1; 4096])).and(file.sync_data()));
+        // A disk that is known to be full needs the last of its room.
+        let seems_to_have_room = reserve.free_for_blocks() > 0;
+        let outcome = File::create(&path).and_then(|mut file| {
+            // It loses its name at once, so that no backup meets it.
+            fs::remove_file(&path)?;
+            // Allocating wears no disk. Not every file system can.
+            if seems_to_have_room
+                && fallocate(&file, FallocateFlags::empty(), 0, BLOCK_SIZE as u64).is_err_and(|it| is_full(&it.into()))
+            {
+                reserve.note_refusal();
+            }
+            file.write_all(&rand::random::<[u8; 4096]>()).and_then(|()| file.sync_data())
+        });
+        if seems_to_have_room && outcome.as_ref().is_err_and(is_full) {
+            reserve.note_refusal();
+        }
         next_step();
         self.trials.rotate_right(1);
         self.trials[0] = self.last_read + began.elapsed();

@@ -1,6 +1,6 @@
 //! Limits that `statvfs` does not show, such as a user's quota or that of a btrfs subvolume.
 //!
-//! Only a refused write reveals one. If a trial allocation then fails too, all the room that `statvfs` shows counts as
+//! Only a refused write reveals one, be it a member's or the [probe](crate::probe)'s. If a trial allocation then fails too, all the room that `statvfs` shows counts as
 //! **unusable**. What is freed afterwards is usable, and further trials find out when the limit has been raised.
 
 use std::{

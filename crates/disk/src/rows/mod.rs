@@ -179,12 +179,12 @@ impl RocksStore {
     }
 
     /// Call it every second, from a thread that may block. It fails if the disk is dead or read-only.
-    pub fn probe(&self, probe: &mut Probe) -> io::Result<()> {
+    pub fn probe(&self, probe: &mut Probe, reserve: &Reserve) -> io::Result<()> {
         if !probe.is_due(&self.engine.disk) {
             return Ok(());
         }
         self.engine.reads.watch(|| probe.look())?;
-        self.engine.writes.watch(|| probe.try_writing())
+        self.engine.writes.watch(|| probe.try_writing(reserve))
     }
 
     /// Whether its folder has gone, or another has taken its place. No commit succeeds from then on.

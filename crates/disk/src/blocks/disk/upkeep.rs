@@ -82,7 +82,7 @@ impl Disk {
         }
         if is_probed
             && self.refusal().is_none()
-            && let Err(error) = probe.try_writing()
+            && let Err(error) = probe.try_writing(&self.reserve)
         {
             *self.set_aside.lock() = Some(self.failed(&error));
         }
