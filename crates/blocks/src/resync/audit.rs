@@ -183,8 +183,9 @@ impl Blocks {
             || findings.names_all && mutation::rule("every_lost_block_is_named")
         {
             findings.named.push(block);
-        } else if let Some(named) = findings.named.get_mut((self.peers.random() % findings.unlisted()) as usize) {
-            *named = block;
+        } else {
+            let drawn = (self.peers.random() % findings.unlisted()) as usize;
+            findings.named.get_mut(drawn).into_iter().for_each(|named| *named = block);
         }
     }
 
