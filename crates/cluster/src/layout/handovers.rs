@@ -22,8 +22,6 @@ use tokio::time::Instant;
 
 use crate::Cluster;
 
-/// Partitions whose entries are counted, to judge the size of a change.
-const SAMPLE: usize = 64;
 /// A change is under load if its partitions have taken this many writes in the period: a hundred a second.
 const BUSY: (u64, Duration) = (1000, Duration::from_secs(10));
 /// Under load, a change is large from this part of the setting on.
@@ -99,14 +97,14 @@ impl Cluster {
         }
     }
 
-    /// An estimate from a sample, of all entries and of the recent ones.
+    /// All entries, and about how many are recent. Partitions whose owner does not answer are taken to be like the rest.
     pub(super) async fn count_entries(
         self: &Arc<Self>,
         base: &Layout,
         partitions: &BTreeSet<PartitionId>,
     ) -> (u64, u64) {
         let mut by_owner = BTreeMap::<NodeId, BTreeSet<PartitionId>>::new();
-        for &partition in partitions.iter().step_by(partitions.len().div_ceil(SAMPLE).max(1)) {
+        for &partition in partitions {
             let owner = base.placement(partition).and_then(|it| {
                 let mut owners = it.owners();
                 owners.rotate_left(usize::from(partition.0) % it.replicas.len());

@@ -13,6 +13,8 @@ use crate::Table;
 
 /// A partition that lacks fewer entries than this is only waiting for writes in flight.
 pub(super) const IN_FLIGHT: u64 = 64;
+/// The partitions of one node whose recent entries are counted, to judge the load on all.
+const PARTITIONS_READ: usize = 24;
 
 /// This node's entries, against what its peers have shown it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -132,11 +134,16 @@ impl Table {
     pub async fn count_entries(&self, partitions: &BTreeSet<PartitionId>, period: Duration) -> (u64, u64) {
         let (mut all, mut recent) = (0, 0);
         let lately = [Span { first: self.peers.now().micros().saturating_sub(period.as_micros() as u64), ..Span::ALL }];
-        for view in partitions.iter().filter_map(|&partition| self.replica.live_view(partition)) {
-            all += view.tree.root().count;
+        let mut views = Vec::from_iter(partitions.iter().filter_map(|&partition| self.replica.live_view(partition)));
+        views.retain(|view| view.tree.root().count > 0);
+        views.iter().for_each(|view| all += view.tree.root().count);
+        // The roots are in memory, but counting recent entries reads the disk.
+        let sample = views.iter().step_by(views.len().div_ceil(PARTITIONS_READ).max(1));
+        let sampled = sample.len().max(1) as u64;
+        for view in sample {
             recent += view.fingerprints(&lately, 0).await.iter().flatten().map(|it| it.count).sum::<u64>();
         }
-        (all, recent)
+        (all, recent * views.len() as u64 / sampled)
     }
 
     pub fn entry_backlog(&self) -> EntryBacklog {
