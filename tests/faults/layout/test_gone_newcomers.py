@@ -2,7 +2,9 @@
 
 import time
 
-from support.harness import Node, eventually, need, with_control
+from support.harness import Node, eventually, need, slow, with_control
+from support.layouts import await_absence, join, stand_ins_after
+from support.losses import id_of
 from support.steps import kill
 
 
@@ -37,3 +39,23 @@ def test_a_node_that_has_only_just_gone_is_not_added(new_cluster):
     lyon.cli("layout", "apply", "--yes")  # It may be refused.
     time.sleep(3)
     assert (failed := lyon.wrong_reads(objects)) == {}, f"{failed}: {lyon.headline()}"
+
+
+@slow
+@with_control
+def test_a_dead_newcomer_takes_no_redundancy_away(new_cluster, control):
+    """A new machine is to replace porto's only one, and dies at once. All three old nodes run, and hold everything. Later gent
+    goes away. In the control, the time for stand-ins has not come by then."""
+    tuning = f"copy_first_from = 0\n{stand_ins_after(900 if control else 10)}"
+    cluster = new_cluster(partitions=64, tuning=tuning)
+    lyon, gent, porto = cluster.nodes
+    photos = lyon.store("photo", 50, 1000)
+    new = join(cluster, "porto", tuning=tuning)
+    need(lyon.cli("layout", "remove", id_of(porto)), "the removal")
+    need(eventually(lambda: lyon.cli("layout", "apply", "--yes"), 30), "a new layout")
+    kill(new)
+    need(lyon.status()["moving_partitions"] == 64, "the newcomer to die before any move has ended")
+    time.sleep(30)
+    kill(gent)
+    await_absence(gent, lyon)
+    assert (failed := lyon.wrong_reads(photos)) == {}, f"with only gent away, reads get {failed}: {lyon.headline()}"

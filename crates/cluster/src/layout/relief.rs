@@ -83,10 +83,16 @@ pub(super) fn routes(router: &mut Router<Cluster>) {
 impl Cluster {
     /// Those of `silent` that still have a place which some node that is up could take. It asks nobody.
     pub(super) fn worth_relieving(&self, base: &Layout, mut silent: Vec<NodeId>) -> Vec<NodeId> {
-        let up = base.nodes.iter().filter(|node| self.is_up(node.id));
-        let offers = up.map(|node| (node.id, Offer { room: u64::MAX, line: u64::MAX })).collect();
+        let offers = self.could_stand_in(base).map(|node| (node, Offer { room: u64::MAX, line: u64::MAX })).collect();
         silent.retain(|&node| rule("silent_node_gets_stand_ins") && base.relieve(&[node], &offers, 0).is_some());
         silent
+    }
+
+    /// The nodes that are up, and are in the layout or have yet to hand a partition over.
+    fn could_stand_in<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = NodeId> + 'a {
+        let is_owner = |node: &NodeId| layout.placements.iter().any(|it| it.owners().contains(node));
+        let leavers = layout.retired.iter().map(|it| it.node.id).filter(is_owner).filter(|&it| !self.is_expelled(it));
+        layout.nodes.iter().map(|it| it.id).chain(leavers).filter(|&node| self.is_up(node))
     }
 
     fn is_absent(&self) -> bool {
@@ -111,14 +117,13 @@ impl Cluster {
 
     /// What the nodes offer to stand in for the `silent` ones, and how many bytes the entries of one of their partitions take.
     pub(super) async fn offers(self: &Arc<Self>, layout: &Layout, silent: &[NodeId]) -> (BTreeMap<NodeId, Offer>, u64) {
-        let is_asked = |node: &NodeId| self.is_up(*node) && !silent.contains(node);
-        let asked = || layout.nodes.iter().map(|it| it.id).filter(is_asked);
+        let asked = || Vec::from_iter(self.could_stand_in(layout).filter(|node| !silent.contains(node)));
         let is_switched = self.format() >= Format::RELEASE_0_6;
         let places = layout.partitions().filter(|(_, it)| it.replicas.iter().any(|it| silent.contains(it)));
         let theirs = BTreeSet::from_iter(places.map(|(partition, _)| partition).filter(|_| is_switched));
         let (rooms, lines, (entries, _)) = futures::join!(
             self.poll(asked(), &AskRoom),
-            self.poll(asked().filter(|_| is_switched), &AskLine),
+            self.poll(asked().into_iter().filter(|_| is_switched), &AskLine),
             self.count_entries(layout, &theirs),
         );
         let (rooms, lines) = (BTreeMap::from_iter(rooms), BTreeMap::from_iter(lines));

@@ -1,6 +1,7 @@
 //! **Stand-ins**: nodes that vote in the place of an **absent** one, until it returns or is removed.
 //!
 //! Invariant: the replicas are in three sites, and stay so in whatever order absent nodes take their places back.
+//! No version made here adds a silent voter, or needs a site that the one before could do without.
 //!
 //! A stand-in comes and goes by an ordinary move, so no quorum depends on anything here. The absent node stays in the
 //! layout with its share, and stays a draining replica, so that it keeps its entries and its blocks.
@@ -12,7 +13,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{Epoch, Layout, LayoutNode, Placement, site_pair};
+use super::{Epoch, Layout, LayoutNode, Placement, Retired, site_pair};
 use crate::{NodeId, PartitionId, Site, mutation::rule};
 
 /// The absent node's own site takes as many partitions as its line can bring in this time. Others share the rest.
@@ -122,15 +123,25 @@ impl Layout {
 
     /// Gives the places of the `silent` nodes to stand-ins, as far as there are any, in a version that is not agreed yet.
     pub fn add_stand_ins(&mut self, silent: &[NodeId], offers: &BTreeMap<NodeId, Offer>, entry_bytes: u64) {
-        let (sites, returning, mut taken) = (sites_of(&self.nodes), self.absent_nodes(), Taken::default());
+        let (sites, returning, mut taken) =
+            (sites_of(&self.nodes, &self.retired), self.absent_nodes(), Taken::default());
         let site = |node| sites.get(&node).copied();
         let offer = |node: NodeId| offers.get(&node).filter(|offer| offer.room > 0 && !silent.contains(&node));
+        let is_retired = |node| self.retired.iter().any(|it| it.node.id == node);
         for placement in &mut self.placements {
-            if placement.replicas.iter().chain(&placement.destination()).any(|node| silent.contains(node)) {
+            let is_concerned = placement.replicas.iter().chain(&placement.destination()).any(|it| silent.contains(it));
+            let as_planned = (is_concerned && placement.planned.is_some()).then(|| placement.clone());
+            if is_concerned {
                 placement.begin_planned_move(self.epoch);
             }
-            for gone in placement.replicas.into_iter().filter(|node| silent.contains(node)) {
+            // A plan needs no newcomer's vote, so it can wait for one.
+            let can_wait = as_planned.as_ref().is_some_and(|it| !it.replicas.iter().any(|it| silent.contains(it)));
+            for gone in placement.replicas {
                 let absent = placement.stands_in_for(gone).unwrap_or(gone);
+                // A retired node stands in only until another can.
+                if !(silent.contains(&gone) || silent.contains(&absent) && is_retired(gone)) {
+                    continue;
+                }
                 let others = placement.replicas.into_iter().chain(placement.regulars());
                 let others: BTreeSet<&Site> =
                     others.filter(|&it| it != gone && it != absent).filter_map(site).collect();
@@ -161,18 +172,33 @@ impl Layout {
                         && rule("stand_in_moves_over_for_a_returned_node")
                 };
                 let freed = || placement.stand_ins.iter().find(is_freed).map(|it| it.node);
-                let Some(node) = best.map(|(_, best)| best.id).or_else(freed) else { continue };
+                // An owner needs no room, and can keep its place although it is full or retired. The move to a silent
+                // learner would never end, and would leave no vote to spare.
+                let can_stay = |node: &NodeId| {
+                    let is_apart = site(*node).is_some_and(|it| !others.contains(it));
+                    let can_serve = offers.contains_key(node) && !silent.contains(node);
+                    is_apart && can_serve && !can_wait && rule("owner_stays_for_a_silent_learner")
+                };
+                let is_learner = placement.learners().any(|it| it == gone);
+                let leaver = || placement.owners().into_iter().filter(|_| is_learner).find(can_stay);
+                let Some(node) = best.map(|(_, best)| best.id).or_else(freed).or_else(leaver) else { continue };
                 let mut stand_ins = placement.stand_ins.clone();
                 stand_ins.retain(|it| it.node != gone && it.node != node);
                 stand_ins.push(StandIn { node, absent });
                 placement.move_with(placement.regulars(), &stand_ins, site, self.epoch);
+            }
+            if placement.replicas.iter().any(|it| silent.contains(it))
+                && let Some(as_planned) = as_planned
+                && rule("plan_waits_where_nobody_can_stand_in")
+            {
+                *placement = as_planned;
             }
         }
     }
 
     /// The next version, in which `node` has its places in these partitions again.
     pub fn hand_back(&self, node: NodeId, partitions: &BTreeSet<PartitionId>) -> Option<Self> {
-        let (mut next, sites) = (self.next_version(), sites_of(&self.nodes));
+        let (mut next, sites) = (self.next_version(), sites_of(&self.nodes, &self.retired));
         for (partition, placement) in (0..=u16::MAX).map(PartitionId).zip(&mut next.placements) {
             if partitions.contains(&partition) {
                 let others = Vec::from_iter(placement.stand_ins.iter().copied().filter(|it| it.absent != node));
@@ -187,8 +213,8 @@ impl Layout {
     }
 }
 
-fn sites_of(nodes: &[LayoutNode]) -> BTreeMap<NodeId, &Site> {
-    nodes.iter().map(|node| (node.id, &node.site)).collect()
+fn sites_of<'a>(nodes: &'a [LayoutNode], retired: &'a [Retired]) -> BTreeMap<NodeId, &'a Site> {
+    nodes.iter().chain(retired.iter().map(|it| &it.node)).map(|node| (node.id, &node.site)).collect()
 }
 
 /// The partitions that one version has given to each stand-in, and to each site.

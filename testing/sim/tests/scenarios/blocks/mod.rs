@@ -16,6 +16,7 @@ mod resyncing;
 mod returns;
 mod safety;
 mod second_failures;
+mod silent_newcomers;
 mod stand_ins;
 mod strays;
 mod verdicts;
