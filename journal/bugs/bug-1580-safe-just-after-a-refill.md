@@ -1,24 +1,53 @@
-# Bug 1580: data was called safe just after a disk was emptied
+# Bugs 1580, 2161, 2004 and 2339: the verdict of `status` was wrong in both directions
 
-One random run with `--small-limits --versions --shards` found it, on a build with the rejected [patterns](../decisions/one-triple.md), so its seed shows nothing on later builds.
-A block was placed on two nodes, and 2.5 s later one of them got an empty disk. That node pulled its entries in 2 s. Half a second later no site was said to be needed, although only one had the block. Nothing was lost.
+Models found all four: 1580 in a random run with `--small-limits --versions --shards`, and the others on real nodes. Nothing was lost, but restarts in turn act on the verdict.
 
-## The cause
+| Bug | How it showed | Cause |
+|---|---|---|
+| 1580 | While an emptied disk refilled, a site was called spare that had a new block's only copy | The node asked about a sample of 256 missing blocks. The third replica had not heard of the block |
+| 2161 | The same after a dead node was replaced. Once that site was off, the photo got 503 | The same sample. A new node also looked whole from the end of its join until its next audit |
+| 2004 | At a healthy peak no site was called spare | Late third copies were reported before their holders had been asked. A lost call counted as "no" |
+| 2339 | Beside a btrfs quota that another program had used up, any site was called spare. With one away, uploads got 507 | Only a member's refused write revealed a quota |
 
-1. The emptied node lacked more blocks than its audit names, which is 256 in a partition. Both other replicas had the named ones, so it left the partition out of `Problems::lacking`.
-2. The third replica did not count the block as missing, since a block under 10 s old may be on its way.
-3. The verdict doubts unnamed blocks only if two replicas have some.
+One sample answered two questions: what to fetch next, and whether any block is down to one site. It is good for the first only.
 
-Two scenarios in `blocks/verdicts.rs` stage this.
+## The fix
 
-## What is mended
+A block is acknowledged in two sites, so only a loss calls for proof (`blocks/src/store/doubt.rs`).
+A replica owes a **count** after a start, any join, a change of disks, damage, or the claims of an accepted loss. Beside a stand-in, the regular replicas owe one once they have caught up.
+Until then it names no holder. Any other replica reports nothing, however late it is.
 
-For 20 s after a start or a refill, a node that has unnamed blocks names no holders. By then the third replica misses the block, or has fetched it. The price is that such a node makes the verdict wait 20 s longer.
-It adds the rule `sample_vouches_for_no_new_block`, and no timer. None could go, since the node already used that moment to count its own newest blocks as lost.
+The count (`blocks/src/resync/count.rs`) is an audit that asks about every block that the replica lacks. It lists up to 512 that another replica lacks too, and those are fetched first.
+If there are more, it reports the nodes that had them all, and is repeated. So the verdict comes back long before a refill ends.
 
-## What stays open
+- It replaces the two timers after a refill (`sample_vouches_for_no_new_block`, `refilled_disk_has_lost_its_newest_blocks`), the sample's holders and the stand-in's own search.
+- A stand-in that may have lost blocks now asks about all that it lacks. The cleared watermark showed only that both others have the reference, and they no longer report what is late.
+- Where nothing was lost or is away, a block with one copy belongs to an unfinished upload, and endangers nothing. Nor does a block about which a call was lost.
+- For 2339, the probe that syncs a page every 10 s also allocates a block's worth, and reports a refusal.
 
-We first thought that it lasted 10 s at most. But if the third replica has not even heard of the block, because its third copies are late, it does not miss it, and the false verdict lasts until it has. We saw two cures, and built neither:
+No call and no record has changed.
 
-- **Name no holders while any block is unnamed.** That is sound, but no site could be called spare for the days that a refill takes, which would also hold up restarts in turn.
-- **Always name the newest missing blocks.** Late copies are made oldest first, so those are the ones at risk. It needs a bound on how many can be late.
+## What it costs
+
+Nothing at the peak. A count sends 38 bytes for each missing block to each holder: by arithmetic, 76 MB for a million. Only third copies are fetched while it runs.
+A stand-in pays that for its old blocks at each start. No site is called spare meanwhile.
+
+A quota is still unknown for up to 10 s, or 100 s on a strained disk, whose own writes show it sooner.
+A node of an older release still judges its own refill by a sample, and newer nodes no longer make up for that by reporting late copies.
+
+## Not chosen
+
+| Cure | Why not |
+|---|---|
+| Doubt a sample for 20 s after a refill | It was built first. A third replica can be unaware for longer |
+| Name no holders while any block is unnamed | No site could be spared for the days that a refill takes |
+| Always name the newest missing blocks | In 2161 the late replica has the newest, and lacks older ones |
+| Take a fresh block to be in two sites | That is 1580 |
+| All replicas count when one leaves | The one that takes its place knows every reference, so its count is enough |
+| A task of its own for the count | It would read all references twice at each start. In exchange, a count now waits for the round of fetches that is running |
+| Write a block in each probe | That is 8.6 GB a day on an idle SSD |
+
+## Tests
+
+`blocks/late_and_lost.rs` draws late copies, lost calls, emptied disks and replaced nodes under uploads, and judges both directions ten times a second. `blocks/verdicts.rs` stages 1580.
+Every random run must now also end with the verdict "safe". On real nodes: `operators/test_late_and_lost_copies.py` and `full_disks/test_unseen_quotas.py`.

@@ -26,7 +26,7 @@ use crate::{
         AdoptBlocks, Carried, CheckCondition, Condition, FetchBlock, Forward, Forwarded, HasBlocks, HintBlock,
         HoldBlock, Holding, InheritBlocks, MAX_BATCH, ReadBlock, RelayBlock, RuleOutClaims, ScreenClaims,
     },
-    store::{doubt::Loss, format::Verified, references::record},
+    store::{format::Verified, references::record},
     transfer::steering::SLOW_DISK,
 };
 
@@ -125,16 +125,11 @@ async fn hint(blocks: Arc<Blocks>, gateway: NodeId, at: At<HintBlock>) -> Result
     // Without sources it is for a version that takes another place, as when the one above it is deleted.
     let (reference, rank) = (Reference { block, claim }, if sources.is_empty() { Rank::Deletion } else { Rank::New });
     blocks.admit_reference(&reference, rank).await?;
-    // After an accepted loss, a version may come back whose blocks nobody has.
-    let is_news = sources.is_empty() && !blocks.holds(&block).await && !blocks.knows_of(&block).await;
     let mut vote = blocks.vote_for_reference(gateway, (partition_epoch, SyncPriority::Soon), reference, time).await?;
     // A node that only ever makes third copies has no other occasion to tell that its disk is slow.
     if vote.disk.spent() >= SLOW_DISK && mutation::rule("third_copy_reports_a_slow_disk") {
         blocks.holdings.note_disk_time(vote.disk.spent());
         vote.answer = blocks.condition();
-    }
-    if is_news && mutation::rule("claimed_block_is_not_on_its_way") {
-        blocks.backlog.doubt(block.partition, Loss::Known);
     }
     blocks.backlog.hint(block, sources);
     Ok(vote)

@@ -45,7 +45,7 @@ pub(super) struct AuditFindings {
     pub named: Vec<BlockRef>,
     /// The damaged blocks of a full node, which can fetch no others. They join the sample at the end.
     mendable: Vec<BlockRef>,
-    /// The blocks that a [count](super::count) has found short of copies. They too join the sample at the end.
+    /// The blocks that a [count](super::count) has listed. They too join the sample at the end.
     pub short: BTreeSet<BlockRef>,
     /// No sample shows that all the missing blocks are lost, and a move waits for that.
     pub names_all: bool,
@@ -89,7 +89,8 @@ pub(super) struct BlockNeed {
 impl Blocks {
     pub(super) async fn audit(self: &Arc<Self>, partition: PartitionId) -> Result<AuditFindings, DiskError> {
         let (duty, mut count) = self.begin_count(partition);
-        let names_all = self.backlog.ledger(partition, |ledger| ledger.found_only_lost);
+        let names_all = self.backlog.ledger(partition, |ledger| ledger.found_only_lost)
+            && mutation::rule("every_lost_block_is_named");
         let mut findings = AuditFindings { duty, names_all, ..AuditFindings::default() };
         if duty.is_whole {
             findings.has_open_mark = self.look_for_rebuilding(partition).await;
@@ -142,7 +143,7 @@ impl Blocks {
             let counted = count.finish(&mut findings).await;
             self.backlog.ledger(partition, |ledger| ledger.doubt.end_count(counted));
         } else if !scan.has_skipped {
-            let is_lacking = |block: &BlockRef, _: &mut bool| findings.short.contains(block);
+            let is_lacking = |block: &BlockRef, _: &mut _| findings.short.contains(block);
             self.backlog.ledger(partition, |ledger| ledger.doubt.revise(|counted| counted.short.retain(is_lacking)));
         }
         findings.named.append(&mut findings.mendable);
@@ -179,20 +180,12 @@ impl Blocks {
         findings.missing_bytes += u64::from(block.len);
         if awaited_since.is_none() && findings.mendable.len() < MAX_NAMED.get() && self.condition().full {
             findings.mendable.push(block);
-        } else if findings.named.len() < MAX_NAMED.get()
-            || findings.names_all && mutation::rule("every_lost_block_is_named")
-        {
+        } else if findings.named.len() < MAX_NAMED.get() || findings.names_all {
             findings.named.push(block);
         } else {
             let drawn = (self.peers.random() % findings.unlisted()) as usize;
             findings.named.get_mut(drawn).into_iter().for_each(|named| *named = block);
         }
-    }
-
-    /// Whether this replica has a live reference to the block.
-    pub(crate) async fn knows_of(&self, block: &BlockRef) -> bool {
-        let need = BlockNeeds::new(block.partition, &block.hash.0).next(self).await;
-        matches!(need, Ok(Some((_, BlockNeed { live: Some(_), .. }))))
     }
 
     /// How much longer a released block is kept for those who may still be reading the version that it belonged to.

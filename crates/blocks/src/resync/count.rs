@@ -1,7 +1,7 @@
 //! The **count**: an audit that asks who holds every block that this replica lacks, and not just a sample of them.
 //!
-//! Invariant: it leaves no block out, however new. Each is on both other replicas, or is listed as **short** and fetched
-//! first, or else the count is partial and will be repeated. [`doubt`](crate::store::doubt) says when one is owed.
+//! Invariant: it leaves no block out, however new. Each is on both other replicas, or is listed as **short** and followed
+//! until it is here, or else the count is partial and will be repeated. [`doubt`](crate::store::doubt) says when one is owed.
 //!
 //! It costs 38 bytes to each holder for each block that is lacking, so it ends long before a refill does.
 
@@ -44,9 +44,6 @@ impl Blocks {
     pub(super) fn begin_count(self: &Arc<Self>, partition: PartitionId) -> (Duty, Option<Count<'_>>) {
         let loss = self.backlog.ledger(partition, |ledger| ledger.doubt.begin_count());
         let (duty, state) = (self.duty(partition), self.table.replica.state());
-        if !duty.resyncs {
-            self.backlog.ledger(partition, |ledger| ledger.doubt.dismiss());
-        }
         let knows_references = duty.has_joined && self.table.may_lack_references_since(partition).is_none();
         let is_other = |node: &NodeId| *node != self.peers.id();
         let count = loss.zip(state.placement(partition)).filter(|_| knows_references).map(|(loss, placement)| Count {
@@ -85,11 +82,11 @@ impl Blocks {
             ledger.has_three_copies = needed().all(|it| it.sources.len() >= 3);
             ledger.doubt.revise(|counted| {
                 for it in named.iter().filter(|it| findings.short.contains(&it.block)) {
-                    if it.is_on_all(&others) {
-                        counted.short.remove(&it.block);
-                    } else if let Some(is_needed) = counted.short.get_mut(&it.block) {
-                        *is_needed = !unwanted.contains(&it.block);
-                        counted.holders.retain(|node| it.sources.contains(node));
+                    let Some(holders) = counted.short.get_mut(&it.block) else { continue };
+                    if it.is_on_all(&others) || unwanted.contains(&it.block) {
+                        *holders = None;
+                    } else if holders.is_some() || !it.was_call_lost {
+                        *holders = Some(it.sources.clone());
                     }
                 }
             });
@@ -118,7 +115,11 @@ impl Count<'_> {
     }
 
     pub(super) async fn finish(mut self, findings: &mut AuditFindings) -> Counted {
-        if !self.unasked.is_empty() {
+        // The round asks about a few for many partitions at once, which spares a round trip for each.
+        let are_few = self.unasked.len() <= MAX_BATCH.get().min(MAX_SHORT.get().saturating_sub(self.found.short.len()));
+        if are_few && !findings.duty.defers {
+            take(&mut self.unasked).into_iter().for_each(|(block, _)| self.list(block, Vec::new(), findings));
+        } else if !self.unasked.is_empty() {
             self.ask(findings).await;
         }
         self.found.again_at = self.found.again_at.map(|_| Instant::now() + self.began.elapsed() * REST);
@@ -142,17 +143,21 @@ impl Count<'_> {
             if !is_safe && answer.is_some() && !self.found.is_partial() && blocks.holds(&block).await {
                 continue;
             }
-            self.found.holders.retain(|node| answer.as_ref().is_some_and(|it| it.sources.contains(node)));
-            if !is_safe && answer.is_some_and(|it| self.can_list(&it, findings)) {
-                self.found.short.insert(block, true);
-                findings.note_short(block);
+            if let Some(short) = answer.as_ref().filter(|it| !is_safe && self.can_list(it, findings)) {
+                self.list(block, short.sources.clone(), findings);
                 continue;
             }
+            self.found.holders.retain(|node| answer.as_ref().is_some_and(|it| it.sources.contains(node)));
             if !is_safe {
                 self.found.again_at = Some(self.began);
             }
             blocks.note_missing(findings, block, awaited_since);
         }
+    }
+
+    fn list(&mut self, block: BlockRef, holders: Vec<NodeId>, findings: &mut AuditFindings) {
+        self.found.short.insert(block, Some(holders));
+        findings.note_short(block);
     }
 
     fn can_list(&self, block: &MissingBlock, findings: &AuditFindings) -> bool {

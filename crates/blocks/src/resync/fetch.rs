@@ -438,7 +438,9 @@ impl Blocks {
                 ledger.complete_since = findings.duty.knows_all_references;
             }
             ledger.found_only_lost = outcome.lost > 0 && outcome.lost == findings.named.len() as u64;
-            if let Some(again_at) = ledger.doubt.counted().and_then(|counted| counted.again_at) {
+            if let Some(again_at) = ledger.doubt.counted().and_then(|counted| counted.again_at)
+                && findings.duty.resyncs
+            {
                 let pause = if outcome.fetched > 0 { Duration::ZERO } else { UNAVAILABLE_PAUSE };
                 ledger.audit_by(again_at.max(Instant::now() + pause));
             }

@@ -436,7 +436,7 @@ impl Blocks {
             return own.map(|partition| (partition, Vec::new())).collect();
         }
         let holders = |partition, ledger: &AuditState| {
-            let placement = state.placement(partition)?;
+            let placement = state.placement(partition).filter(|it| it.replicas.contains(&state.id))?;
             let others = placement.holders().filter(|&node| node != state.id);
             match ledger.doubt.holders() {
                 Some(holders) => Some(others.filter(|node| holders.contains(node)).collect()),

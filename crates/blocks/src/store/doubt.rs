@@ -26,11 +26,12 @@ pub(crate) enum Loss {
 #[derive(Clone, PartialEq)]
 pub(crate) struct Counted {
     pub loss: Loss,
-    /// The nodes that had every block that this replica lacked.
+    /// The nodes that had every block that this replica lacked, and that is not listed.
     pub holders: Vec<NodeId>,
-    /// Blocks that this replica and another lack, each with whether an object may need it.
-    pub short: BTreeMap<BlockRef, bool>,
-    /// When to count again, if there are more such blocks than are listed.
+    /// Blocks that are followed one by one until they are here, each with the nodes that are known to have it. `None` if
+    /// both other replicas do, or no object needs it.
+    pub short: BTreeMap<BlockRef, Option<Vec<NodeId>>>,
+    /// When to count again, if another replica may lack a block that is not listed.
     pub again_at: Option<Instant>,
 }
 
@@ -75,13 +76,6 @@ impl Doubt {
         }
     }
 
-    /// Call it when an audit has found this node to be no replica.
-    pub(crate) fn dismiss(&mut self) {
-        if !self.is_new {
-            *self = Self::default();
-        }
-    }
-
     /// Changes what the latest count has left open.
     pub(crate) fn revise(&mut self, change: impl FnOnce(&mut Counted)) {
         self.counted.as_mut().map(change);
@@ -98,9 +92,15 @@ impl Doubt {
     }
 
     /// The nodes that are known to have all the blocks in doubt. `None` if no block that matters is in doubt.
-    pub(crate) fn holders(&self) -> Option<&[NodeId]> {
-        let matters = |counted: &&Counted| counted.is_partial() || counted.short.values().any(|&is_needed| is_needed);
-        self.owed.map(|_| &[][..]).or(self.counted().filter(matters).map(|counted| &counted.holders[..]))
+    pub(crate) fn holders(&self) -> Option<Vec<NodeId>> {
+        if self.owed.is_some() {
+            return Some(Vec::new());
+        }
+        let counted = self.counted()?;
+        let mut all = counted.short.values().flatten().chain(counted.is_partial().then_some(&counted.holders));
+        let mut common = all.next()?.clone();
+        all.for_each(|holders| common.retain(|node| holders.contains(node)));
+        Some(common)
     }
 }
 
@@ -112,7 +112,7 @@ fn a_count_proves_nothing_about_a_loss_that_came_while_it_ran() {
     let loss = doubt.begin_count().unwrap();
     doubt.raise(Loss::Known);
     doubt.end_count(Counted::new(loss, vec![NodeId([1; 32])]));
-    assert_eq!(doubt.holders(), Some(&[][..]));
+    assert_eq!(doubt.holders(), Some(Vec::new()));
     assert!(doubt.begin_count() == Some(Loss::Own));
     doubt.end_count(Counted::new(loss, Vec::new()));
     assert!(doubt == Doubt::default());

@@ -91,7 +91,9 @@ impl Cluster {
     /// The nodes that are up, and are in the layout or have yet to hand a partition over.
     fn could_stand_in<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = NodeId> + 'a {
         let is_owner = |node: &NodeId| layout.placements.iter().any(|it| it.owners().contains(node));
-        let leavers = layout.retired.iter().map(|it| it.node.id).filter(is_owner).filter(|&it| !self.is_expelled(it));
+        // One that the proposed version removes is not kept by that same version.
+        let may_stay = |&node: &NodeId| !self.is_in_layout(node) && !self.is_expelled(node);
+        let leavers = layout.retired.iter().map(|it| it.node.id).filter(is_owner).filter(may_stay);
         layout.nodes.iter().map(|it| it.id).chain(leavers).filter(|&node| self.is_up(node))
     }
 

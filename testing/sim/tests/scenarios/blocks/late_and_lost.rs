@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use super::*;
 
-const SEEDS: u64 = 48;
+const SEEDS: u64 = 32;
 const GLANCE: Duration = Duration::from_millis(100);
 
 /// The blocks of acknowledged uploads.

@@ -71,7 +71,7 @@ fn outlast_a_dead_newcomer(copy_first_from: u64) {
         w.crash(newcomer);
         drop(no_join);
         w.wait(300).await;
-        assert_eq!(w.needed_sites(), [].into());
+        assert_eq!(assess(&w.layout(), &[], &[], &w.survey()).whole, 4);
         assert!(!w.is_safe_to_stop(gateway, leaver).await);
 
         w.crash(other);

@@ -136,20 +136,18 @@ async fn replicas_of_a_distant_block(w: &World) -> [NodeId; 3] {
 
 #[test]
 fn data_is_not_called_safe_between_an_accepted_loss_and_the_count_of_lost_blocks() {
-    for rule in ["safety_waits_for_claims_after_a_loss", "claimed_block_is_not_on_its_way"] {
-        needs_rule(rule, || {
-            Setup { nodes_per_site: 2, partitions: 16, ..Setup::default() }.run(async |w| {
-                put_photos(w, 30).await;
-                let lost = replicas_of_a_distant_block(w).await;
-                lost.into_iter().for_each(|node| w.wipe(node));
-                w.heal().await;
-                w.wait(30).await;
-                accept_loss(w, w.nodes_except(&lost)[0], true).await.unwrap();
-                assert!(!is_ever_called_safe(w, 60, || ()).await, "data was called safe");
-                assert!(w.nodes().into_iter().any(|node| w.cluster(node).problems().blocks_endangered > 0));
-            })
-        });
-    }
+    needs_rule("safety_waits_for_claims_after_a_loss", || {
+        Setup { nodes_per_site: 2, partitions: 16, ..Setup::default() }.run(async |w| {
+            put_photos(w, 30).await;
+            let lost = replicas_of_a_distant_block(w).await;
+            lost.into_iter().for_each(|node| w.wipe(node));
+            w.heal().await;
+            w.wait(30).await;
+            accept_loss(w, w.nodes_except(&lost)[0], true).await.unwrap();
+            assert!(!is_ever_called_safe(w, 60, || ()).await, "data was called safe");
+            assert!(w.nodes().into_iter().any(|node| w.cluster(node).problems().blocks_endangered > 0));
+        })
+    });
 }
 
 #[test]
