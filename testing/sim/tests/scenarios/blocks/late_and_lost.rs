@@ -150,13 +150,13 @@ fn nor_does_an_upload_that_never_got_its_second_copy() {
 fn a_node_that_takes_a_dead_ones_place_is_in_doubt_from_the_end_of_its_join() {
     needs_rule("learner_owes_a_count_before_it_has_joined", || {
         Setup { partitions: 4, ..Setup::default() }.run(async |w| {
-            let ([gateway, late, dead], saved) = (w.replicas("k"), Saved::default());
+            let [gateway, late, dead] = w.replicas("k");
             let site = (0..3).find(|&site| w.site(site).contains(&dead)).unwrap();
             let heir = w.add_node(site).await;
             let _slow = w.net().hold(Calls::named("HasBlocks").from(heir));
             let _untold = ["HoldBlock", "HintBlock"].map(|name| w.net().lose(Calls::named(name).to(late)));
             let _no_pulls = w.net().lose(Calls::named("FetchBlock").from(late));
-            saved.borrow_mut().extend(store(w, gateway, "k", noise(w, 40, SMALL)).await.blocks);
+            let saved = Saved::new(store(w, gateway, "k", noise(w, 40, SMALL)).await.blocks);
             w.apply_layout(gateway).await.unwrap();
             w.entries_have_moved().await;
             w.crash(dead);

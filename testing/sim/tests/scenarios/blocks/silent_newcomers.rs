@@ -72,6 +72,7 @@ fn outlast_a_dead_newcomer(copy_first_from: u64) {
         drop(no_join);
         w.wait(300).await;
         assert_eq!(assess(&w.layout(), &[], &[], &w.survey()).whole, 4);
+        assert_eq!(w.layout().planned_moves(), if copy_first_from == 0 { 4 } else { 0 });
         assert!(!w.is_safe_to_stop(gateway, leaver).await);
 
         w.crash(other);
