@@ -17,10 +17,10 @@ A block is acknowledged in two sites, so only a loss calls for proof (`blocks/sr
 A replica owes a **count** after a start, any join, a change of disks, damage, or the claims of an accepted loss. Beside a stand-in, the regular replicas owe one once they have caught up.
 Until then it names no holder. Any other replica reports nothing, however late it is.
 
-The count (`blocks/src/resync/count.rs`) is an audit that asks about every block that the replica lacks. It lists up to 512 that another replica lacks too, and those are fetched first.
+The count (`blocks/src/resync/count.rs`) is an audit that asks about every block that the replica lacks. It lists up to 512 that another replica lacks too, and each round asks about those until they are here.
 If there are more, it reports the nodes that had them all, and is repeated. So the verdict comes back long before a refill ends.
 
-- It replaces the two timers after a refill (`sample_vouches_for_no_new_block`, `refilled_disk_has_lost_its_newest_blocks`), the sample's holders and the stand-in's own search.
+- It replaces three rules that went by time (`sample_vouches_for_no_new_block`, `refilled_disk_has_lost_its_newest_blocks`, `claimed_block_is_not_on_its_way`), the holders of the sample, and the search that only stand-ins made.
 - A stand-in that may have lost blocks now asks about all that it lacks. The cleared watermark showed only that both others have the reference, and they no longer report what is late.
 - Where nothing was lost or is away, a block with one copy belongs to an unfinished upload, and endangers nothing. Nor does a block about which a call was lost.
 - For 2339, the probe that syncs a page every 10 s also allocates a block's worth, and reports a refusal.
@@ -45,6 +45,7 @@ A node of an older release still judges its own refill by a sample, and newer no
 | Take a fresh block to be in two sites | That is 1580 |
 | All replicas count when one leaves | The one that takes its place knows every reference, so its count is enough |
 | A task of its own for the count | It would read all references twice at each start. In exchange, a count now waits for the round of fetches that is running |
+| Let each audit ask about its few missing blocks itself | It was built first. With 256 partitions, a round trip for each held up a drain for over 30 s. A few are now listed unasked, and the round asks about all at once |
 | Write a block in each probe | That is 8.6 GB a day on an idle SSD |
 
 ## Tests

@@ -6,7 +6,7 @@ A model found it with the simulator's random runs: `cobble-sim run --deaths --fi
 It joined again, and took the missing block for one of the old ones that it does without. The third replica takes a block to be on its way for 10 s, and knows of none before it has pulled the reference.
 So nobody missed it. Any other replica that loses a disk reports all that it lacks. A stand-in that loses only its blocks had the same gap.
 
-**Fix** (`blocks/src/resync/second_copies.rs`). After a start or a change of disks, a stand-in's audit asks the holders about the blocks that it lacks, and whose references lie between the cleared watermark and that moment.
+**Fix** (since then part of [the count](bug-1580-safe-just-after-a-refill.md)). After a start or a change of disks, a stand-in's audit asks the holders about the blocks that it lacks, and whose references lie between the cleared watermark and that moment.
 Both regular replicas have all references below that watermark. A block with fewer than two copies counts as missing, and is fetched. While a replica is away the stand-in asks nothing, and reports that it may lack blocks.
 No message or record has changed.
 
