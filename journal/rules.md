@@ -354,8 +354,10 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | It revives nothing that a replica kept while it was away | `lack_shows_a_deletion` | `a_third_replica_that_was_long_away_revives_no_deleted_bucket_or_account` |
 | Nor what only its register kept | `dropped_tombstone_stays_in_its_register` | `a_deletion_that_only_the_third_register_missed_outlasts_its_tombstone` |
 | Gossip that was lost was not deleted | `lost_gossip_was_not_deleted` | `a_node_that_has_lost_its_gossip_shows_no_deletion` |
-| A sample of many missing blocks vouches for no new one | `sample_vouches_for_no_new_block` | `data_is_not_called_safe_while_a_new_block_that_was_lost_may_seem_to_be_on_its_way` |
-| A refilled disk counts its newest blocks as missing | `refilled_disk_has_lost_its_newest_blocks` | `an_operator_who_follows_the_assessment_loses_nothing_under_load` |
+| A lost copy calls for a count of every missing block | `loss_calls_for_a_count`, `learner_owes_a_count_before_it_has_joined` | those of `blocks/late_and_lost.rs` |
+| Nothing else makes a site needed | `late_copy_calls_for_no_proof`, `lost_call_endangers_nothing`, `unfinished_upload_endangers_nothing` | those of `blocks/late_and_lost.rs` |
+| No relief moves a partition to a silent node | `plan_waits_where_nobody_can_stand_in`, `owner_stays_for_a_silent_learner` | those of `blocks/silent_newcomers.rs` |
+| A count takes no block to be on its way | `count_skips_no_new_block` | `an_operator_who_follows_the_assessment_loses_nothing_under_load` |
 | The simulator's survey counts on no silent node | `survey_counts_on_no_silent_node` | `random_runs_find_a_planted_bug_in_the_verdict_on_safety` |
 | A refill ends although new blocks are on their way | `refill_waits_for_no_new_block` | `a_refill_ends_although_some_new_block_is_always_on_its_way` |
 | A block that nobody can read holds up no recovery | `recovery_ends_without_unreadable_blocks` | `a_block_that_no_node_can_read_names_its_object_and_holds_up_no_recovery` |
@@ -381,7 +383,7 @@ That repair yields on the line is the transport's work, and is tested in `crates
 | A copied folder takes on no damage | `copy_inherits_no_damage` | `a_folder_that_is_moved_beside_a_damaged_replica_needs_no_command` |
 | It frees no live block | `accepted_loss_keeps_blocks`, `leaver_hands_on_what_it_keeps` | `an_accepted_loss_frees_no_block_whose_reference_it_took`, `a_replica_that_is_leaving_hands_on_the_blocks_whose_references_were_lost` |
 | Nor one on a disk that comes later | `lost_references_are_rebuilt`, `open_mark_keeps_blocks`, `open_mark_keeps_strays`, `strays_go_only_on_proof`, `lost_reference_is_no_release` | those of `versions/late_disks.rs` |
-| Lost blocks are counted before data is called safe, and their objects are named | `safety_waits_for_claims_after_a_loss`, `claimed_block_is_not_on_its_way`, `inspection_asks_the_holders` | those of `blocks/verdicts.rs` |
+| Lost blocks are counted before data is called safe, and their objects are named | `safety_waits_for_claims_after_a_loss`, `inspection_asks_the_holders` | those of `blocks/verdicts.rs` |
 | It deletes a revived version whatever date that shows | `revived_version_is_known_by_its_commit` | `nor_an_upload_in_parts_whose_date_is_ambiguous` |
 | What it brings back has its blocks | `release_waits_for_the_third` | `the_version_that_an_accepted_loss_brings_back_still_has_its_blocks` |
 

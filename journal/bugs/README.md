@@ -321,7 +321,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-1521-busy-replica-is-not-asked-again.md](bug-1521-busy-replica-is-not-asked-again.md): open. A round waits for a late replica although a busy one has time again
 - [bug-1441-1443-1446-getting-objects-back.md](bug-1441-1443-1446-getting-objects-back.md): a restore could not replace a lost or deleted object and left closed things open, and a restart lost a SIGTERM
 - [bug-1400-sent-after-the-client-left.md](bug-1400-sent-after-the-client-left.md): open. A thin line sometimes still carries 3 MiB of an abandoned upload
-- [bug-1580-safe-just-after-a-refill.md](bug-1580-safe-just-after-a-refill.md): data was called safe just after a disk was emptied, while a new block was in one site. A part is open
+- [bug-1580-safe-just-after-a-refill.md](bug-1580-safe-just-after-a-refill.md): with 2161, 2004 and 2339. The verdict called a block's only site spare, and no site at a healthy peak
+- [bug-2160-2164-dead-newcomers-and-large-buckets.md](bug-2160-2164-dead-newcomers-and-large-buckets.md): a dead newcomer took redundancy away, and a large change passed for a small one
 - [bug-2130-2134-shared-pages.md](bug-2130-2134-shared-pages.md): a power cut could spoil the block before an upload, or the whole index amid a start
 - [bug-2310-folders-older-than-their-answers.md](bug-2310-folders-older-than-their-answers.md): a disk that went back within a run was not noticed, and a stall made a folder pass for a backup. A part is open
 - [open-after-0.6-checks.md](open-after-0.6-checks.md): open. What the checks of 0.6 found and nobody has mended yet, with causes and cures
