@@ -92,7 +92,8 @@ impl Cluster {
     fn could_stand_in<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = NodeId> + 'a {
         let is_owner = |node: &NodeId| layout.placements.iter().any(|it| it.owners().contains(node));
         // One that the proposed version removes is not kept by that same version.
-        let may_stay = |&node: &NodeId| !self.is_in_layout(node) && !self.is_expelled(node);
+        let agreed = self.layout().unwrap_or_default();
+        let may_stay = move |&node: &NodeId| agreed.node(node).is_none() && !self.is_expelled(node);
         let leavers = layout.retired.iter().map(|it| it.node.id).filter(is_owner).filter(may_stay);
         layout.nodes.iter().map(|it| it.id).chain(leavers).filter(|&node| self.is_up(node))
     }
