@@ -38,8 +38,9 @@ impl Cluster {
         self.peers.spawn(task)
     }
 
+    /// A full line may drop `request` after it has begun.
     pub async fn admit<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
-        self.peers.lines.admit(request).await
+        crate::outlasting_dropped_writes(self.peers.lines.admit(request)).await
     }
 
     pub async fn announce_stop(&self) {

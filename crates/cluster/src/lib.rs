@@ -38,8 +38,8 @@ pub use cobble_host::Room;
 use cobble_host::{DiskError, Host, Service};
 use cobble_model::NodeId;
 pub use cobble_peers::{
-    Contact, Cpu, Direction, Error, Generation, Link, NodeRecord, Release, Result, Times, bulk, outlasting_its_stamps,
-    requester,
+    Contact, Cpu, Direction, Error, Generation, Link, NodeRecord, Release, Result, Times, bulk,
+    outlasting_dropped_writes, outlasting_its_stamps, requester,
 };
 use cobble_peers::{Formats, Node, Peers, lines, rpc::Router};
 pub use cobble_table::{

@@ -34,7 +34,10 @@ use tokio::sync::{Semaphore, oneshot};
 
 pub use self::{
     calendar::{Calendar, CalendarNote},
-    clock::{Clocks, ClusterClock, MatesReading, StampClock, StampReading, Times, outlasting_its_stamps},
+    clock::{
+        Clocks, ClusterClock, MatesReading, StampClock, StampReading, Times, outlasting_dropped_writes,
+        outlasting_its_stamps,
+    },
     cpu::Cpu,
     error::{Error, Result},
     formats::{FormatNote, Formats},

@@ -10,7 +10,10 @@ use std::{
     time::Duration,
 };
 
-use cobble_cluster::requester::{Requester, Withdrawn, on_behalf_of};
+use cobble_cluster::{
+    outlasting_dropped_writes,
+    requester::{Requester, Withdrawn, on_behalf_of},
+};
 use cobble_objects::{AccountState, Bucket, Signer};
 use futures::{FutureExt, future::BoxFuture};
 use hyper::{HeaderMap, StatusCode};
@@ -98,7 +101,7 @@ impl Pending {
 
     /// Serves a request that may change something.
     pub(crate) async fn serve<T>(self: &Arc<Self>, request: impl Future<Output = T>) -> T {
-        PENDING.scope(self.clone(), on_behalf_of(self.clone(), request)).await
+        PENDING.scope(self.clone(), on_behalf_of(self.clone(), outlasting_dropped_writes(request))).await
     }
 
     /// Of the request that this task serves.

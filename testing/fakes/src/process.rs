@@ -63,7 +63,11 @@ impl Clock {
 
     /// Jumps to this many seconds ahead of the right time, or behind it.
     pub fn set_error(&self, seconds: i64) {
-        self.error_micros.store(seconds * 1_000_000, Relaxed);
+        self.set_error_in_millis(seconds * 1000);
+    }
+
+    pub fn set_error_in_millis(&self, millis: i64) {
+        self.error_micros.store(millis * 1000, Relaxed);
     }
 
     /// Has the kernel report a suspension, in which the monotonic clock stood still.

@@ -27,15 +27,17 @@ enum Rule {
     WitnessHasReserved,
     LeaseRunsOut,
     ErrorIsHeld,
+    DroppedWriteIsHeld,
     StartPassesTheReservation,
 }
 
-const RULES: [Rule; 6] = [
+const RULES: [Rule; 7] = [
     Rule::ClockIsShared,
     Rule::StampIsCovered,
     Rule::WitnessHasReserved,
     Rule::LeaseRunsOut,
     Rule::ErrorIsHeld,
+    Rule::DroppedWriteIsHeld,
     Rule::StartPassesTheReservation,
 ];
 
@@ -85,6 +87,8 @@ enum Action {
         without: usize,
     },
     Fail,
+    /// The gateway stops waiting for the write, as on a full line, and answers with an error.
+    GiveUp,
 }
 
 /// Holds the rules that are taken out.
@@ -156,7 +160,7 @@ impl Model for FailedWrites {
     /// Once the stamp is fixed, a jump or a reservation can only help, and so can time after the error.
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([SendAlone, Fail]);
+        actions.extend([SendAlone, Fail, GiveUp]);
         actions.extend((!matches!(state.write, Write::Failed { .. })).then_some(Tick));
         for node in 0..NODES {
             actions.extend([Jump(node), Reserve(node)].into_iter().filter(|_| state.write == Write::Unsent));
@@ -217,6 +221,11 @@ impl Model for FailedWrites {
             }
             Action::Fail => {
                 let Write::Held { stamp, ticks: 0 } = state.write else { return None };
+                state.write = Write::Failed { stamp };
+            }
+            Action::GiveUp => {
+                let Write::Held { stamp, ticks } = state.write else { return None };
+                require(ticks == 0 || !self.has(Rule::DroppedWriteIsHeld))?;
                 state.write = Write::Failed { stamp };
             }
         }

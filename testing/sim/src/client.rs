@@ -3,13 +3,14 @@
 //! They go to the entries of one bucket that has a shard in every partition. Each request starts when its method is
 //! called and is recorded whether or not anybody awaits it, so a scenario can leave one hanging meanwhile.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use cobble_cluster::{Cluster, Error, ListQuery, Listed, outlasting_its_stamps};
 use cobble_judge::{Action, Value};
 use cobble_model::{BucketId, Content, Key, Kind, NodeId, PartitionId, mutation::rule};
 use futures::TryFutureExt;
+use tokio::time::timeout;
 
 use crate::{World, record::Request};
 
@@ -68,6 +69,16 @@ impl World {
     pub fn put(&self, node: NodeId, key: &str) -> impl Started<Value> + use<> {
         let value = self.record.lock().new_value();
         self.write(node, key, Some(value)).map_ok(move |()| value)
+    }
+
+    /// A write that its gateway drops after `patience`, wherever it has come by then, and answers with an error.
+    pub fn put_within(&self, node: NodeId, name: &str, patience: Duration) -> impl Started<()> + use<> {
+        let (request, key, name) = (self.request(node), self.key(name), name.to_owned());
+        let value = Some(self.record.lock().new_value());
+        self.through_the_door(node, move |cluster| async move {
+            let write = timeout(patience, outlasting_its_stamps(write_once(&cluster, &key, value.map(content))));
+            request.write(&name, value, cluster.admit(async { write.await.unwrap_or(Err(Error::Overloaded)) })).await
+        })
     }
 
     pub fn delete(&self, node: NodeId, key: &str) -> impl Started<()> + use<> {

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep};
 
 pub use self::{
     sightings::Sightings,
-    stamps::{MatesReading, StampClock, StampReading, outlasting_its_stamps},
+    stamps::{MatesReading, StampClock, StampReading, outlasting_dropped_writes, outlasting_its_stamps},
     times::Times,
 };
 use self::{sleep::FalseJumps, stamps::Voters};

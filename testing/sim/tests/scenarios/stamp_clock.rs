@@ -155,6 +155,34 @@ fn nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line() {
     });
 }
 
+/// The first gateway is far away, and its clock is a little ahead. The judge finds each write that was undone.
+#[test]
+fn nor_when_its_gateway_drops_it_at_any_point() {
+    for fast_writes in [false, true] {
+        needs_rule("dropped_write_passes_on_its_hold", || {
+            run(3, fast_writes, async |w| {
+                let [a, b, c] = w.replicas("k");
+                for (one, other, millis) in [(a, b, 850), (a, c, 850), (b, c, 10)] {
+                    w.net().set_round_trip(
+                        w.cluster(one).site(),
+                        w.cluster(other).site(),
+                        Duration::from_millis(millis),
+                    );
+                }
+                w.clock(a).set_error_in_millis(w.dice().within(200..=400));
+                w.wait(30).await;
+                for number in 0..60 {
+                    let (key, patience) = (format!("k{number}"), w.dice().millis(0..=2000));
+                    let _ = w.put_within(a, &key, patience).await;
+                    w.put(b, &key).await.unwrap();
+                    w.wait(2).await;
+                    w.get(a, &key).await.unwrap();
+                }
+            })
+        });
+    }
+}
+
 /// Three sites of two nodes. It is given the key's replicas, and the mate of each.
 fn run_with_mates(scenario: impl AsyncFnOnce(&World, [NodeId; 3], [NodeId; 3])) {
     Setup { nodes_per_site: 2, fast_writes: true, partitions: 1, ..Setup::default() }.run(async |w| {

@@ -8,29 +8,31 @@
 //!    known to have come as far, and to have **reserved** that time on their disks. Otherwise those replicas are told first.
 //! 2. A gateway goes by its own stamp clock only under a **lease**: within one term, answers have proven that it is not far
 //!    behind most sites, nor behind a quorum of the key's replicas. Otherwise it asks those replicas.
-//! 3. An error is **held** until every node with a lease has passed the stamp.
+//! 3. An error is [**held**](holds) until every node with a lease has passed the stamp.
 //! 4. A node that starts is a witness again once it has heard running nodes of most sites. If it cannot, it goes on from
 //!    the end of its reservation.
 //!
 //! No wall clock has to be right. The monotonic clocks must run at about the right speed, and one trip cannot do with
 //! less. `journal/decisions/stamp-clock.md` has the argument, and `cobble-proofs` a model.
 
+mod holds;
 mod nodes;
 
 use std::{
-    cell::Cell,
     collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use cobble_model::{Date, Site, layout::Sites, mutation::rule};
-use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
-pub use self::nodes::MatesReading;
 use self::nodes::NodeClocks;
+pub use self::{
+    holds::{outlasting_dropped_writes, outlasting_its_stamps},
+    nodes::MatesReading,
+};
 use super::LAST_ANSWER;
 
 /// The clock loses one part in this many. So the fastest oscillator does not drag it away from the date, and the date
@@ -326,25 +328,8 @@ impl StampClock {
     pub fn note_sent(&self, time: Date, at_least: Duration) {
         let state = self.0.read();
         let hold = state.witnessed.front().map_or(state.term, |oldest| oldest.wait_for_followers(time, state.term));
-        let _ = HELD_UNTIL.try_with(|until| until.set(until.get().max(Some(Instant::now() + hold.max(at_least)))));
+        holds::note_sent(Instant::now() + hold.max(at_least));
     }
-}
-
-tokio::task_local! {
-    static HELD_UNTIL: Cell<Option<Instant>>;
-}
-
-/// Runs a write. If it fails, the error is held until the stamps that it has sent can undo no write that begins then.
-pub fn outlasting_its_stamps<'a, T: Send + 'a, E: Send + 'a>(
-    write: impl Future<Output = Result<T, E>> + Send + 'a,
-) -> BoxFuture<'a, Result<T, E>> {
-    let held = write.then(|written| async {
-        if let Some(until) = HELD_UNTIL.with(Cell::get).filter(|_| written.is_err() && rule("error_is_held")) {
-            sleep_until(until).await;
-        }
-        written
-    });
-    HELD_UNTIL.scope(Cell::new(None), held).boxed()
 }
 
 #[cfg(test)]

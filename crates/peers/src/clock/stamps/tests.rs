@@ -53,6 +53,29 @@ async fn an_error_is_held_for_a_moment_and_a_success_not_at_all() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_write_that_is_dropped_holds_the_answer_of_its_request_and_one_that_has_succeeded_does_not() {
+    let sites = ThreeSites::new().await;
+    let clock = sites.clock(0);
+    let moment = MARGIN / 10;
+    // It is dropped before its outcome, amid the hold of its error, and not at all.
+    for (takes, outcome, is_held) in
+        [(moment * 2, Ok(()), true), (moment / 2, Err(()), true), (moment / 2, Ok(()), false)]
+    {
+        sites.run(1, |_| true).await;
+        let write = outlasting_its_stamps(async {
+            clock.note_sent(clock.now().unwrap(), Duration::ZERO);
+            tokio::time::sleep(takes).await;
+            outcome
+        });
+        let began = Instant::now();
+        let nested = outlasting_dropped_writes(outlasting_its_stamps(write));
+        let _ = outlasting_dropped_writes(tokio::time::timeout(moment, nested)).await;
+        let expected = if is_held { MARGIN } else { takes };
+        assert!(began.elapsed().abs_diff(expected) < Duration::from_millis(10), "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn after_a_jump_an_error_is_held_until_a_node_that_has_missed_it_has_no_lease() {
     let sites = ThreeSites::new().await;
     let ahead = sites.clock(0).advance_to(START + HOUR).unwrap();
