@@ -5,9 +5,6 @@
 
 use std::time::{Duration, Instant, SystemTime};
 
-/// Delays are told in sixteen bits, so a long stop of the process is not all subtracted.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
-
 /// In microseconds. A smaller step is under half a tick of a delay.
 const LEAST_STEP: i128 = 100;
 
@@ -70,7 +67,7 @@ impl Waits {
     /// For a packet of the last read.
     pub fn of(&self, stamp: Option<Duration>) -> Duration {
         let waited = stamp.zip(self.least_lag).map_or(0, |(stamp, least)| self.read_at - micros(stamp) - least);
-        Duration::from_micros(waited.clamp(0, micros(LONGEST_WAIT)) as u64)
+        Duration::from_micros(waited.max(0) as u64)
     }
 }
 
@@ -118,6 +115,15 @@ mod tests {
     #[test]
     fn a_step_that_only_this_process_is_shown_overstates_no_wait() {
         check_steps(false);
+    }
+
+    #[test]
+    fn a_long_stop_of_the_process_is_all_a_wait() {
+        let mut waits = Waits::new();
+        waits.note(Reading { before: 0, wall: DATE, after: 0 }, stamp(DATE), true);
+        let later = 12_000 * MS;
+        waits.note(Reading { before: later, wall: DATE + later, after: later }, stamp(DATE + MS), true);
+        assert!(micros(waits.of(stamp(DATE + MS))) > later - 2 * MS);
     }
 
     #[test]

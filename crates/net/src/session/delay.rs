@@ -6,13 +6,17 @@
 //! less its minimum, the **base**, is the time spent in queues on the way there, whatever is queued on the way back.
 //! A packet is timed when it reaches the machine, so a node that is short of CPU is not taken for a full line, and
 //! what [`Jitter`] explains does not count either.
+//!
+//! A base that is too low makes an idle line pass for a full one, so two rules raise it. The clocks cancel in a round
+//! trip, so neither direction's queue is longer than the round trip less its least. And a steady delay that adds no
+//! [loss](Losses) belongs to the route.
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-use super::jitter::Jitter;
+use super::{jitter::Jitter, losses::Losses};
 
 /// Sixteen bits of these tell apart delays of up to eight seconds.
 const TICK: Duration = Duration::from_micros(250);
@@ -31,9 +35,12 @@ const BASE_PERIOD: Duration = Duration::from_secs(1);
 
 /// When this many periods in a row have the same minimum, within [`STEADY_TICKS`], that is the path's own delay. A
 /// route that has become longer is thus not mistaken for a queue for minutes. A queue that is full is as steady, but
-/// loses packets.
+/// loses more packets than the line did before.
 const STEADY_PERIODS: usize = 4;
 const STEADY_TICKS: i64 = 8;
+
+/// A queue of up to 10 ms slows down no class.
+const HARMLESS_TICKS: i64 = 40;
 
 /// Jitter delays single packets, and a queue delays them all: the least of this many samples counts.
 const QUEUE_SAMPLES: usize = 4;
@@ -48,6 +55,8 @@ pub struct Delay {
     echoed: bool,
     smooth: Option<Duration>,
     variation: Duration,
+    /// The round trip when nothing is queued, in ticks.
+    least: Option<i64>,
     outward: OneWay,
     inward: OneWay,
     jitter: Jitter,
@@ -74,6 +83,7 @@ struct OneWay {
     base: i64,
     base_at: Instant,
     latest: VecDeque<i64>,
+    losses: Losses,
 }
 
 impl Delay {
@@ -84,6 +94,7 @@ impl Delay {
             echoed: false,
             smooth: None,
             variation: Duration::ZERO,
+            least: None,
             outward: OneWay::new(now),
             inward: OneWay::new(now),
             jitter: Jitter::new(now),
@@ -111,8 +122,15 @@ impl Delay {
 
     pub fn stamp(&mut self, now: Instant) -> Stamps {
         self.echoed = true;
+        self.outward.losses.count(1, 0);
         let echo = self.echo.filter(|(_, at)| now - *at < ECHO_LIFE).map_or(0, |(difference, _)| difference.max(1));
         (u32::from(self.ticks(now)) << 16 | u32::from(echo)).to_be_bytes()
+    }
+
+    /// Takes the number of packets that went missing on their way here, and on their way to the peer.
+    pub fn note_lost(&mut self, inward: u8, outward: u8) {
+        self.inward.losses.count(inward.into(), inward.into());
+        self.outward.losses.count(0, outward.into());
     }
 
     /// Takes a packet that has `waited` in the socket.
@@ -133,14 +151,31 @@ impl Delay {
         self.note_jitter(now, u16::from_be_bytes(time), difference);
 
         let echo = Some(u16::from_be_bytes([echo_high, echo_low])).filter(|&echo| echo != 0);
-        let round_trip = echo.map(|echo| TICK * (difference.wrapping_add(echo) as i16).max(1) as u32);
+        self.inward.losses.count(1, 0);
+        let inward = self.inward.sample(now, difference, is_losing);
+        let outward = echo.map(|echo| self.outward.sample(now, echo, is_losing));
+        // Rounding can take a tick or two off. If it is further below zero, one half is wrong or from before a clock's jump.
+        let ticks = echo.map(|echo| i64::from(difference.wrapping_add(echo) as i16)).filter(|&it| it > -STEADY_TICKS);
+        if let Some((round_trip, outward)) = ticks.zip(outward) {
+            self.fit_the_bases(round_trip, inward, outward);
+        }
+        let round_trip = ticks.map(|ticks| TICK * ticks.max(1) as u32);
         round_trip.inspect(|&sample| self.sample_round_trip(sample));
         let jitter = self.jitter.allowance();
         Sample {
-            inward: self.inward.sample(now, difference, is_losing).saturating_sub(jitter),
-            outward: echo.map(|echo| self.outward.sample(now, echo, is_losing).saturating_sub(jitter)),
+            inward: self.inward.above_base(inward).saturating_sub(jitter),
+            outward: outward.map(|sample| self.outward.above_base(sample).saturating_sub(jitter)),
             round_trip,
         }
+    }
+
+    /// A clock that is slewed or has stood still lowers one base at once, and leaves the other too low by as much.
+    fn fit_the_bases(&mut self, round_trip: i64, inward: i64, outward: i64) {
+        let by_the_bases = round_trip - (inward - self.inward.base) - (outward - self.outward.base);
+        let least = self.least.unwrap_or(round_trip).max(by_the_bases).min(round_trip);
+        self.least = Some(least);
+        self.inward.base = self.inward.base.max(inward - (round_trip - least));
+        self.outward.base = self.outward.base.max(outward - (round_trip - least));
     }
 
     fn note_jitter(&mut self, now: Instant, sent: u16, difference: u16) {
@@ -162,7 +197,14 @@ impl Delay {
 
 impl OneWay {
     fn new(now: Instant) -> Self {
-        Self { origin: None, minima: VecDeque::new(), base: 0, base_at: now, latest: VecDeque::new() }
+        Self {
+            origin: None,
+            minima: VecDeque::new(),
+            base: 0,
+            base_at: now,
+            latest: VecDeque::new(),
+            losses: Losses::default(),
+        }
     }
 
     fn above_base(&self, sample: i64) -> Duration {
@@ -173,8 +215,8 @@ impl OneWay {
         self.latest.iter().min().map_or(Duration::ZERO, |&least| self.above_base(least))
     }
 
-    /// Returns this packet's time in queues.
-    fn sample(&mut self, now: Instant, difference: u16, is_losing: bool) -> Duration {
+    /// Returns the difference on the scale of the base.
+    fn sample(&mut self, now: Instant, difference: u16, is_losing: bool) -> i64 {
         // Following the base keeps the samples near zero however far the clocks drift apart.
         let origin = self.origin.get_or_insert(difference).wrapping_add(self.base as u16);
         let sample = self.base + between(origin, difference);
@@ -192,16 +234,17 @@ impl OneWay {
         self.base = sample.min(self.base);
         self.latest.truncate(QUEUE_SAMPLES - 1);
         self.latest.push_front(sample);
-        self.above_base(sample)
+        sample
     }
 
     fn let_the_base_rise(&mut self, now: Instant, is_losing: bool) {
         let drift = (now - self.base_at).div_duration_f64(DRIFT_PER_TICK) as u32;
         (self.base, self.base_at) = (self.base + i64::from(drift), self.base_at + DRIFT_PER_TICK * drift);
+        self.losses.end_period(self.minima.back().is_some_and(|(_, least)| least - self.base > HARMLESS_TICKS));
         if self.minima.len() == STEADY_PERIODS {
             let minima = || self.minima.iter().map(|(_, least)| *least);
             let lowest = minima().min().unwrap_or(self.base);
-            if !is_losing && minima().all(|least| least - lowest <= STEADY_TICKS) {
+            if (!is_losing || self.losses.are_as_before()) && minima().all(|least| least - lowest <= STEADY_TICKS) {
                 self.base = lowest;
             }
             self.minima.pop_front();
@@ -227,6 +270,103 @@ mod tests {
             }
             assert_eq!(way.queue(), Duration::ZERO, "packet {slow}");
         }
+    }
+
+    /// Two ends that send each other 50 packets a second, and both know that some line loses packets.
+    struct Pair {
+        now: Instant,
+        ends: [Delay; 2],
+        /// How far each end's clock is behind.
+        lag: [Duration; 2],
+        /// From each end, the delay and how many packets in a hundred are lost.
+        ways: [(Duration, u32); 2],
+        on_the_way: Vec<(Instant, usize, Option<Stamps>)>,
+        sent: u32,
+    }
+
+    const MS: Duration = Duration::from_millis(1);
+
+    impl Pair {
+        fn new() -> Self {
+            let now = Instant::now();
+            let (ends, ways) = ([Delay::new(now), Delay::new(now)], [(30 * MS, 1); 2]);
+            let mut pair = Self { now, ends, lag: Default::default(), ways, on_the_way: Vec::new(), sent: 0 };
+            pair.run(20_000);
+            pair
+        }
+
+        fn run(&mut self, millis: u32) {
+            for _ in 0..millis {
+                self.now += MS;
+                self.sent += 1;
+                for from in (0..2).filter(|_| self.sent.is_multiple_of(20)) {
+                    let (stamps, (delay, loss)) = (self.ends[from].stamp(self.now - self.lag[from]), self.ways[from]);
+                    let arrives = self.sent / 20 * loss % 100 >= loss;
+                    self.on_the_way.push((self.now + delay, 1 - from, arrives.then_some(stamps)));
+                }
+                for (_, to, packet) in self.on_the_way.extract_if(.., |(at, ..)| *at <= self.now) {
+                    if let Some(stamps) = packet {
+                        self.ends[to].observe(self.now - self.lag[to], Duration::ZERO, stamps, true);
+                    } else {
+                        self.ends[to].note_lost(1, 0);
+                        self.ends[1 - to].note_lost(0, 1);
+                    }
+                }
+            }
+        }
+
+        fn longest_queue(&self) -> Duration {
+            self.ends.iter().map(|end| end.queue().max(end.inward_queue())).max().unwrap()
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_slewed_makes_no_queue() {
+        let mut pair = Pair::new();
+        for _ in 0..1000 {
+            pair.lag[0] += MS;
+            pair.run(12);
+            assert!(pair.longest_queue() < 12 * MS, "{:?} at a lag of {:?}", pair.longest_queue(), pair.lag[0]);
+        }
+    }
+
+    #[test]
+    fn a_packet_that_seems_to_have_come_early_makes_no_queue() {
+        for early in [100 * MS, 1000 * MS, 4400 * MS, 8000 * MS] {
+            let mut pair = Pair::new();
+            let stamps = pair.ends[0].stamp(pair.now);
+            pair.ends[1].observe(pair.now + 30 * MS, early, stamps, true);
+            pair.run(300);
+            assert!(pair.longest_queue() < 2 * MS, "{:?} after {early:?}", pair.longest_queue());
+        }
+    }
+
+    #[test]
+    fn a_steady_delay_is_a_queue_for_as_long_as_it_adds_loss() {
+        for (loss, is_a_queue) in [(1, false), (2, false), (5, true), (20, true)] {
+            let mut pair = Pair::new();
+            pair.ways[0] = (230 * MS, loss);
+            pair.run(if is_a_queue { 60_000 } else { 8000 });
+            let queues = [pair.ends[0].queue(), pair.ends[1].inward_queue()];
+            assert!(
+                queues.iter().all(|&it| if is_a_queue { it > 180 * MS } else { it < 2 * MS }),
+                "{queues:?} at {loss}%"
+            );
+        }
+    }
+
+    #[test]
+    fn a_slewed_clock_hides_no_queue() {
+        let mut pair = Pair::new();
+        pair.ways[0] = (230 * MS, 10);
+        for _ in 0..1000 {
+            pair.lag[0] += MS;
+            pair.run(12);
+        }
+        let [sender, receiver] = &pair.ends;
+        assert!(
+            sender.queue() + sender.inward_queue() > 180 * MS && receiver.queue() + receiver.inward_queue() > 180 * MS
+        );
     }
 
     #[test]

@@ -95,6 +95,7 @@ impl Link {
         self.loss += (missed - self.loss) / LOSS_PACKETS;
         let lost = if silence < CUT { missed as u8 } else { 0 };
         self.untold_losses = self.untold_losses.saturating_add(lost);
+        self.delay.note_lost(lost, 0);
         let inward = &mut self.path.inward;
         inward.lost = inward.lost.saturating_add(lost.into());
         inward.packets = inward.packets.saturating_add(1 + u32::from(lost));
@@ -137,6 +138,7 @@ impl Link {
         self.saturated_since = is_saturated.then(|| self.saturated_since.unwrap_or(now));
         self.is_free = self.line.congestion.up == 0 && congestion.down == 0 && !is_saturated;
         self.path.outward.lost = self.path.outward.lost.saturating_add(lost.into());
+        self.delay.note_lost(0, lost);
         Some((frame, payload))
     }
 }

@@ -9,6 +9,7 @@ mod delay;
 mod flow;
 mod jitter;
 mod link;
+mod losses;
 mod message;
 mod service_time;
 mod slack;

@@ -166,6 +166,17 @@ fn a_route_that_has_become_longer_is_not_taken_for_a_queue() {
 }
 
 #[test]
+fn nor_is_it_on_a_line_that_loses_packets() {
+    let mut world = warm(2);
+    world.loss = 0.01;
+    share_a_line(&mut world, &[Class::Bulk]);
+    world.run(10 * SECOND);
+    world.one_way *= 2;
+    let (shares, _) = share_a_line(&mut world, &[Class::Bulk]);
+    assert!(shares[0] > 0.3, "{shares:?}");
+}
+
+#[test]
 fn the_nodes_of_a_site_share_its_cap_and_any_one_may_use_it_all() {
     // A quarter of the line.
     let rate = NonZeroU64::new(625_000);
