@@ -38,6 +38,7 @@ pub use audit::{Act, ActId, ActPage, Bookmark, Log, Outcome, OwnChange};
 pub use buckets::{
     catalog::NewBucket,
     domain::MAX_HOST,
+    endpoints::Front,
     holdings::{MAX_BUCKETS, Spender},
     usage::Census,
 };
@@ -113,6 +114,7 @@ pub struct Objects {
     last_counts: upkeep::last_count::Running,
     passes: upkeep::housekeeping::Passes,
     account_lookups: Semaphore,
+    noting_an_endpoint: tokio::sync::Mutex<()>,
     uses: accounts::Uses,
     skipped_time: skipped_time::Skips,
     enforced: buckets::enforcing::Enforced,
@@ -144,6 +146,7 @@ impl Objects {
             last_counts: Default::default(),
             passes: Default::default(),
             account_lookups: Semaphore::new(accounts::MAX_LOOKUPS),
+            noting_an_endpoint: Default::default(),
             uses: Default::default(),
             skipped_time: Default::default(),
             enforced: Default::default(),

@@ -93,6 +93,14 @@ impl Objects {
         self.cached(&name).filter(|bucket: &Bucket| bucket.exists() && bucket.id == id)
     }
 
+    /// Brings this node's copy of a domain up to date, by quorum.
+    pub async fn look_up_domain(&self, host: &str) -> Result<()> {
+        if host.len() <= MAX_HOST {
+            self.admit(self.lookup::<Domain>(host)).await?;
+        }
+        Ok(())
+    }
+
     /// The bucket behind a host name in lower case, or `None` if no operator has assigned that name.
     /// Both records are fit to judge rights by.
     pub async fn bucket_at(&self, host: &str) -> Option<Result<Arc<Bucket>>> {

@@ -2,6 +2,7 @@
 
 pub(crate) mod catalog;
 pub(crate) mod domain;
+pub(crate) mod endpoints;
 pub(crate) mod enforcing;
 pub(crate) mod fresh_start;
 pub(crate) mod holdings;

@@ -256,7 +256,7 @@ pub(super) async fn upload(
     };
     context.admission.note_signer(&client.slot, &payer);
     exchange.hold(context.admission.enter(&payer, length).await?);
-    names::check_is_understood(context, &request, &Default::default())?;
+    super::unlisted::check_is_understood(context, &payer, &request, &Default::default()).await?;
 
     let call = Call::plain(context, payer, signing_key, client.source(&request.headers), headers);
     unsupported::check(&Method::POST, &call.headers)?;

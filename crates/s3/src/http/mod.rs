@@ -20,6 +20,7 @@ pub(crate) mod signature;
 mod small_waits;
 mod steering;
 mod tls;
+mod unlisted;
 mod website;
 
 use std::{pin::pin, sync::Arc};
@@ -192,7 +193,10 @@ impl Shared {
     async fn route(&self, request: Request, client: &Client, exchange: &Arc<Exchange>) -> Response {
         let context = &*self.context;
         let site = match names::site_host(text(request.headers(), HOST).unwrap_or_default()) {
-            Some(host) => Box::pin(website::find(context, &client.address, &host)).await,
+            Some(host) => {
+                let is_signed = request.headers().contains_key(hyper::header::AUTHORIZATION);
+                Box::pin(website::find(context, &client.address, &host, is_signed)).await
+            }
             None => None,
         };
         let mut consent = HeaderMap::new();
@@ -254,7 +258,7 @@ impl Shared {
         }
         let (payer, key) = identify_as(&self.context, client, signer, is_presigned).await?;
         exchange.hold(self.context.admission.enter(&payer, self.bytes_to_charge(&head, &query, &body)).await?);
-        names::check_is_understood(&self.context, &head, &query)?;
+        unlisted::check_is_understood(&self.context, &payer, &head, &query).await?;
         if is_old_link && !matches!(names::path(&self.context.names.settings(), &head)?, S3Path::Object { .. }) {
             old_links::check_is_no_listing(&head.method, &query)?;
         }
@@ -282,6 +286,9 @@ impl Shared {
             let operation = strict::operations::identify(&head.method, target, &sender.query, &head.headers)?;
             exchange.name(operation.name);
             sender.change = Some(operation.name);
+            if operation.name == "CreateBucket" && sender.key.is_some() {
+                unlisted::check_blocks_no_endpoint(&self.context, &bucket)?;
+            }
             may_only_create = is_old_link && old_links::confine_change(operation.name, &mut head.headers)?;
             if matches!(operation.payload, Payload::Streamed) {
                 strict::check_framing(&head, &body)?;

@@ -11,12 +11,7 @@ use percent_encoding::percent_decode_str;
 use s3s::path::{ParseS3PathError, S3Path, parse_virtual_hosted_style};
 
 use super::Request;
-use crate::{
-    call::{Context, Query},
-    error::Result,
-    headers::text,
-    strict::operations::Target,
-};
+use crate::{call::Context, error::Result, headers::text, strict::operations::Target};
 
 fn without_port(host: &str) -> &str {
     host.split_once(':').map_or(host, |(name, _)| name).trim_end_matches('.')
@@ -55,37 +50,11 @@ pub(crate) fn addressed_by_host(host: &str, settings: &Settings) -> Option<Strin
 }
 
 /// Whether a setting gives this very name to the cluster.
-fn is_listed(host: &str, settings: &Settings) -> bool {
+pub(super) fn is_listed(host: &str, settings: &Settings) -> bool {
     let Settings { domain, name_servers, s3_domains, website_domains, page_url, .. } = settings;
     let lists = [name_servers, s3_domains, website_domains].into_iter().flatten();
     let mut names = lists.chain(domain).chain(page_url.iter().map(|page| &page.host));
     names.any(|name| name.eq_ignore_ascii_case(without_port(host)))
-}
-
-/// Those of a listing of objects that a listing of buckets does not have.
-const OF_A_LISTING: [&str; 8] =
-    ["delimiter", "encoding-type", "list-type", "marker", "max-keys", "start-after", "uploads", "versions"];
-
-/// Refuses a request that would be addressed by its path, although its host seems to name a bucket.
-pub(super) fn check_is_understood(context: &Context, request: &Parts, query: &Query) -> Result<()> {
-    let (sent, settings) = (text(&request.headers, HOST).unwrap_or_default(), context.names.settings());
-    if addressed_by_host(sent, &settings).is_some() {
-        return Ok(());
-    }
-    let lists_objects = request.uri.path() == "/" && OF_A_LISTING.iter().any(|name| query.has(name));
-    let is_unknown = |host: String| match bucket_in_host(&host, settings.domain.as_slice()) {
-        Some(front) => !matches!(front.split_once('.'), Some((_, "site" | "ns"))),
-        None if lists_objects => true,
-        // A member's new bucket can thus block an unlisted endpoint. That is loud, and an upload to the wrong bucket is not.
-        None => host.match_indices('.').any(|(end, _)| context.objects.known_bucket(&host[..end]).is_some()),
-    };
-    require!(
-        is_listed(sent, &settings) || !site_host(sent).is_some_and(is_unknown),
-        InvalidRequest,
-        "Buckets cannot be addressed under this host name. Put the bucket first in the path (path style), or have an \
-         operator add your endpoint's name to s3_domains."
-    );
-    Ok(())
 }
 
 /// The bucket and the rest of the path of an S3 request.

@@ -11,10 +11,14 @@ use hyper::{
 use percent_encoding::percent_decode_str;
 use s3s::{Body, dto::WebsiteConfiguration};
 
-use super::{Client, Exchange, Request, Response, bucket_in_host, identify, response};
+use super::{
+    Client, Exchange, Request, Response, bucket_in_host, identify,
+    names::{addressed_by_host, is_listed},
+    response,
+};
 use crate::{
     access::{Action, MAX_KEY_BYTES},
-    admission::Payer,
+    admission::{COST_OF_LOOKUP, Payer},
     call::{Call, Context, Query},
     compression::{self, Coding},
     download::{Download, Wanted},
@@ -39,13 +43,32 @@ pub(super) fn is_presigned_read(context: &Context, request: &Request) -> bool {
 }
 
 /// The bucket whose website has this host name, or `None` if the name is not a website's.
-pub(super) async fn find(context: &Context, payer: &Payer, host: &str) -> Option<Result<Arc<Bucket>>> {
+pub(super) async fn find(context: &Context, payer: &Payer, host: &str, is_signed: bool) -> Option<Result<Arc<Bucket>>> {
+    // Whoever signs is no visitor, so tools that use an unlisted endpoint pay no trip for this.
+    if !is_signed
+        && !context.objects.judges_by_gossip()
+        && let Err(refusal) = Box::pin(look_for_a_missed_domain(context, payer, host)).await
+    {
+        return Some(Err(refusal));
+    }
     if let Some(found) = context.objects.bucket_at(host).await {
         return Some(async { context.in_service(payer, found?).await }.await);
     }
     let name = bucket_in_host(host, &context.names.settings().website_domains)?;
     let is_valid = s3s::path::check_bucket_name(&name);
     Some(if is_valid { context.bucket(payer, &name).await } else { Err(refusal!(NoSuchBucket)) })
+}
+
+/// A node that has been away cannot tell from its own copies that a name is no website's.
+async fn look_for_a_missed_domain(context: &Context, payer: &Payer, host: &str) -> Result<()> {
+    let settings = context.names.settings();
+    let is_in_zone = bucket_in_host(host, settings.domain.as_slice()).is_some();
+    let is_own = is_in_zone || is_listed(host, &settings) || addressed_by_host(host, &settings).is_some();
+    if !is_own && !is_host(context, host) {
+        context.admission.charge(payer, COST_OF_LOOKUP).await?;
+        context.objects.look_up_domain(host).await?;
+    }
+    Ok(())
 }
 
 pub(super) async fn serve(
