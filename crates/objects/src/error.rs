@@ -91,6 +91,8 @@ pub enum Error {
     NeedsUpgrade,
     #[error("its import has been finished, so nothing more can be imported into it; restore with --replace or --as")]
     ImportFinished,
+    #[error("no such version is here, but an import may yet bring it; delete it in the old store, or after the import")]
+    MayYetBeImported,
     #[error("it was imported before, and has been deleted here since; to import it anew, name it with --again")]
     ImportWasDeleted,
     #[error("a stored record is unreadable; a newer version of Cobble may have written it")]

@@ -103,6 +103,7 @@ impl From<Error> for Refusal {
             Error::Contended | Error::ChangedTooOften | Error::Cluster(ClusterError::Overloaded) => {
                 S3ErrorCode::SlowDown
             }
+            Error::MayYetBeImported => S3ErrorCode::OperationAborted,
             Error::UploadInDoubt => S3ErrorCode::ServiceUnavailable,
             Error::NoSuchSite(_) | Error::NotAVersionId | Error::ImportFinished | Error::ImportWasDeleted => {
                 S3ErrorCode::InvalidArgument

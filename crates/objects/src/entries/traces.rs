@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 
 use crate::{
-    Bucket, Error, ImportStage, Objects, Origin, Result,
+    Bucket, Error, ImportStage, Objects, Origin, Result, VersionId,
     schema::note::{NOTE, Note, Subject},
 };
 
@@ -131,10 +131,29 @@ impl Objects {
 
     /// For a member's change that nothing can refuse. It is a trip cheaper than [`Self::tracing`].
     pub(crate) async fn leave_trace(&self, bucket: &Bucket, key: &str) -> Result<()> {
-        match self.tracer(bucket, key, &[None]) {
+        self.leave_trace_of(bucket, key, None).await
+    }
+
+    /// For a rule's step that erases an old version in passing.
+    pub(crate) async fn leave_trace_of(&self, bucket: &Bucket, key: &str, version: Option<Origin>) -> Result<()> {
+        match self.tracer(bucket, key, &[version]) {
             Some(tracer) => Ok(Box::pin(tracer.write()).await?),
             None => Ok(()),
         }
+    }
+
+    /// Refuses a member's deletion of versions that are not here, if an import could still bring one. A trace of such a
+    /// version would pass over the lock that it may have in its source.
+    pub(crate) async fn check_none_may_arrive(&self, bucket: &Bucket, key: &str, absent: Vec<VersionId>) -> Result<()> {
+        if !bucket.keeps_traces() {
+            return Ok(());
+        }
+        for alias in absent.into_iter().filter_map(|id| bucket.alias_in(id).ok().flatten()) {
+            if !self.has_any(&self.traces_of(bucket, key, &[None, Some(Origin::of_id(alias.as_str()))])).await? {
+                return Err(Error::MayYetBeImported);
+            }
+        }
+        Ok(())
     }
 
     /// Runs a member's change of a key, which leaves a trace unless it is refused.

@@ -3,7 +3,7 @@
 
 use std::fmt;
 
-use cobble_model::{format::digest_of, lock::Lock};
+use cobble_model::{format::digest_of, id::short_hash, lock::Lock};
 use serde::{Deserialize, Serialize};
 
 use crate::{Acl, Tag};
@@ -39,6 +39,11 @@ impl Origin {
 
     pub fn new(fingerprint: [u8; 8], id: SourceId) -> Self {
         Self { fingerprint, digest: [0; 4], id }.with(&[], Lock::default(), Acl::Private)
+    }
+
+    /// Of a version whose id in its source is not `null`.
+    pub fn of_id(id: &str) -> Self {
+        Self::new(short_hash(&[id.as_bytes()]).to_be_bytes(), Alias::new(id).map_or(SourceId::Dropped, SourceId::Kept))
     }
 
     /// Whether its version has these tags, which must be sorted, and this retention, hold and ACL.

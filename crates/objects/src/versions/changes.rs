@@ -188,6 +188,9 @@ impl Objects {
         } else if let Some(upload) = Box::pin(self.gives_way(seen, awaited)).await? {
             return Ok(Attempt::GivesWay(upload));
         }
+        if is_null && new.head.origin == Some(Origin::EXPIRY) && seen.bucket.keeps_traces() {
+            Box::pin(self.trace_null_version(seen)).await?;
+        }
         // Lifecycle rules count from this date, so it must not follow clocks that have jumped back.
         let now =
             if rule("version_is_dated_by_the_later_time") { self.times().await?.of_new_objects() } else { self.now() };
@@ -216,6 +219,13 @@ impl Objects {
         let frees_room = history.removed.iter().any(|&it| Some(it) != seen.history().map(|it| it.current));
         let outcome = (Some(new.summary(history.current, &history)), frees_room);
         Ok(Attempt::done_if(self.step(seen, new.as_head(history, claims)).await?, outcome))
+    }
+
+    /// While versioning is suspended, a rule's marker erases the `null` version, which need not be the one that expires.
+    async fn trace_null_version(&self, seen: &Seen<'_>) -> Result<()> {
+        let Some(number) = seen.history().and_then(|it| it.null) else { return Ok(()) };
+        let Some(version) = self.version_under(seen, number).await? else { return Ok(()) };
+        self.leave_trace_of(&seen.bucket, seen.key, version.head.origin).await
     }
 
     /// For a request that is answered as if it had stored this object, which the key holds already. Afterwards no write

@@ -184,8 +184,11 @@ impl Objects {
     ) -> Result<Vec<Removal>> {
         self.note_request(bucket);
         let ids = self.own_ids(bucket, key, versions.iter().map(|it| it.0).collect()).await?;
-        let versions = Vec::from_iter(ids.into_iter().zip(versions).map(|(id, it)| (id, it.1, it.2)));
-        self.tracing(bucket, key, Box::pin(self.remove_by_id(bucket, key, &versions))).await
+        let own = Vec::from_iter(ids.into_iter().zip(versions).map(|(id, it)| (id, it.1, it.2)));
+        let outcomes = self.tracing(bucket, key, Box::pin(self.remove_by_id(bucket, key, &own))).await?;
+        let absent = versions.iter().zip(&outcomes).filter(|(_, outcome)| **outcome == Removal::Absent);
+        Box::pin(self.check_none_may_arrive(bucket, key, absent.map(|(it, _)| it.0).collect())).await?;
+        Ok(outcomes)
     }
 
     /// `versions` have Cobble's own ids.
