@@ -44,6 +44,15 @@ pub fn judge(latest: Ballot, quorum: &[Acceptor]) -> Latest {
     }
 }
 
+/// Whether a change may be made anew to a value that was accepted in the round `base`. It has been `proposed` in these
+/// rounds, in rising order, and was not told that any had won.
+///
+/// A value from before those rounds cannot rest on it. A later one may: the change may have been chosen, read and replaced.
+pub fn may_change_again(proposed: &[u64], base: Option<u64>) -> bool {
+    let is_unclear = |base| proposed.first().is_some_and(|&first| base > first) && !proposed.contains(&base);
+    !base.is_some_and(is_unclear) || !rule("change_in_doubt_is_not_made_again")
+}
+
 /// The least ballot after `round` that finishes the value accepted under `latest`. Its round is odd, which no change's
 /// is, so a change that has heard of the same promise outbids it.
 pub fn finishing_after(round: u64, latest: Ballot) -> Ballot {

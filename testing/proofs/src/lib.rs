@@ -8,6 +8,7 @@
 mod agreement;
 mod blocks;
 mod catching_up;
+mod changes_once;
 mod completions;
 mod copies;
 mod displaced;

@@ -9,7 +9,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::{Ballot, Date, Key, Kind, NodeId, PartitionId, mutation::rule};
+use cobble_model::{
+    Ballot, Date, Key, Kind, NodeId, PartitionId,
+    mutation::{reached, rule},
+    register::may_change_again,
+};
 use cobble_peers::{
     Error, Result,
     paxos::{Decision, Phase, Stop, require_promises},
@@ -75,7 +79,8 @@ impl Table {
     }
 
     /// Replaces a register's value by what `change` makes of it, or leaves it if that is `None`. `change` may run several
-    /// times, and may be shown its own earlier result.
+    /// times, and may be shown its own earlier result. It takes effect at most once: if a ballot of it may have won, and
+    /// the value has since been replaced by one that it would change, it fails with [`Error::Overloaded`].
     pub async fn agree_on(
         self: &Arc<Self>,
         name: &[u8],
@@ -110,7 +115,7 @@ impl Table {
         let is_apart = is_urgent() && rule("urgent_changes_queue_apart");
         let queues = if is_apart { &self.coordinator.urgent_changes } else { &self.coordinator.changes };
         let (riders, id) = (&**queues.enter(name), self.peers.random());
-        let own = &Mutex::new(Own { change, known, ballot: Ballot::default(), value: Ok(None) });
+        let own = &Mutex::new(Own { change, known, ballot: Ballot::default(), proposed: Vec::new(), value: Ok(None) });
         let propose = async {
             let _turn = if rule("changes_share_a_ballot") { Some(riders.turn.lock().await) } else { None };
             let key = Key::new(PartitionId::of(name, self.partitions()), Kind::REGISTER, &[name]);
@@ -142,6 +147,8 @@ struct Own<'e> {
     known: Option<Known>,
     /// The ballot in which it was last applied. Only that one's outcome agrees with what `change` has last seen.
     ballot: Ballot,
+    /// The rounds in which it has changed the value.
+    proposed: Vec<u64>,
     /// What it made there, or why it has been withdrawn for good.
     value: Result<Option<Bytes>>,
 }
@@ -158,7 +165,14 @@ impl Own<'_> {
         self.value.clone()?;
         let value = (self.change)(proposal.value.as_ref()).or_else(|| proposal.value.clone());
         if value != proposal.value {
-            last_look(proposal.unchanged_for).await.inspect_err(|error| self.value = Err(error.clone()))?;
+            let may_go_on = if may_change_again(&self.proposed, proposal.base) {
+                last_look(proposal.unchanged_for).await
+            } else {
+                reached("change_is_in_doubt");
+                Err(Error::Overloaded)
+            };
+            may_go_on.inspect_err(|error| self.value = Err(error.clone()))?;
+            self.proposed.push(proposal.ballot.round);
             (proposal.value, proposal.unchanged_for) = (value.clone(), Duration::ZERO);
         }
         self.value = Ok(value);
@@ -180,7 +194,12 @@ async fn ride(own: &Mutex<Own<'_>>, mut messages: mpsc::UnboundedReceiver<Messag
                     && own.knows_better(&proposal).is_none()
                 {
                     match own.apply(&mut proposal).await {
-                        Ok(()) => tries_left -= u8::from(next.send(proposal).is_err()),
+                        Ok(()) => {
+                            if let Err(missed) = next.send(proposal) {
+                                own.proposed.retain(|&round| round != missed.ballot.round);
+                                tries_left -= 1;
+                            }
+                        }
                         Err(withdrawn) => return Some(Err(withdrawn)),
                     }
                 }
