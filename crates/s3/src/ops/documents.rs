@@ -129,8 +129,10 @@ pub(crate) async fn get_bucket_lifecycle_configuration(
         Some(text) => (text, LeastSize::VARIES_BY_STORAGE_CLASS),
         None => (&text[..], LeastSize::ALL_STORAGE_CLASSES_128K),
     };
+    let mut rules = from_xml::<BucketLifecycleConfiguration>(text)?.rules;
+    rules.iter_mut().try_for_each(lifecycle::make_canonical)?;
     reply(GetBucketLifecycleConfigurationOutput {
-        rules: Some(from_xml::<BucketLifecycleConfiguration>(text)?.rules),
+        rules: Some(rules),
         transition_default_minimum_object_size: Some(LeastSize::from_static(least_size)),
     })
 }

@@ -91,6 +91,20 @@ fn version_rule(
     }))
 }
 
+/// Gives a rule the filter of the same meaning that S3 itself could return. Tools that add a rule write back all that
+/// they have read, and drop what they do not expect: all but one condition outside `And`, and a size of 0.
+pub(crate) fn make_canonical(rule: &mut LifecycleRule) -> Result<()> {
+    let mut all = filter(None, rule.filter.clone())?;
+    if all.object_size_less_than == Some(0) {
+        (all.object_size_greater_than, all.object_size_less_than) = (Some(1), Some(1));
+    }
+    let sizes = [all.object_size_greater_than, all.object_size_less_than];
+    if all.prefix.iter().count() + all.tags.iter().count() + sizes.iter().flatten().count() > 1 {
+        rule.filter = Some(LifecycleRuleFilter { and: Some(all), ..Default::default() });
+    }
+    Ok(())
+}
+
 /// Every form of filter, as the most general one.
 fn filter(prefix: Option<String>, filter: Option<LifecycleRuleFilter>) -> Result<LifecycleRuleAndOperator> {
     require!(prefix.is_none() || filter.is_none(), MalformedXML, "A rule has a prefix or a filter, not both.");
