@@ -27,7 +27,7 @@ def accept_the_loss_of_deletions(new_cluster):
     porto.start()
     need(eventually(cluster.is_whole, 60), "porto to return")
     each(lambda path: done(answered(lambda: lyon.s3("DELETE", path))), paths)
-    need(eventually(lambda: stored_bytes(cluster.nodes) < 1_000_000, 120), "the blocks to be freed")
+    need(eventually(lambda: stored_bytes(cluster.nodes) < 200_000, 120), "the blocks to be freed")
     kill(lyon, gent, porto)
     for node in (lyon, gent, porto):
         node.wipe("meta")

@@ -108,15 +108,6 @@ impl Succession {
 }
 
 impl Cluster {
-    /// Those of `nodes` that do not answer.
-    pub(super) async fn unable_to_hand_down(self: &Arc<Self>, mut nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
-        let nothing = AskRemains { epoch: Epoch::default(), partitions: BTreeSet::new() };
-        for (node, _) in self.poll_all(Vec::from_iter(nodes.clone()), &nothing).await {
-            nodes.remove(&node);
-        }
-        nodes
-    }
-
     /// Chooses the heirs of these partitions among the `holders`, and has them gather.
     pub(super) async fn hand_down(
         self: &Arc<Self>,
@@ -167,11 +158,7 @@ impl Cluster {
         }
         let heirs = successions.iter().flat_map(|(&partition, it)| it.heirs.iter().map(move |&heir| (heir, partition)));
         let ask = |(heir, partition)| async move {
-            Result::<_>::Ok((
-                heir,
-                partition,
-                self.call_if_known(heir, &ListSets(partition)).await?.unwrap_or_default(),
-            ))
+            Result::<_>::Ok((heir, partition, self.call_patiently(heir, &ListSets(partition)).await?))
         };
         let answers: Vec<_> = stream::iter(Vec::from_iter(heirs)).map(ask).buffered(AT_ONCE).try_collect().await?;
         let mut places = BTreeMap::<BucketId, Vec<(NodeId, PartitionId)>>::new();
@@ -246,7 +233,7 @@ impl Cluster {
         from: fn(&mut C) -> &mut Bytes,
     ) -> Result<()> {
         let run = |(node, mut call): (NodeId, C)| async move {
-            while let Some(next) = self.call_if_known(node, &call).await?.flatten() {
+            while let Some(next) = self.call_patiently(node, &call).await? {
                 *from(&mut call) = next;
             }
             Ok(())
@@ -255,17 +242,13 @@ impl Cluster {
     }
 
     pub(super) async fn call_patiently<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<C::Reply> {
-        let is_too_old = || Error::Refused(format!("node {node} runs a release that cannot do its part"));
-        self.call_if_known(node, call).await?.ok_or_else(is_too_old)
-    }
-
-    /// `None` if the node's release does not have the call.
-    async fn call_if_known<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<Option<C::Reply>> {
         let mut first_failure = None;
         loop {
             match self.peers.call(node, call).await {
-                Ok(reply) => return Ok(Some(reply)),
-                Err(Failure::Refused(Refusal::UnknownCall(_))) => return Ok(None),
+                Ok(reply) => return Ok(reply),
+                Err(Failure::Refused(Refusal::UnknownCall(_))) => {
+                    return Err(Error::Refused(format!("node {node} runs a release that cannot do its part")));
+                }
                 Err(why) if first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE => {
                     return Err(Error::Refused(format!("node {node} could not do its part ({why}); run this again")));
                 }

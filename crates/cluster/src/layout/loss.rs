@@ -17,7 +17,7 @@ use std::{
 
 use cobble_blocks::Walk;
 use cobble_model::{
-    Epoch, Key, Kind, Layout, NodeId, PartitionId, Placement,
+    Epoch, Format, Key, Kind, Layout, NodeId, PartitionId, Placement,
     damage::ALL_NAMES,
     layout::{LayoutVoter, MoveProgressStep, Plan, Step},
     mutation::rule,
@@ -304,7 +304,15 @@ impl Cluster {
     }
 
     async fn require_holders(self: &Arc<Self>, nodes: BTreeSet<NodeId>, why: &str) -> Result<()> {
-        self.require_answers(&Vec::from_iter(self.unable_to_hand_down(nodes).await), why)
+        let releases = self.newest_formats_of(&nodes).await;
+        self.require_answers(&Vec::from_iter(nodes.into_iter().filter(|it| !releases.contains_key(it))), why)?;
+        // Earlier releases cannot reconcile what is left, and would hide versions or bring deleted ones back.
+        let needed = self.newest_format().min(Format::RELEASE_0_6);
+        let old = Vec::from_iter(releases.into_iter().filter(|(_, newest)| *newest < needed).map(|(node, _)| node));
+        if !old.is_empty() {
+            return Err(Error::Refused(format!("an older release runs on {}, {why}; upgrade first", self.named(&old))));
+        }
+        Ok(())
     }
 
     fn require_answers(&self, silent: &[NodeId], why: &str) -> Result<()> {

@@ -3,7 +3,11 @@
 //! A node that cannot read the format in force is shut out by [`cobble_peers`],
 //! whenever and by whomever it was raised. This module avoids shutting anybody out, and leaves a day for going back.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use cobble_model::{Format, Layout, NodeId, format::Mismatch, mutation::rule, quorum::is_quorum};
 use cobble_peers::rpc::{Call, Router};
@@ -80,6 +84,21 @@ fn concerned_nodes(layout: &Layout) -> BTreeSet<NodeId> {
 }
 
 impl Cluster {
+    /// Whether every node has answered that it runs a release as new as this one, or one that reads `format`.
+    pub async fn all_have_reached(self: &Arc<Self>, format: Format) -> bool {
+        let needed = format.min(self.newest_format());
+        let Some(layout) = self.layout().filter(|_| self.format() < needed) else { return true };
+        let nodes = concerned_nodes(&layout);
+        let newest = self.newest_formats_of(&nodes).await;
+        nodes.iter().all(|node| newest.get(node).is_some_and(|it| *it >= needed))
+    }
+
+    /// The newest format that each of these nodes reads, if it answers.
+    pub(super) async fn newest_formats_of(self: &Arc<Self>, nodes: &BTreeSet<NodeId>) -> BTreeMap<NodeId, Format> {
+        let answers = self.poll_all(nodes.iter().copied().collect(), &AskRelease).await;
+        answers.into_iter().map(|(node, it)| (node, it.newest)).collect()
+    }
+
     /// Whether this format is in force. A new cluster chooses its first one now, so as to refuse no early request.
     pub fn has_format(&self, format: Format) -> bool {
         if self.format() < format {

@@ -17,7 +17,7 @@ use std::{
 };
 
 use cobble_cluster::Error::Withdrawn;
-use cobble_model::{Content, Date, Key, mutation::rule};
+use cobble_model::{Content, Date, Key, PartitionId, mutation::rule};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -110,6 +110,27 @@ impl Objects {
             self.cluster.write(key, None).await?;
         }
         judged
+    }
+
+    /// Writes again the first holdings of these buckets, which an accepted loss may have taken. No limit refuses them.
+    pub(crate) async fn restore_holdings(&self, holdings: &[(Key, u64)]) -> Result<()> {
+        let restore = |(key, bytes): (Key, u64)| async move {
+            if self.cluster.read(&key).await?.entry.is_none_or(|it| it.content.is_none()) {
+                self.cluster.write(&key, Holding { bytes, until: None }.content()).await?;
+            }
+            Ok(())
+        };
+        stream::iter(holdings.to_vec()).map(Ok).try_for_each_concurrent(REMOVALS_AT_ONCE, restore).await
+    }
+
+    /// Each bucket's first holding and its bytes, by partition, from this node's copies of the records.
+    pub(crate) fn first_holdings(&self) -> BTreeMap<PartitionId, Vec<(Key, u64)>> {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for bucket in self.all_cached().filter(Bucket::exists) {
+            let key = bucket.holding_key(self.cluster.partitions());
+            all.entry(key.partition).or_default().push((key, bucket.held_bytes));
+        }
+        all
     }
 
     /// Awaits a `change` that a new `holding` covers, and whose edit has run so many `times`. If it is withdrawn at its

@@ -112,6 +112,10 @@ impl Objects {
         if self.cluster.has_full_replica(&[wanted.shards(), &partitions].concat()).await && rule("move_needs_room") {
             return Err(DiskFull.into());
         }
+        // A gateway of 0.5 archives old versions in the new set alone, where a loss amid the move would take them.
+        if wanted.fence.is_some() && !self.cluster.all_have_reached(crate::Format::RELEASE_0_6).await {
+            return Err(Error::NeedsUpgrade);
+        }
         let other = ShardSet { prefix: BucketId(self.random()), partitions };
         let moving =
             Move { stage: Stage::Preparing, other: other.clone(), base: 0, first_step: 0, mover: self.cluster.id() };

@@ -8,6 +8,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use cobble_model::{
     Key, Kind, PartitionId, Stamp,
     lock::Authority,
@@ -23,7 +24,7 @@ use super::reclaiming::tables_of;
 use crate::{
     Bucket, Condition, Error, Object, Objects, Removal, Result, VersionId,
     schema::{
-        names::{self, ARCHIVED},
+        names::{self, ARCHIVED, HOLDING},
         object::{Data, Head},
         table::Table,
     },
@@ -49,11 +50,19 @@ pub(crate) async fn run(objects: Arc<Objects>) {
     let (objects, half_claimed) = (&objects, &HalfClaimed::default());
     while rule("revived_version_is_claimed") {
         let (due, began) = (objects.cluster.due_for_review().await, Instant::now());
-        let holds = &Ranges::from(names_of_holds());
-        // A partition's watermarks stand still until its holds are back. A node that is behind may not know of every move.
-        let held = due.iter().filter(|(_, names)| names.overlaps(names_of_holds()) && objects.cluster.is_caught_up());
+        // Buckets' records tell what belongs at these names. A node that is behind may not know of every bucket or move.
+        let of_records = [names_of_holds(), Bytes::from_static(&[HOLDING.0])..Bytes::from_static(&[HOLDING.0 + 1])];
+        let is_due = |names: &Ranges| of_records.iter().any(|it| names.overlaps(it.clone()));
+        let held = due.iter().filter(|(_, names)| is_due(names) && objects.cluster.is_caught_up());
         let held = Vec::from_iter(held.map(|(&partition, _)| partition));
-        objects.review_each(held, |it| objects.restore_holds(it).map_ok(|()| holds.clone())).await;
+        let (holds, holdings) = (&Ranges::from_iter(of_records.clone()), &objects.first_holdings());
+        // A partition's watermarks stand still until its holds are back.
+        let restore = |partition| async move {
+            objects.restore_holds(partition).await?;
+            objects.restore_holdings(holdings.get(&partition).map_or(&[], Vec::as_slice)).await?;
+            Ok(holds.clone())
+        };
+        objects.review_each(held, restore).await;
         let review = |it| objects.review_revived(it, due[&it].clone().without(holds), half_claimed);
         objects.review_each(due.keys().copied().collect(), review).await;
         sleep(began.elapsed().clamp(RETRY_PAUSE, LONGEST_PAUSE)).await;
