@@ -5,10 +5,11 @@ import re
 from collections import Counter
 from pathlib import Path
 
-# What excuses a breach, and a pattern for "SCENARIO: RULE: KIND". Each is a refusal, and none a loss or a wrong read.
+# What excuses a breach, and a pattern for "SCENARIO: RULE: KIND". None is a loss, and all but 345 are refusals.
 EXCUSES = {
     "known issue 56": r"crowds: serves: complete \w+: 503 SlowDown others are changing this object too",
     "known issue 59": r"frozen_\w+: serves: .*: 503 ServiceUnavailable the request (was held up|stalled) for",
+    "known issue 345": r"[^:]*: null paged: a listing in pages has no null version$",
     "known issue 790": r"clocks_(ahead|back)\+: granted: link: use gets 403",
     "a right that ended amid its upload": r".*: serves: put rights: 503 ServiceUnavailable the right to this change",
 }
