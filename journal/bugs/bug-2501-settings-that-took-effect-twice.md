@@ -9,15 +9,18 @@ A proposer that is outbid runs its edit again on what it then finds. Callers all
 
 ## The fix
 
-In one place, `Own::apply` in `table/src/coordinator/register.rs`, by `may_change_again` in `model/src/register.rs`. A change remembers the rounds in which it was proposed.
-If it finds a value from another's later round, and would change that, it is in doubt and fails with 503.
+Each proposer tells the replicas, beside its accept, the round of the value that it began from and the ids of the changes that it carries (`table/src/coordinator/lineage.rs`).
+A change that was outbid follows those steps back from the value that it now finds. If it is among them, it has succeeded, and its edit does not run again. If the steps pass below its first round, it is made anew. If one is missing, it fails with 503, unless it would change nothing.
+The rule `bucket_id_lives_once` guarded one caller against the same thing, and is deleted.
 
-| Not built | Why |
+| Option | Why not |
 |---|---|
-| A lineage in each record, as swaps have | It is exact, and needs a new format for every register |
+| Fail whenever another's round has come between | We built this first, and guessed that turns by age make it rare. They do not: an older ticket from far away overtakes a ballot under way, and six sites that kept changing one bucket got 503 with no fault |
+| A lineage in each record, as swaps have | It needs a new format for every register |
 | Try again if the value is as it was found | That is just the policy's case: the rival has put the old value back |
 
-**Cost.** A change whose accept is outbid by a rival who then wins gets 503, where it took another turn. Replicas give turns by age, so that takes a stall or an operator's urgent change.
+**Cost.** One small call to each replica for each change of a register, which nobody waits for, and up to 1 MB on each node. A change that is outbid after its accept may take one more trip.
+Older nodes keep and tell no lineage, so amid an upgrade such a change can get 503.
 
 ## Tests
 

@@ -7,6 +7,8 @@
 //! promise stands in the way does it need a ballot, a **finishing ballot**. That names the one value which it may
 //! propose, so any number of lookups can use it together.
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Ballot, id::short_hash, mutation::rule};
 
 /// What one replica holds of a register, without the value.
@@ -44,13 +46,35 @@ pub fn judge(latest: Ballot, quorum: &[Acceptor]) -> Latest {
     }
 }
 
-/// Whether a change may be made anew to a value that was accepted in the round `base`. It has been `proposed` in these
-/// rounds, in rising order, and was not told that any had won.
-///
-/// A value from before those rounds cannot rest on it. A later one may: the change may have been chosen, read and replaced.
-pub fn may_change_again(proposed: &[u64], base: Option<u64>) -> bool {
-    let is_unclear = |base| proposed.first().is_some_and(|&first| base > first) && !proposed.contains(&base);
-    !base.is_some_and(is_unclear) || !rule("change_in_doubt_is_not_made_again")
+/// How the value that was proposed in one round came about. No two ballots of one round get their promises.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Step {
+    pub round: u64,
+    /// The round in which the value that it began from was accepted.
+    pub base: Option<u64>,
+    /// The ids of the changes that it went through.
+    pub changes: Vec<u64>,
+}
+
+/// Whether a value rests on a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    NotMade,
+    /// In this round. Others may have read and replaced it since.
+    Made(u64),
+    Unknown,
+}
+
+/// Follows `steps` back from the value that was accepted in the round `base`, to the round in which the change was first `proposed`.
+pub fn fate_of(change: u64, proposed: u64, mut base: Option<u64>, steps: &[Step]) -> Fate {
+    while let Some(round) = base.filter(|&round| round >= proposed && rule("change_takes_effect_once")) {
+        match steps.iter().find(|step| step.round == round && step.base < Some(round)) {
+            None => return Fate::Unknown,
+            Some(step) if step.changes.contains(&change) => return Fate::Made(round),
+            Some(step) => base = step.base,
+        }
+    }
+    Fate::NotMade
 }
 
 /// The least ballot after `round` that finishes the value accepted under `latest`. Its round is odd, which no change's

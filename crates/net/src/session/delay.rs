@@ -363,10 +363,9 @@ mod tests {
             pair.lag[0] += MS;
             pair.run(12);
         }
-        let [sender, receiver] = &pair.ends;
-        assert!(
-            sender.queue() + sender.inward_queue() > 180 * MS && receiver.queue() + receiver.inward_queue() > 180 * MS
-        );
+        // The sudden rise still counts as some jitter.
+        let queues = [pair.ends[0].queue(), pair.ends[1].inward_queue()];
+        assert!(queues.iter().all(|&it| it.abs_diff(200 * MS) < 30 * MS), "{queues:?}");
     }
 
     #[test]

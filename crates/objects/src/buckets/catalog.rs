@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicU32, Ordering::Relaxed},
     },
     time::Duration,
@@ -171,22 +171,19 @@ impl Objects {
         let holding = bucket.holding_key(self.cluster.partitions());
         bucket.held_bytes = bucket.record_bytes();
         self.hold(owner, &holding, bucket.held_bytes).await?;
-        // A round that seemed lost may have made the bucket, and it may have been deleted since. Its id must not live
-        // twice, so it only ever takes the place of the record that it first found.
-        let (first_found, times) = (OnceLock::new(), AtomicU32::new(0));
+        let times = AtomicU32::new(0);
         let make = |held: Option<Bucket>| {
             times.fetch_add(1, Relaxed);
             // No later import may take a new bucket of this name for one that has yet to be filled.
             let import = held.as_ref().and_then(Bucket::import_stage).map(|_| Import::inherited());
-            let (found, is_free) = (held.as_ref().map(|held| held.id), held.as_ref().is_none_or(|held| !held.exists()));
-            let is_first = *first_found.get_or_init(|| found) == found || !rule("bucket_id_lives_once");
+            let is_free = held.as_ref().is_none_or(|held| !held.exists() && held.id != bucket.id);
             // A register keeps the record of a deleted bucket for good.
             let past = match held.map(|held| held.state) {
                 None => KnownPast::Whole,
                 Some(State::Deleted { at }) if self.cluster.has_format(Format::RELEASE_0_6) => KnownPast::Since(at),
                 Some(_) => KnownPast::Unsaid,
             };
-            (is_free && is_first && found != Some(bucket.id)).then(|| Bucket { past, import, ..bucket.clone() })
+            is_free.then(|| Bucket { past, import, ..bucket.clone() })
         };
         let change = async {
             if needs_most_sites { self.change_rights(name, make).await } else { self.change(name, make).await }

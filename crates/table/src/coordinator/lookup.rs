@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cobble_model::{
     Ballot, PartitionId,
     mutation::{reached, rule},
-    register::{Acceptor, Latest, finishing_after, is_finishing, judge},
+    register::{Acceptor, Latest, Step, finishing_after, is_finishing, judge},
 };
 use cobble_peers::{Error, Peers, Result};
 use futures::FutureExt;
@@ -73,6 +73,12 @@ impl Table {
                 _ if !rule("lookup_finishes_changes") => return Ok(seen.remove(&latest)),
                 (_, Some(known)) => return Ok(Some(known.clone())),
                 (Latest::Acceptable(ballot), None) => {
+                    if ballot != latest {
+                        self.announce_step(
+                            name,
+                            Step { round: ballot.round, base: Some(latest.round), changes: Vec::new() },
+                        );
+                    }
                     let accept = || Accept { name: name.clone(), ballot, value: value.clone() };
                     if self.gather(partition, Fanout::All, accept).await?.answers().all(|&it| it == ballot) {
                         return Ok(Some(Agreed { ballot, value }));

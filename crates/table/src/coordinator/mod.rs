@@ -9,6 +9,7 @@ mod fast_write;
 mod fence;
 mod forwarded_lookup;
 mod last_look;
+mod lineage;
 mod list;
 mod lookup;
 mod median;
@@ -63,6 +64,7 @@ pub(crate) struct Coordinator {
     lookups: crowds::Crowds<lookup::Lookups>,
     changes: crowds::Crowds<riders::Riders>,
     urgent_changes: crowds::Crowds<riders::Riders>,
+    lineage: lineage::Lineage,
 }
 
 impl Coordinator {
@@ -76,6 +78,7 @@ impl Coordinator {
             lookups: Default::default(),
             changes: Default::default(),
             urgent_changes: Default::default(),
+            lineage: Default::default(),
         }
     }
 }
@@ -92,5 +95,6 @@ pub(crate) fn routes(router: &mut Router<Table>) {
     fence::routes(router);
     open_ballots::routes(router);
     riders::routes(router);
+    lineage::routes(router);
     tally::routes(router);
 }

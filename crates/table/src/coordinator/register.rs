@@ -12,7 +12,7 @@ use bytes::Bytes;
 use cobble_model::{
     Ballot, Date, Key, Kind, NodeId, PartitionId,
     mutation::{reached, rule},
-    register::may_change_again,
+    register::{Fate, Step},
 };
 use cobble_peers::{
     Error, Result,
@@ -80,7 +80,7 @@ impl Table {
 
     /// Replaces a register's value by what `change` makes of it, or leaves it if that is `None`. `change` may run several
     /// times, and may be shown its own earlier result. It takes effect at most once: if a ballot of it may have won, and
-    /// the value has since been replaced by one that it would change, it fails with [`Error::Overloaded`].
+    /// [nobody can tell](super::lineage), it fails with [`Error::Overloaded`].
     pub async fn agree_on(
         self: &Arc<Self>,
         name: &[u8],
@@ -115,7 +115,14 @@ impl Table {
         let is_apart = is_urgent() && rule("urgent_changes_queue_apart");
         let queues = if is_apart { &self.coordinator.urgent_changes } else { &self.coordinator.changes };
         let (riders, id) = (&**queues.enter(name), self.peers.random());
-        let own = &Mutex::new(Own { change, known, ballot: Ballot::default(), proposed: Vec::new(), value: Ok(None) });
+        let own = &Mutex::new(Own {
+            change,
+            known,
+            ballot: Ballot::default(),
+            proposed: None,
+            carried_in: Vec::new(),
+            value: Ok(None),
+        });
         let propose = async {
             let _turn = if rule("changes_share_a_ballot") { Some(riders.turn.lock().await) } else { None };
             let key = Key::new(PartitionId::of(name, self.partitions()), Kind::REGISTER, &[name]);
@@ -132,7 +139,7 @@ impl Table {
         };
         let agreed = tokio::select! {
             biased;
-            Some(agreed) = async { ride(own, riders.join(id)).await }, if rule("changes_share_a_ballot") => Some(agreed?),
+            Some(agreed) = async { ride(self, (name, id), own, riders.join(id)).await }, if rule("changes_share_a_ballot") => Some(agreed?),
             agreed = propose => agreed?,
         };
         Ok(own.lock().await.value.clone()?.zip(agreed).map(|(value, agreed)| Changed { value, agreed }))
@@ -147,8 +154,10 @@ struct Own<'e> {
     known: Option<Known>,
     /// The ballot in which it was last applied. Only that one's outcome agrees with what `change` has last seen.
     ballot: Ballot,
-    /// The rounds in which it has changed the value.
-    proposed: Vec<u64>,
+    /// The first round in which it changed the value.
+    proposed: Option<u64>,
+    /// The round in which `change` last ran, and the later ones whose values were known to rest on that.
+    carried_in: Vec<u64>,
     /// What it made there, or why it has been withdrawn for good.
     value: Result<Option<Bytes>>,
 }
@@ -159,20 +168,26 @@ impl Own<'_> {
         self.known.as_ref().filter(|known| Some(known.agreed.ballot.round) > proposal.base)
     }
 
-    /// Leaves the proposal as it is if it fails.
-    async fn apply(&mut self, proposal: &mut Proposal) -> Result<()> {
+    /// `fate` says whether the proposal's value rests on this change already. It leaves the proposal as it is if it fails.
+    async fn apply(&mut self, proposal: &mut Proposal, fate: Fate) -> Result<()> {
         self.ballot = proposal.ballot;
         self.value.clone()?;
+        if matches!(fate, Fate::Made(round) if self.carried_in.contains(&round)) {
+            reached("change_was_made_in_a_lost_ballot");
+            self.carried_in.push(proposal.ballot.round);
+            return Ok(());
+        }
+        self.carried_in = vec![proposal.ballot.round];
         let value = (self.change)(proposal.value.as_ref()).or_else(|| proposal.value.clone());
         if value != proposal.value {
-            let may_go_on = if may_change_again(&self.proposed, proposal.base) {
+            let may_go_on = if fate == Fate::NotMade {
                 last_look(proposal.unchanged_for).await
             } else {
                 reached("change_is_in_doubt");
                 Err(Error::Overloaded)
             };
             may_go_on.inspect_err(|error| self.value = Err(error.clone()))?;
-            self.proposed.push(proposal.ballot.round);
+            self.proposed.get_or_insert(proposal.ballot.round);
             (proposal.value, proposal.unchanged_for) = (value.clone(), Duration::ZERO);
         }
         self.value = Ok(value);
@@ -181,25 +196,29 @@ impl Own<'_> {
 }
 
 /// Takes part in other changes' ballots, until one of those has ended.
-async fn ride(own: &Mutex<Own<'_>>, mut messages: mpsc::UnboundedReceiver<Message>) -> Option<Result<Agreed>> {
+async fn ride(
+    table: &Table,
+    (name, id): (&Bytes, u64),
+    own: &Mutex<Own<'_>>,
+    mut messages: mpsc::UnboundedReceiver<Message>,
+) -> Option<Result<Agreed>> {
     // Each try may cost a probe, of which a client takes only a few. One that is too far away waits for a ballot of its own.
     let mut tries_left = 2;
     loop {
         let (message, mut own) = (messages.recv().await?, own.lock().await);
         match message {
             Message::Apply(mut proposal, next) => {
+                // A ballot cannot wait while a rider asks the replicas.
+                let lineage = &table.coordinator.lineage;
+                let fate = own.proposed.map_or(Fate::NotMade, |it| lineage.fate_of(name, id, it, proposal.base));
                 if tries_left > 0
+                    && fate != Fate::Unknown
                     && !next.is_closed()
                     && proposal.ballot > own.ballot
                     && own.knows_better(&proposal).is_none()
                 {
-                    match own.apply(&mut proposal).await {
-                        Ok(()) => {
-                            if let Err(missed) = next.send(proposal) {
-                                own.proposed.retain(|&round| round != missed.ballot.round);
-                                tries_left -= 1;
-                            }
-                        }
+                    match own.apply(&mut proposal, fate).await {
+                        Ok(()) => tries_left -= u8::from(next.send(proposal).is_err()),
                         Err(withdrawn) => return Some(Err(withdrawn)),
                     }
                 }
@@ -257,15 +276,20 @@ impl Decision for Change<'_, '_> {
             proposal = after(Some((agreed.ballot, agreed.value.clone())));
         }
         // A change that is withdrawn still carries the riders, or a row of such would keep them waiting.
-        let is_wanted = own.apply(&mut proposal).await.is_ok();
+        let fate = match own.proposed {
+            Some(round) => table.trace_change(name, self.id, round, proposal.base).await,
+            None => Fate::NotMade,
+        };
+        let is_wanted = own.apply(&mut proposal, fate).await.is_ok();
         drop(own);
         self.aboard = self.riders.board(&mut proposal, Some(self.id)).await;
         let tours = has_rivals && !is_urgent() && rule("site_shares_a_ballot");
         self.guests = if tours { table.tour_site(name, &mut proposal).await } else { Vec::new() };
-        proposal
-            .value
-            .filter(|_| is_wanted || !self.aboard.is_empty() || !self.guests.is_empty())
-            .ok_or(Stop::Done(None))
+        let guests = self.guests.iter().flat_map(|(_, ids)| ids);
+        let changes = Vec::from_iter(self.aboard.iter().chain(guests).copied().chain(is_wanted.then_some(self.id)));
+        let value = proposal.value.filter(|_| !changes.is_empty()).ok_or(Stop::Done(None))?;
+        table.announce_step(name, Step { round: ballot.round, base: proposal.base, changes });
+        Ok(value)
     }
 
     async fn accept(&mut self, ballot: Ballot, value: &Bytes) -> Phase<(), Self> {

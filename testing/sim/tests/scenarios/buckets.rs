@@ -160,7 +160,7 @@ fn a_flood_of_made_up_keys_keeps_only_a_few_quorum_reads_in_flight() {
 
 #[test]
 fn a_creation_that_tries_again_does_not_bring_back_the_bucket_that_it_had_made() {
-    needs_rule("bucket_id_lives_once", || {
+    needs_rule("change_takes_effect_once", || {
         Setup::default().run(async |w| {
             let [slow, other, third] = [0, 1, 2].map(|site| w.site(site)[0]);
             let unheard = w.net().lose(Calls::named("Accept").from(slow).replies());

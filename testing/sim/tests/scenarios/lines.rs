@@ -53,6 +53,11 @@ async fn upload_steadily(
     join_all(uploads).await.into_iter().collect::<Result<_, Failure>>().unwrap()
 }
 
+/// Until a node has heard the others' stamp clocks for a term, it must hold the error of any write that has left.
+async fn await_the_first_term(w: &World) {
+    w.wait(10).await;
+}
+
 fn refusals(outcomes: &[(Duration, bool)]) -> impl Iterator<Item = Duration> {
     outcomes.iter().filter(|(_, was_refused)| *was_refused).map(|(wait, _)| *wait)
 }
@@ -112,6 +117,7 @@ fn a_line_that_is_offered_twice_too_much_stays_at_work_refuses_the_rest_soon_and
     needs_rule("full_line_refuses", || {
         sites(4).run(async |w| {
             let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
+            await_the_first_term(w).await;
             // An upload leaves once if its key has a replica here, and otherwise twice.
             w.net().choke(&w.site_name(0), Some(100 * BODY as u64 * 5 / 4));
             let outcomes = upload_steadily(w, &bucket, BODY, 200, 20).await;
@@ -130,6 +136,7 @@ fn requests_that_were_let_in_just_before_a_line_was_choked_do_not_hold_their_cli
     needs_rule("excess_requests_are_given_up", || {
         sites(4).run(async |w| {
             let bucket = w.create_bucket(w.site(0)[0], "photos").await.unwrap();
+            await_the_first_term(w).await;
             upload_steadily(w, &bucket, BODY, 200, 2).await;
             w.net().choke(&w.site_name(0), Some(50 * BODY as u64));
             let outcomes = upload_steadily(w, &bucket, BODY, 200, 4).await;

@@ -183,30 +183,32 @@ fn a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_t
     });
 }
 
-/// The first change is chosen, but its gateway hears that only after another has read and replaced it.
+/// The first change is chosen, but its gateway hears that only after another has read and replaced it. If the lineage
+/// is lost too, it cannot tell, and fails.
 #[test]
 fn a_change_that_was_read_and_replaced_does_not_come_back() {
-    needs_rule("change_in_doubt_is_not_made_again", || {
-        Setup { sites: 4, ..Setup::default() }.run(async |w| {
-            let (first, second) = (w.nodes()[0], w.nodes()[1]);
-            let set = |node, value: &'static str| {
-                w.on(node, move |cluster| async move { cluster.change(NAME, |_| Some(value.into())).await })
-            };
-            let read = async || w.on(second, |cluster| async move { cluster.lookup(NAME).await }).await.unwrap();
-            set(second, "closed").await.unwrap();
-            let others = w.nodes_except(&[first]);
-            let accepts = w.net().hold(others.iter().copied().fold(Calls::named("Accept").from(first), Calls::to));
-            let opening = set(first, "open");
-            accepts.catches(2).await;
-            w.net().cut_one_way(&others, &[first]);
-            accepts.release();
-            sleep(Duration::from_millis(50)).await;
-            if read().await.is_some_and(|it| it == "open") {
+    for has_lineage in [true, false] {
+        needs_rule("change_takes_effect_once", || {
+            Setup::default().run(async |w| {
+                let (first, second) = (w.nodes()[0], w.nodes()[1]);
+                let set = |node, value: &'static str| {
+                    w.on(node, move |cluster| async move { cluster.change(NAME, |_| Some(value.into())).await })
+                };
+                let read = async || w.on(second, |cluster| async move { cluster.lookup(NAME).await }).await.unwrap();
                 set(second, "closed").await.unwrap();
-                w.net().heal();
-                let _ = opening.await;
+                let lose = |call| w.net().lose(Calls::named(call));
+                let _lost = (!has_lineage).then(|| ["NoteStep", "AskSteps"].map(lose));
+                let unheard = w.net().lose(Calls::named("Accept").from(first).replies());
+                let opening = set(first, "open");
+                unheard.catches(2).await;
+                let asking_again = w.net().hold(Calls::named("Accept").from(first));
+                assert_eq!(read().await.unwrap(), "open");
+                set(second, "closed").await.unwrap();
+                unheard.release();
+                asking_again.release();
+                assert_eq!(opening.await.is_ok(), has_lineage);
                 assert_eq!(read().await.unwrap(), "closed");
-            }
-        })
-    });
+            })
+        });
+    }
 }
