@@ -156,7 +156,7 @@ fn changes_through_120_nodes_at_once_all_succeed() {
 
 #[test]
 fn a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_that_was_chosen() {
-    needs_rule("rider_heeds_only_its_last_ballot", || {
+    let scenario = |adds_a_mark: bool| {
         Setup { nodes_per_site: 3, ..Setup::default() }.run(async |w| {
             let ([rider, first, second], far) = (w.site(0).try_into().unwrap(), w.site(1)[0]);
             let behind_a_rival = async |node, mark| {
@@ -168,7 +168,8 @@ fn a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_t
             };
             let (stalled, news) =
                 (w.net().hold(Calls::named("Prepare").from(rider)), w.net().hold(Calls::named("Alight")));
-            let riding = append(w, rider, 0);
+            let change = move |value: Option<&Bytes>| with(value, 0).filter(|_| adds_a_mark);
+            let riding = w.on(rider, move |cluster| async move { cluster.change(NAME, change).await });
             behind_a_rival(first, 1).await;
             news.catches(1).await;
             let lost = w.net().lose(Calls::named("Accept").from(second));
@@ -180,7 +181,10 @@ fn a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_t
             let result = riding.await.unwrap().unwrap();
             assert!(append(w, far, 3).await.unwrap().unwrap().starts_with(&result));
         })
-    });
+    };
+    scenario(true);
+    // Only a change that has made nothing runs again in a ballot whose value rests on its last.
+    needs_rule("rider_heeds_only_its_last_ballot", || scenario(false));
 }
 
 /// The first change is chosen, but its gateway hears that only after another has read and replaced it. If the lineage
