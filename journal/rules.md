@@ -21,6 +21,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | Also among its replicas | `replicas_are_witnesses` | `nor_when_most_sites_have_seen_that_and_the_later_gateway_is_cut_off_from_them` |
 | A node speaks only for the mates that it has heard | `heartbeat_names_the_mates` | `nor_when_two_replicas_have_missed_it_and_their_mates_have_not` |
 | A lease and an error's hold go by the key's replicas too | `lease_follows_the_replicas`, `hold_follows_the_replicas` | `nor_when_only_half_of_each_sites_nodes_have_heard_of_it`, `nor_when_the_later_gateway_was_in_step_with_a_replica_that_has_just_been_told` |
+| The hold outlasts a write that is dropped | `dropped_write_passes_on_its_hold` | `nor_when_its_gateway_drops_it_at_any_point` |
 | A later gateway has heard them | `stamp_clock_is_shared`, `gateway_without_a_lease_asks` | `nor_when_the_later_gateway_has_missed_that` |
 | An answer that is too slow to prove the time gives no lease | `slow_answer_gives_no_lease` | `nor_when_the_later_gateway_has_heard_of_it_over_a_slow_line` |
 | A jump of the stamp clock ages nothing | `jump_ages_no_entry` | `a_jump_of_the_stamp_clock_makes_no_entry_look_old` |
@@ -96,6 +97,7 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A node's changes of one register share a ballot | `changes_share_a_ballot` | `twenty_changes_through_each_of_twelve_sites_all_take_effect_in_one_order` |
 | So do a site's | `site_shares_a_ballot` | `changes_through_120_nodes_at_once_all_succeed` |
 | A rider's result is that of a chosen ballot | `rider_heeds_only_its_last_ballot` | `a_change_that_rides_in_two_ballots_gets_the_result_that_it_saw_last_only_if_that_was_chosen` |
+| A change takes effect at most once | `change_takes_effect_once` | `a_change_that_was_read_and_replaced_does_not_come_back`, and the model `changes_once.rs` |
 | A register keeps its promises | `promises_are_kept` | `a_claim_that_was_overtaken_between_its_two_trips_loses` |
 | An operator's change goes before any number of members' | `urgent_change_jumps` | `a_thief_who_changes_keys_through_sixty_nodes_keeps_no_key_from_being_revoked` |
 | Also before those of its own node | `urgent_changes_queue_apart` | `a_revocation_does_not_wait_for_a_thiefs_slow_changes_through_its_own_node` |

@@ -332,3 +332,11 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-2190-rewinds-that-erased-and-published.md](bug-2190-rewinds-that-erased-and-published.md): a rewind erased versions, published files, and missed what differed
 - [bug-2070-close-copy-open.md](bug-2070-close-copy-open.md): imported rules deleted what the source had kept, and an imported policy published deleted files
 - [bug-2074-buckets-that-do-not-follow.md](bug-2074-buckets-that-do-not-follow.md): a run overwrote, opened or locked a bucket that did not follow its source
+- [bug-2430-dropped-writes.md](bug-2430-dropped-writes.md): a PUT that a full line had dropped undid a later one
+- [bug-2370-2371-idle-lines-that-passed-for-choked.md](bug-2370-2371-idle-lines-that-passed-for-choked.md): beside a little loss, a longer route, a slewed clock or a stop passed for a queue
+- [bug-2313-2320-2505-whose-name-a-host-is.md](bug-2313-2320-2505-whose-name-a-host-is.md): a host name led to the wrong bucket, and any member could block an unlisted one. A part is open
+- [bug-2342-2344-deletions-without-a-trace.md](bug-2342-2344-deletions-without-a-trace.md): an import brought back what a rule or a member had deleted
+- [bug-2501-settings-that-took-effect-twice.md](bug-2501-settings-that-took-effect-twice.md): a change of settings came back after it had been replaced
+- [bug-2504-filters-that-tools-wrote-back.md](bug-2504-filters-that-tools-wrote-back.md): a lifecycle rule lost its prefix when a tool wrote it back
+- [bug-2507-2582-2443-after-an-accepted-loss.md](bug-2507-2582-2443-after-an-accepted-loss.md): a kept bucket was missing from its owner's list, and a survivor of 0.5 was not reconciled
+- [bug-2338-moves-beside-a-gateway-of-0.5.md](bug-2338-moves-beside-a-gateway-of-0.5.md): old versions were lost with two disks amid a move and an upgrade
