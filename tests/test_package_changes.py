@@ -85,7 +85,8 @@ def test_a_package_that_would_skip_a_release_is_not_installed(new_cluster, tmp_p
     (tmp_path / "preinst").write_text(script)
     if not control:
         node.stop()
-    env = {"PATH": f"{COBBLE.parent}:/usr/bin:/bin", "COBBLE_DIR": str(node.dir)}
+    (tmp_path / "cobble").symlink_to(COBBLE)
+    env = {"PATH": f"{tmp_path}:/usr/bin:/bin", "COBBLE_DIR": str(node.dir)}
     assert run("sh", tmp_path / "preinst", "upgrade", "0.6.0", env=env, check=False).returncode == 1, (
         "the package is let in"
     )

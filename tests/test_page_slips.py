@@ -116,8 +116,6 @@ def test_a_put_back_offers_no_earlier_version_for_one_that_was_erased(person, co
     assert "take 2 B" in said or "cannot" in said, f"it offers an earlier version, with no word: {said}"
 
 
-@slow
-@known_issue(2403, "Nothing differs")
 @with_control
 def test_a_put_back_undoes_an_upload_in_parts_that_ended_after_its_time(person, control):
     """The upload began before that time, as a resumed one does. In the control it began afterwards."""

@@ -1,6 +1,6 @@
 # Rewinds that erased versions, published files, and missed what differed
 
-Bugs 2190, 2322, 2321, 2324, 2191, 2323, 2192, 2120 and 2232 were found by models, on real nodes. The page had the same faults as the command, but for the last two.
+Bugs 2190, 2322, 2321, 2324, 2191, 2323, 2192, 2120 and 2232 were found by models, on real nodes. The page had the same faults as the command, but for the last two. Its 2321 was found as 2403, whose test is in `tests/test_page_slips.py`.
 
 | | What happened | Cause |
 |---|---|---|

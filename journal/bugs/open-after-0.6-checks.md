@@ -67,7 +67,7 @@ Whatever frees room should never wait for room.
 |---|---|---|
 | 2131 | `disk/staged.rs` asks whether the packs have room, and then writes a small block into the rows' log. With no byte left, `disk/rows/compaction.rs` cannot flush, and so deletes no log | Stage only within the rows' room, and keep some back for one flush. Never delete a log before it |
 | 2162, 2163 | `cluster/layout/relief.rs` and `table/recovery/copying.rs` give a full node no pass, and only a pass drops what was deleted | Give it a pass that only prunes, and does not count as one. Erasing its copies would lose what `accept-loss` may need |
-| 2440, 2441, 2442 | Not traced. These older tests failed in 4, 2 and 1 of 4 runs | |
+| 2440, 2441, 2442 | Not traced. These older tests failed in 5 of 9, 2 of 13 and 2 of 21 runs | |
 
 ## Upgrades and packages
 
@@ -105,7 +105,7 @@ Most were seen once or twice, by hand. Paths are under `page/src/`.
 | 2409 | `views/delete.tsx` does not ask for the bucket's protection | Ask first |
 | 2410 | A second tab resumes the first one's upload, and aborts it at Stop | Hold a lock between tabs |
 | 2404, 2405 | With no word from the newcomer, a move's time left (`admin/health/mod.rs`) seems to go by how fast its empty partitions moved. The dashboard's `nodes.js` has no state for a node that hands over | Show what a move waits for, and who must keep running |
-| 2411, 2412 | Not traced. Only the count of keys has a test | |
+| 2411, 2412 | Not traced. Only the stored size and the count of keys have tests | |
 
 ## Seen only in a benchmark
 
