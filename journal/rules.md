@@ -116,8 +116,10 @@ to take out, because the wrong way would be code that we do not have. The scenar
 | A restart gives no new room | `last_room_needs_a_count` | `a_restart_gives_no_new_room_and_a_deletion_does` |
 | A replica that is behind takes no room | `disputed_count_asks_the_third_replica` | `a_replica_that_misses_deletions_is_outvoted_in_a_count` |
 | A bound refuses no upload | `quota_refuses_by_an_exact_count` | `deleting_makes_room_while_one_replica_is_behind_and_another_away`, `deleting_makes_just_as_much_room_amid_a_stalled_move` |
-| Room that is being freed refuses no upload | `refusal_waits_for_room_that_is_being_freed` | `only_a_tight_quota_costs_a_completion_trips_and_the_room_of_its_parts_can_be_used_at_once` |
-| A quota holds while a move waits to copy | `quota_adds_the_sets_until_copying` | `a_quota_holds_amid_a_stalled_move` |
+| What no listing shows takes no room | `hidden_entries_take_no_room`, `walk_ends_with_any_change`, `walk_leads_to_the_leftovers` | `a_deleted_version_takes_no_room_although_its_gateway_has_died`, and others in `freed_room.rs` |
+| An old count refuses no upload | `quota_refuses_by_a_fresh_count`, `written_buckets_are_counted_apart` | the two `an_account_with_many_buckets…` |
+| A quota bounds the traces of deletions | `traces_need_room` | `traces_are_bounded_by_a_quota_and_a_full_one_lets_members_delete` |
+| A quota holds amid a move, and counts each copy once | `quota_adds_the_sets_of_a_move`, `mover_publishes_its_copies` | `a_quota_holds_amid_a_stalled_move`, `a_quota_holds_while_a_move_copies`, `what_a_move_has_copied_counts_once_without_a_walk` |
 | A deletion's question names all that goes | `operator_is_shown_all_that_is_there` | `an_operator_is_shown_both_sets_of_a_stalled_move`, `an_operator_is_shown_all_objects_although_each_replica_lacks_others` |
 | A first pass outlasts its node | `first_pass_is_resumed` | `new_rules_are_applied_although_their_node_restarts_or_dies` |
 | And an outage | `outage_costs_no_pass`, `unregistered_pass_is_owed` | those of `first_passes.rs` |

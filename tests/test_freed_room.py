@@ -1,12 +1,10 @@
 """Deleting makes room under a quota at once."""
 
-import pytest
 from exported import answer
 
 
-@pytest.mark.known_issue(1684, "the empty bucket is over its quota")
 def test_an_emptied_bucket_takes_an_upload_just_after_a_burst_of_requests(cluster, s3):
-    """A node rations its counts, so this takes requests that come quickly. Each round shows it more often than not."""
+    """A node rations its counts, so this takes requests that come quickly."""
     for _ in range(30):
         it, names = {"Bucket": cluster.new_bucket()}, [{"Key": str(number)} for number in range(20)]
         cluster.nodes[0].cli("bucket", "quota", it["Bucket"], "--size", "200kB")
@@ -16,4 +14,4 @@ def test_an_emptied_bucket_takes_an_upload_just_after_a_burst_of_requests(cluste
             answer(s3.put_object, **it, Key="large", Body=bytes(80_000))
         assert "Errors" not in s3.delete_objects(**it, Delete={"Objects": [*names, {"Key": "large"}]})
         refusal = answer(s3.put_object, **it, Key="large", Body=bytes(80_000)).get("refused")
-        assert refusal != "QuotaExceeded", "the empty bucket is over its quota"
+        assert not refusal, f"the empty bucket answers {refusal}"

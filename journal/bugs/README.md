@@ -304,6 +304,8 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-66-floods-and-busy-disks.md](bug-66-floods-and-busy-disks.md): flooded replicas looked dead, and a free disk was not asked
 - [remainders-rivals.md](remainders-rivals.md): what became of 0.4's known faults under races and floods, and what is left of issues 56 and 57
 - [bug-1002-full-amid-a-flush.md](bug-1002-full-amid-a-flush.md): a disk that filled amid a flush cost its whole replica
+- [bug-2281-quotas-refused-what-fits.md](bug-2281-quotas-refused-what-fits.md): quotas refused uploads that fitted, and were passed amid a move
+- [bug-2334-traces-past-a-quota.md](bug-2334-traces-past-a-quota.md): deletions left traces past any quota
 - [bug-1041-1042-quotas.md](bug-1041-1042-quotas.md): a disk at its quota counted as having room
 - [unreadable-is-not-absent-on-disk.md](unreadable-is-not-absent-on-disk.md): where the disk's code took "cannot read" for "absent"
 - [bug-1060-1077-what-the-page-claimed.md](bug-1060-1077-what-the-page-claimed.md): the page replaced more than it said, and was untrue about links, locks and websites

@@ -19,7 +19,7 @@ A quota took the greater of the counts of a move's two sets. New objects go to t
 Until the copying begins the two counts are now added. That errs high only by rewrites and deletions, and a write that seems not to fit [gets a walk](bug-780-781-inexact-counts.md), as before.
 The cost is that a large bucket near its quota may answer 503 until that walk is done. Test: `a_quota_holds_amid_a_stalled_move`.
 
-**While entries are copied it is open** (`a_quota_holds_while_a_move_copies`, marked). These options were judged by reading.
+**While entries are copied it stayed open** until [a later fix](bug-2281-quotas-refused-what-fits.md). These options were judged by reading.
 
 | Option | What is wrong with it |
 |---|---|

@@ -86,6 +86,11 @@ pub enum Error {
     #[error("this would exceed the quota of the {0}; delete something, or ask an operator for more")]
     QuotaExceeded(&'static str),
     #[error(
+        "while this bucket is open to imports, its quota also limits how many new keys are written or deleted; ask an \
+         operator to finish the import, or for more"
+    )]
+    TooManyTraces,
+    #[error(
         "this needs a newer release on every node; an operator can see with `cobble status` how far the upgrade is"
     )]
     NeedsUpgrade,

@@ -91,7 +91,9 @@ impl From<Error> for Refusal {
             Error::BucketTaken => S3ErrorCode::BucketAlreadyExists,
             Error::BucketNotEmpty => S3ErrorCode::BucketNotEmpty,
             Error::TooManyBuckets(_) | Error::RecordsTooLarge(_) => S3ErrorCode::TooManyBuckets,
-            Error::QuotaExceeded(_) => return Self::custom(StatusCode::FORBIDDEN, "QuotaExceeded", message),
+            Error::QuotaExceeded(_) | Error::TooManyTraces => {
+                return Self::custom(StatusCode::FORBIDDEN, "QuotaExceeded", message);
+            }
             Error::BeingDeleted | Error::Cluster(ClusterError::Withdrawn(Withdrawn::Forbidden)) => {
                 S3ErrorCode::AccessDenied
             }

@@ -10,3 +10,4 @@ pub(crate) mod lock;
 pub(crate) mod suspension;
 pub(crate) mod usage;
 pub(crate) mod versioning;
+pub(crate) mod walk;

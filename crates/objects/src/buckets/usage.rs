@@ -1,20 +1,21 @@
 //! Counting what buckets hold, by the replicas' running counts.
 //!
 //! Those give only bounds while no quorum of a shard agrees, and while a bucket moves: they do not say which entries of the
-//! old set the new one replaces. Whoever needs to know then **walks** the bucket, as a listing does.
+//! old set the new one replaces. Nor do they say which parts and old versions only wait to be removed. Whoever needs to know
+//! [walks](super::walk) the bucket.
 
 use std::{collections::BTreeMap, ops::Add, time::Duration};
 
 use cobble_cluster::ShardTally;
-use cobble_model::{BucketId, Seal, format::leading_fields, mutation::rule, shard_move::Stage};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
+use cobble_model::{BucketId, Kind, Seal, mutation::rule, shard_move::Stage};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use tokio::time::timeout;
 
 use crate::{
     Bucket, Error, Objects, Result,
     entries::Signs,
     schema::{
-        names::KINDS,
+        names::{ARCHIVED, PART},
         shards::{Move, ShardSet},
         usage::Usage,
     },
@@ -32,16 +33,7 @@ const LONGEST_GLANCE: Duration = Duration::from_secs(5);
 #[derive(Clone, Default)]
 pub struct Census {
     pub usage: Usage,
-    /// Bounds on it, for which each set of a move is taken to replace all or nothing of the other.
-    pub(crate) least: Usage,
-    pub(crate) most: Usage,
-    /// As `usage`, but with both sets of a move that has copied nothing yet. A quota takes no more than this.
-    pub(crate) charged: Usage,
-    /// The buckets for which it is not exact, and what the others hold.
-    pub(crate) inexact: Vec<Bucket>,
-    of_the_rest: Usage,
-    /// It names the moves that are under way, and is 0 if none is.
-    pub(crate) moves: u64,
+    is_a_bound: bool,
     /// Whether no quorum of some shard agreed. The latest writes may then be missing from `usage`.
     pub is_disputed: bool,
     /// It differs for other buckets, and after any write that was acknowledged. A move or a late copy may change it too.
@@ -50,23 +42,66 @@ pub struct Census {
 
 impl Census {
     pub fn is_exact(&self) -> bool {
-        self.inexact.is_empty()
+        !self.is_a_bound
     }
 
-    fn into_bound(self) -> Self {
-        Self { usage: self.most, ..self }
+    fn of(counts: &[BucketCount], usage: fn(&BucketCount) -> Usage, is_a_bound: bool) -> Self {
+        Self {
+            usage: counts.iter().map(usage).fold(Usage::default(), Usage::add),
+            is_a_bound,
+            is_disputed: counts.iter().any(|it| it.is_disputed),
+            fingerprint: counts.iter().map(|it| it.fingerprint).fold(0, u64::wrapping_add),
+        }
+    }
+}
+
+/// What the running counts say of one bucket.
+#[derive(Clone)]
+pub(crate) struct BucketCount {
+    pub bucket: Bucket,
+    /// Amid a move, that of the greater set.
+    pub usage: Usage,
+    /// What its member can surely list: the current objects, in the shards on which a quorum agrees.
+    pub least: Usage,
+    /// All entries, of both sets of a move.
+    pub most: Usage,
+    /// All entries of the shards on which a quorum agrees.
+    pub(super) agreed: Usage,
+    /// The part of `most` that is objects and their old versions.
+    pub(super) most_objects: Usage,
+    parts: u64,
+    pub is_disputed: bool,
+    pub(super) fingerprint: u64,
+}
+
+impl BucketCount {
+    /// Whether `most` is exactly what is stored.
+    pub(super) fn is_at_rest(&self) -> bool {
+        !self.is_disputed && self.bucket.overlay().is_none()
+    }
+
+    pub(super) fn needs_uploads_walked(&self) -> bool {
+        self.most != self.most_objects
+    }
+
+    pub(super) fn needs_objects_walked(&self) -> bool {
+        !self.is_at_rest() || self.most_objects != self.least
+    }
+
+    pub(crate) fn needs_a_walk(&self) -> bool {
+        self.needs_uploads_walked() || self.needs_objects_walked()
     }
 
     /// About how many entries a walk would meet.
     pub(crate) fn entries_to_walk(&self) -> u64 {
-        (self.most.objects + self.most.uploads).saturating_sub(self.of_the_rest.objects + self.of_the_rest.uploads)
+        self.parts + self.most.uploads + if self.needs_objects_walked() { self.most.objects } else { 0 }
     }
 }
 
 impl Objects {
     /// By the running counts alone.
     pub async fn bucket_usage(&self, bucket: &Bucket) -> Result<Usage> {
-        Ok(self.count(std::slice::from_ref(bucket)).await?.usage)
+        Ok(self.count(std::slice::from_ref(bucket)).await?.first().map(|it| it.usage).unwrap_or_default())
     }
 
     /// Of all the buckets that the account owns.
@@ -74,14 +109,24 @@ impl Objects {
         self.usage_of(&self.known_buckets_of(id).await?, drop).await
     }
 
-    /// As [`Self::count_closely`], with a shorter walk. `on_walk` is first told how many entries that meets.
+    /// What is stored, for lists of many accounts. A bucket at rest is not walked, so its hidden entries count too.
+    /// `on_walk` is first told how many entries a walk meets.
     pub async fn usage_of(&self, buckets: &[Bucket], on_walk: impl FnOnce(u64)) -> Result<Census> {
-        let census = self.count(buckets).await?;
-        if census.entries_to_walk() > WALKED_FOR_A_GLANCE || !rule("shown_usage_is_walked") {
-            return Ok(census.into_bound());
+        Ok(self.glance(self.count(buckets).await?, |it| !it.is_at_rest(), on_walk).await)
+    }
+
+    /// The same for a member, who is shown what she can list.
+    pub async fn listed_usage_of(&self, buckets: &[Bucket], on_walk: impl FnOnce(u64)) -> Result<Census> {
+        Ok(self.glance(self.count(buckets).await?, BucketCount::needs_a_walk, on_walk).await)
+    }
+
+    async fn glance(&self, counts: Vec<BucketCount>, is_due: IsDue, on_walk: impl FnOnce(u64)) -> Census {
+        let entries = entries_to_walk(&counts, is_due);
+        if entries > WALKED_FOR_A_GLANCE || !rule("shown_usage_is_walked") {
+            return Census::of(&counts, |it| it.most, counts.iter().any(is_due));
         }
-        on_walk(census.entries_to_walk());
-        Ok(self.walk_within(census, LONGEST_GLANCE).await)
+        on_walk(entries);
+        self.walk_within(&counts, is_due, LONGEST_GLANCE).await
     }
 
     /// This node's copies of the buckets that an account owns.
@@ -92,44 +137,34 @@ impl Objects {
 
     /// For an operator who may destroy what is counted. Where a walk would take too long, `usage` is the upper bound.
     pub async fn count_closely(&self, buckets: &[Bucket]) -> Result<Census> {
-        let census = self.count(buckets).await?;
+        let (counts, is_due) = (self.count(buckets).await?, BucketCount::needs_a_walk);
         if !rule("operator_is_shown_all_that_is_there") {
-            return Ok(census);
+            return Ok(Census::of(&counts, |it| it.usage, counts.iter().any(is_due)));
         }
-        if census.entries_to_walk() > WALKED_FOR_A_LOOK {
-            return Ok(census.into_bound());
+        if entries_to_walk(&counts, is_due) > WALKED_FOR_A_LOOK {
+            return Ok(Census::of(&counts, |it| it.most, true));
         }
-        Ok(self.walk_within(census, LONGEST_LOOK).await)
+        Ok(self.walk_within(&counts, is_due, LONGEST_LOOK).await)
     }
 
-    async fn walk_within(&self, census: Census, limit: Duration) -> Census {
-        match timeout(limit, self.walk(&census)).await {
-            Ok(Ok(usage)) => Census { usage, is_disputed: false, inexact: Vec::new(), ..census },
-            _ => census.into_bound(),
+    async fn walk_within(&self, counts: &[BucketCount], is_due: IsDue, limit: Duration) -> Census {
+        let walks = async {
+            let mut sum = Usage::default();
+            for count in counts {
+                sum = sum + if is_due(count) { Box::pin(self.walk(count)).await?.shown() } else { count.most };
+            }
+            Result::<_>::Ok(sum)
+        };
+        let bound = Census::of(counts, |it| it.most, true);
+        match timeout(limit, walks).await {
+            Ok(Ok(usage)) => Census { usage, is_a_bound: false, is_disputed: false, ..bound },
+            _ => bound,
         }
     }
 
-    /// The exact usage of the buckets that were counted.
-    pub(crate) async fn walk(&self, census: &Census) -> Result<Usage> {
-        let mut sum = census.of_the_rest;
-        for bucket in &census.inexact {
-            let walks = KINDS.map(|kind| async move {
-                let (mut scan, mut sum) = (self.scan_bucket(bucket, kind, b""), Usage::default());
-                while let Some(rows) = scan.page().await? {
-                    for row in rows {
-                        let (bytes, metadata) = leading_fields(&row.head).unwrap_or_default();
-                        sum = sum + Usage::of_entry(&row.key, bytes, metadata);
-                    }
-                }
-                Result::<_>::Ok(sum)
-            });
-            sum = try_join_all(walks).await?.into_iter().fold(sum, Usage::add);
-        }
-        Ok(sum)
-    }
-
-    pub(crate) async fn count(&self, buckets: &[Bucket]) -> Result<Census> {
-        let (mut buckets, mut sum) = (buckets.to_vec(), Census::default());
+    /// Buckets that have been deleted are left out.
+    pub(crate) async fn count(&self, buckets: &[Bucket]) -> Result<Vec<BucketCount>> {
+        let (mut buckets, mut counted) = (buckets.to_vec(), Vec::new());
         while !buckets.is_empty() {
             let counts = self.count_sets(&buckets, Bucket::overlay).await?;
             for bucket in std::mem::take(&mut buckets) {
@@ -138,32 +173,23 @@ impl Objects {
                 let signs = Signs { seal: new.seal, old_seal: old.seal, ..Signs::default() };
                 match self.superseding(&bucket, signs).await {
                     Ok(Some(newer)) => buckets.push(*newer),
-                    Ok(None) => {
-                        // Their sum would count each copy twice, and refuse members who have room.
-                        sum.usage = sum.usage + new.usage.max(old.usage);
-                        let has_no_copies = bucket.overlay().is_some_and(|it| it.stage < Stage::Copying);
-                        let is_added = has_no_copies && rule("quota_adds_the_sets_until_copying");
-                        sum.charged =
-                            sum.charged + if is_added { new.usage + old.usage } else { new.usage.max(old.usage) };
-                        let parts = [u64::from_le_bytes(bucket.id.0), new.digest, old.digest];
-                        sum.fingerprint = parts.into_iter().fold(sum.fingerprint, u64::wrapping_add);
-                        (sum.least, sum.most) = (sum.least + new.least, sum.most + new.usage + old.usage);
-                        if bucket.overlay().is_some() {
-                            sum.moves = sum.moves.wrapping_add(u64::from_le_bytes(bucket.shards.prefix.0));
-                        }
-                        if new.is_disputed || bucket.overlay().is_some() {
-                            sum.inexact.push(bucket);
-                        } else {
-                            sum.of_the_rest = sum.of_the_rest + new.usage;
-                        }
-                    }
+                    Ok(None) => counted.push(BucketCount {
+                        usage: new.usage.max(old.usage),
+                        least: new.agreed_heads,
+                        most: new.usage + old.usage,
+                        agreed: new.agreed,
+                        most_objects: new.objects + old.objects,
+                        parts: new.parts + old.parts,
+                        is_disputed: new.is_disputed || old.is_disputed,
+                        fingerprint: u64::from_le_bytes(bucket.id.0).wrapping_add(new.digest).wrapping_add(old.digest),
+                        bucket,
+                    }),
                     Err(Error::NoSuchBucket | Error::BucketReplaced) => {}
                     Err(error) => return Err(error),
                 }
-                sum.is_disputed |= new.is_disputed || old.is_disputed;
             }
         }
-        Ok(sum)
+        Ok(counted)
     }
 
     /// Of a bucket that is moving: how many objects its present stage has dealt with, and how many there are. While they are
@@ -201,23 +227,40 @@ impl Objects {
             (stream::iter(shards).map(count).buffer_unordered(SHARDS_AT_ONCE), BTreeMap::new());
         while let Some((prefix, kinds, ShardTally { tallies, is_agreed, seal, digest })) = tallies.try_next().await? {
             let count: &mut Count = counts.entry(prefix).or_default();
-            let of_shard = || kinds.into_iter().zip(tallies).map(|(kind, tally)| Usage::of(kind, tally));
-            let usage = of_shard().fold(count.usage, Usage::add);
-            let least = of_shard().filter(|_| is_agreed).fold(count.least, Usage::add);
-            let is_disputed = count.is_disputed || !is_agreed;
-            let (seal, digest) = (count.seal.max(seal), count.digest.wrapping_add(digest));
-            *count = Count { usage, least, is_disputed, seal, digest };
+            for (kind, tally) in kinds.into_iter().zip(tallies) {
+                let usage = Usage::of(kind, tally);
+                let only_if = |holds: bool| if holds { usage } else { Usage::default() };
+                let is_object = kind == Kind::OBJECT || kind == ARCHIVED;
+                count.usage = count.usage + usage;
+                count.objects = count.objects + only_if(is_object);
+                count.agreed = count.agreed + only_if(is_agreed);
+                count.agreed_heads = count.agreed_heads + only_if(kind == Kind::OBJECT && is_agreed);
+                count.parts += if kind == PART { tally.entries } else { 0 };
+            }
+            count.is_disputed |= !is_agreed;
+            (count.seal, count.digest) = (count.seal.max(seal), count.digest.wrapping_add(digest));
         }
         Ok(counts)
     }
+}
+
+/// Whether a bucket is to be walked.
+type IsDue = fn(&BucketCount) -> bool;
+
+fn entries_to_walk(counts: &[BucketCount], is_due: IsDue) -> u64 {
+    counts.iter().filter(|it| is_due(it)).map(BucketCount::entries_to_walk).sum()
 }
 
 /// Of one set of shards.
 #[derive(Clone, Copy, Default)]
 struct Count {
     usage: Usage,
+    /// With their old versions.
+    objects: Usage,
     /// Of the shards on which a quorum agrees.
-    least: Usage,
+    agreed: Usage,
+    agreed_heads: Usage,
+    parts: u64,
     is_disputed: bool,
     seal: Seal,
     digest: u64,

@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
-    Bucket, Error, Objects, Result,
+    Bucket, Error, Objects, Result, Usage,
     schema::{
         bucket_state::State,
         names::{ARCHIVED, PART},
@@ -149,10 +149,12 @@ impl Objects {
     }
 
     /// `rank` must not be [`Rank::New`], or a fence that was raised amid the move takes the copy for a plain write.
-    pub(crate) async fn copy_entry(&self, bucket: &Bucket, moving: &Move, from: &Key, rank: Rank) -> Result<()> {
+    /// Returns what the entry counts for.
+    pub(crate) async fn copy_entry(&self, bucket: &Bucket, moving: &Move, from: &Key, rank: Rank) -> Result<Usage> {
         let Some(Entry { stamp, content: Some(content) }) = self.cluster.read_final(from).await?.entry else {
-            return Ok(());
+            return Ok(Usage::default());
         };
+        let usage = Usage::of_head(from, &content.head);
         let content = copy_of(from.kind(), stamp, content)?;
         let blocks = match from.kind() {
             Kind::OBJECT | ARCHIVED => self.blocks_of_object(&content.body, stamp.upload()).await?,
@@ -165,8 +167,8 @@ impl Objects {
         let blocks = if rule("copy_claims_its_blocks") { &blocks[..] } else { &[] };
         match self.cluster.store_copy(&to, copy, blocks, rank).await? {
             // A key is swapped in the new set only once that has an entry for it.
-            Outcome::InDoubt(_, Doubt::Late { .. }) => Ok(()),
-            stored => Ok(stored.done().map(drop)?),
+            Outcome::InDoubt(_, Doubt::Late { .. }) => Ok(usage),
+            stored => Ok(stored.done().map(|_| usage)?),
         }
     }
 }

@@ -72,11 +72,6 @@ pub(super) struct Published {
 #[derive(Clone, Copy)]
 struct Counted {
     charge: Charge,
-    /// The part of it that the replicas did not report, and may only have lacked.
-    doubt: Charge,
-    /// The part of it that only a [walk](super::walks) can confirm.
-    unconfirmed: Charge,
-    is_walked: bool,
     at: Instant,
     /// The version of the published count that it overrules.
     overrules: u64,
@@ -86,6 +81,7 @@ struct Counted {
 pub(super) struct Before {
     estimate: Charge,
     added: Charge,
+    unpublished: Charge,
     recent: Charge,
 }
 
@@ -94,6 +90,8 @@ pub(super) struct Estimate {
     counted: Option<Counted>,
     /// Written since the last count began. It takes overwrites for new objects, so it errs high.
     added: Charge,
+    /// The same since the last count of all buckets. Other gateways cannot have heard of it.
+    unpublished: Charge,
     /// What was written lately, and when it will have settled.
     recent: VecDeque<(Instant, Charge)>,
     /// For requests under way.
@@ -113,56 +111,24 @@ impl Estimate {
     }
 
     /// Failed uploads have as much room again as the quota, so that a member can retry the upload that would fill it.
-    fn wanted(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> Charge {
+    fn of_failed_uploads(&self, quota: Quota, now: Instant) -> Charge {
         let failed = self.failed.iter().filter(|(freed, _)| *freed > now).map(|(_, bytes)| bytes).sum::<u64>();
         let bytes = if rule("failed_uploads_count") { failed.saturating_sub(quota.bytes.unwrap_or(0)) } else { 0 };
+        Charge { bytes, objects: 0 }
+    }
+
+    fn wanted(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> Charge {
         let reserved = if rule("uploads_reserve_their_room") { self.reserved } else { Charge::default() };
-        self.stored(published, now).plus(reserved).plus(more).plus(Charge { bytes, objects: 0 })
+        self.stored(published, now).plus(reserved).plus(more).plus(self.of_failed_uploads(quota, now))
     }
 
     pub(super) fn has_room(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
         !self.wanted(quota, published, more, now).exceeds(quota, |limit| limit)
     }
 
-    /// Whether over half of the quota is used. Only then does an answer wait for the room that its request frees.
-    pub(super) fn is_tight(&self, quota: Quota, published: Published, now: Instant) -> bool {
-        self.stored(published, now).exceeds(quota, |limit| limit / 2)
-    }
-
-    /// Whether a write may lack only room that is about to be freed, for a request that has its answer already. That
-    /// request's gateway may have been two steps behind.
-    pub(super) fn may_get_room(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
-        !self.stored(published, now).exceeds(quota, |limit| limit / 2 + 2 * (limit / STEPS))
-            && !self.reserved.plus(more).exceeds(quota, |limit| limit)
-    }
-
-    /// Whether it would have room but for writes that the last count may have missed.
-    pub(super) fn may_have_room(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
-        let doubt = self.counted.map(|counted| counted.doubt).unwrap_or_default();
-        !self.wanted(quota, published, more, now).minus(doubt).exceeds(quota, |limit| limit)
-    }
-
-    /// Whether it has no room, and a walk may find some.
-    pub(super) fn needs_a_walk(&self, quota: Quota, published: Published, more: Charge, now: Instant) -> bool {
-        let Some(Counted { doubt, unconfirmed, .. }) = self.counted else { return false };
-        let least = self.wanted(quota, published, more, now).minus(doubt).minus(unconfirmed);
-        !self.may_have_room(quota, published, more, now) && !least.exceeds(quota, |limit| limit)
-    }
-
-    /// Says by how much the last count may be too high, and whether it has followed a walk.
-    pub(super) fn set_unconfirmed(&mut self, unconfirmed: Charge, is_walked: bool) {
-        self.counted = self.counted.map(|counted| Counted { unconfirmed, is_walked, ..counted });
-    }
-
-    /// The published count as it was when an own count began, if that was not before `since`. One that has come meanwhile may
-    /// be older or disputed, so it calls for another count, and not for a refusal.
-    pub(super) fn overruled_since(&self, published: Published, since: Instant) -> Published {
-        let own = self.counted.filter(|own| own.at >= since);
-        own.map_or(published, |own| Published { version: own.overrules, ..published })
-    }
-
-    pub(super) fn is_walked(&self) -> bool {
-        self.counted.is_some_and(|counted| counted.is_walked)
+    /// Whether a write of this size cannot fit beside what is `listed`, whatever becomes of the writes under way.
+    pub(super) fn is_too_large(&self, quota: Quota, listed: Charge, size: Charge, now: Instant) -> bool {
+        listed.plus(size).plus(self.of_failed_uploads(quota, now)).exceeds(quota, |limit| limit)
     }
 
     /// A restart forgets what was added, so a gateway hands out the last two steps only after a count of its own.
@@ -172,7 +138,7 @@ impl Estimate {
     }
 
     pub(super) fn add(&mut self, written: Charge, now: Instant) {
-        self.added = self.added.plus(written);
+        (self.added, self.unpublished) = (self.added.plus(written), self.unpublished.plus(written));
         self.recent.retain(|(settled, _)| *settled > now);
         let group = WRITES_SETTLE / RECENT_GROUPS;
         match self.recent.back_mut() {
@@ -191,20 +157,28 @@ impl Estimate {
 
     /// Whether this gateway has added more than its part of a step.
     pub(super) fn is_count_due(&self, quota: Quota, gateways: usize) -> bool {
-        self.added.exceeds(quota, |limit| limit / STEPS / gateways.max(1) as u64)
+        self.unpublished.exceeds(quota, |limit| limit / STEPS / gateways.max(1) as u64)
     }
 
     pub(super) fn begin_count(&self, published: Published, now: Instant) -> Before {
         let recent = self.recent.iter().filter(|(settled, _)| *settled > now);
         let recent = recent.fold(Charge::default(), |sum, (_, written)| sum.plus(*written));
-        Before { estimate: self.stored(published, now), added: self.added, recent }
+        Before { estimate: self.stored(published, now), added: self.added, unpublished: self.unpublished, recent }
     }
 
+    /// After a count of all buckets, which began `at` that time.
     pub(super) fn end_count(&mut self, before: Before, charge: Charge, is_agreed: bool, overrules: u64, at: Instant) {
+        self.unpublished = self.unpublished.minus(before.unpublished);
+        self.counted = Some(Counted { charge, at, overrules });
+        self.end_partial_count(before, charge, is_agreed);
+    }
+
+    /// After a count of the buckets that this gateway has written to, where `charge` has the others as last counted. It
+    /// overrules no further published count, since that may tell of those.
+    pub(super) fn end_partial_count(&mut self, before: Before, charge: Charge, is_agreed: bool) {
         let missed = if is_agreed { Charge::default() } else { before.recent };
         let doubt = before.estimate.minus(charge).combine(missed, u64::min);
-        let (unconfirmed, is_walked) = Default::default();
-        self.counted = Some(Counted { charge: charge.plus(doubt), doubt, unconfirmed, is_walked, at, overrules });
+        self.counted = self.counted.map(|counted| Counted { charge: charge.plus(doubt), ..counted });
         self.added = self.added.minus(before.added);
     }
 }
@@ -244,8 +218,19 @@ mod tests {
             estimate.end_count(estimate.begin_count(none, now), bytes(100), false, 0, now);
         }
         assert_eq!(room(&estimate, none, now), 400);
-        assert!(estimate.may_have_room(QUOTA, none, bytes(900), now));
-        assert!(!estimate.may_have_room(QUOTA, none, bytes(901), now));
+        assert!(!estimate.is_too_large(QUOTA, bytes(100), bytes(900), now));
+        assert!(estimate.is_too_large(QUOTA, bytes(100), bytes(901), now));
+    }
+
+    #[test]
+    fn a_partial_count_makes_room_but_overrules_no_newer_published_one_and_leaves_a_count_due() {
+        let (mut estimate, none, now) = (Estimate::default(), Published::default(), Instant::now());
+        estimate.end_count(estimate.begin_count(none, now), bytes(100), true, 0, now);
+        estimate.add(bytes(800), now);
+        let newer = Published { version: 7, charge: bytes(600) };
+        estimate.end_partial_count(estimate.begin_count(newer, now), bytes(200), true);
+        assert_eq!((room(&estimate, none, now), room(&estimate, newer, now)), (800, 400));
+        assert!(estimate.is_count_due(QUOTA, 1));
     }
 
     #[test]

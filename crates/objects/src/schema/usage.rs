@@ -3,7 +3,7 @@
 use std::ops::Add;
 
 use cobble_cluster::Tally;
-use cobble_model::{Key, Kind};
+use cobble_model::{Key, Kind, format::leading_fields};
 use serde::{Deserialize, Serialize};
 
 use crate::schema::names::{ARCHIVED, MULTIPART};
@@ -33,6 +33,20 @@ impl Usage {
             objects: self.objects.max(other.objects),
             uploads: self.uploads.max(other.uploads),
         }
+    }
+
+    pub(crate) fn minus(self, other: Self) -> Self {
+        Self {
+            bytes: self.bytes.saturating_sub(other.bytes),
+            metadata: self.metadata.saturating_sub(other.metadata),
+            objects: self.objects.saturating_sub(other.objects),
+            uploads: self.uploads.saturating_sub(other.uploads),
+        }
+    }
+
+    pub(crate) fn of_head(key: &Key, head: &[u8]) -> Self {
+        let (bytes, metadata) = leading_fields(head).unwrap_or_default();
+        Self::of_entry(key, bytes, metadata)
     }
 
     /// Of an entry whose head begins with these numbers.

@@ -1,9 +1,10 @@
-//! Removing the parts that a gateway has left, by dying just after it had ended their upload.
+//! Removing what a gateway has left, by dying just after it had ended an upload or deleted a version.
 //!
 //! An upload that has ended leaves a tombstone, which is kept for a collection delay. The housekeeper of its partition finds
 //! that on its own disk, and looks once for its parts. So the work follows the uploads that end, and not those that lie idle.
+//! A node also removes what its [walks](crate::buckets::walk) have met, so that a quota soon needs no more of them.
 //!
-//! Invariant: parts are removed only once a quorum has shown the tombstone.
+//! Invariant: parts are removed only once a quorum has shown that their upload has ended.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -14,13 +15,39 @@ use tokio::time::sleep;
 
 use crate::{
     Bucket, Objects, Result,
+    buckets::walk::Leftover,
     schema::names::{self, MULTIPART, PART},
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(4 * 60);
 const UPLOADS_AT_ONCE: usize = 16;
+/// Mostly the gateway is still at work, and needs no help.
+const GATEWAYS_TURN: Duration = Duration::from_secs(5);
 
 pub(crate) async fn run(objects: Arc<Objects>) {
+    futures::join!(follow_tombstones(&objects), follow_walks(&objects));
+}
+
+async fn follow_walks(objects: &Objects) {
+    while rule("walk_leads_to_the_leftovers") {
+        objects.leftovers.has_some.notified().await;
+        sleep(GATEWAYS_TURN).await;
+        let remove = |((id, leftover), name): ((_, Leftover), String)| async move {
+            let Some(bucket) = objects.cached::<Bucket>(&name).filter(|it| it.id == id && it.exists()) else { return };
+            let removed = match leftover {
+                Leftover::PartsOf(upload) => in_bulk(Box::pin(objects.remove_parts(&bucket, upload))).await,
+                Leftover::VersionsOf(key) => in_bulk(Box::pin(objects.complete_writes(&bucket, &key, false))).await,
+            };
+            if let Err(error) = removed {
+                tracing::debug!(bucket = name, %error, "left hidden entries to housekeeping");
+            }
+        };
+        let found = std::mem::take(&mut *objects.leftovers.found.lock());
+        stream::iter(found).for_each_concurrent(UPLOADS_AT_ONCE, remove).await;
+    }
+}
+
+async fn follow_tombstones(objects: &Objects) {
     // Only tombstones that are still on the disk stay in it.
     let mut cleared = BTreeSet::new();
     while rule("tombstone_leads_to_the_parts") {

@@ -283,18 +283,18 @@ impl Objects {
     /// copy.
     async fn copy_all(&self, bucket: &Bucket, moving: &Move) -> Result<()> {
         let rank = if rule("move_passes_the_capacity") { Rank::Successor } else { Rank::New };
-        let job = Arc::new((bucket.clone(), moving.clone(), Mutex::new(None)));
+        let job = Arc::new((bucket.clone(), moving.clone(), Mutex::new(None), self.begin_copies(bucket)));
         // An entry that cannot be copied must not keep the others back, unless their claims would only take more of a full
         // disk, or the cause is not that entry.
         let shared = job.clone();
         let copy = move |objects: Arc<Self>, key: Key| {
             let job = shared.clone();
             async move {
-                let (bucket, moving, failure) = &*job;
+                let (bucket, moving, failure, copies) = &*job;
                 match objects.copy_entry(bucket, moving, &key, rank).await {
                     Err(error @ Error::Cluster(DiskFull | Overloaded)) => return Err(error),
                     Err(error) => *failure.lock() = Some(error),
-                    Ok(()) => {}
+                    Ok(entry) => objects.note_copy(bucket, copies, entry),
                 }
                 Ok(())
             }
@@ -303,6 +303,7 @@ impl Objects {
             let is_old = |row: &Row| row.key.bucket() == Some(moving.other.prefix);
             self.for_each_row(self.scan_bucket(bucket, kind, b""), is_old, copy.clone()).await?;
         }
+        self.end_copies(bucket, &job.3);
         job.2.lock().take().map_or(Ok(()), Err)
     }
 

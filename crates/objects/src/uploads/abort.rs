@@ -23,14 +23,14 @@ impl Objects {
     pub async fn end_multipart(self: &Arc<Self>, upload: Multipart) -> Result<()> {
         let (bucket, id) = (upload.bucket.clone(), upload.summary.id);
         let is_aborted = self.abort(upload).await?;
-        self.clear_parts(&bucket, id).await;
+        self.clear_parts(&bucket, id);
         if is_aborted { Ok(()) } else { Err(Error::NoSuchUpload) }
     }
 
     /// For an abort that finds no upload: the gateway of an earlier one may have died before it removed the parts.
     pub async fn repeat_abort(self: &Arc<Self>, bucket: &Arc<Bucket>, key: &str, id: MultipartId) -> Result<()> {
         if self.has_tombstone_of_upload(bucket, key, id).await? && rule("repeated_abort_removes_the_parts") {
-            self.clear_parts(bucket, id).await;
+            self.clear_parts(bucket, id);
         }
         Ok(())
     }

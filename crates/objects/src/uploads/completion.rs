@@ -261,9 +261,9 @@ impl<'a> Completion<'a> {
         if is_versioned {
             // A version counts as soon as it is made, so no rival can have decided otherwise.
             objects.commit(&seen.bucket, &upload.place, Change::put(upload.content_with(answered, 0)), None).await?;
-            self.wind_up(receipt.clone(), None).await;
+            self.wind_up(receipt.clone(), None);
         } else if is_answered || objects.change_upload(upload, Some(answered)).await? {
-            self.wind_up(receipt.clone(), provisional).await;
+            self.wind_up(receipt.clone(), provisional);
         } else {
             return Ok(None);
         }
@@ -271,7 +271,7 @@ impl<'a> Completion<'a> {
     }
 
     /// Clears away an upload that has its answer.
-    async fn wind_up(&self, receipt: Receipt, provisional: Option<Arc<Provisional>>) {
+    fn wind_up(&self, receipt: Receipt, provisional: Option<Arc<Provisional>>) {
         let (objects, Multipart { bucket, key, summary, .. }) = (self.objects.clone(), self.upload.clone());
         let work = async move {
             let end = async {
@@ -283,6 +283,6 @@ impl<'a> Completion<'a> {
             let (ended, removed) = futures::join!(end, objects.remove_parts(&bucket, summary.id));
             ended.and(removed)
         };
-        self.objects.clear_up(&self.upload.bucket, work).await;
+        self.objects.clear_up(work);
     }
 }

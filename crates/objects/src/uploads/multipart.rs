@@ -89,6 +89,7 @@ impl Objects {
         let lead = Some((stamp_time - jump).since(date)).filter(|lead| *lead >= LEAST_LEAD).unwrap_or_default();
         let id = MultipartId(Stamp { time: date.micros(), writer: self.cluster.random() }.into());
         let (place, metadata) = (bucket.multipart_key(key, id), encoded_len(attributes));
+        self.allow_a_trace(bucket, &bucket.object_key(key)).await?;
         let mut room = self.reserve(bucket, Usage::of_entry(&place, 0, metadata)).await?;
         // While the bucket moves, only a read of the key tells in which set a permit would have to hold.
         let progress = match bucket.overlay().is_none() {
@@ -117,7 +118,7 @@ impl Objects {
         let (objects, bucket, key, id) = (self.clone(), upload.bucket.clone(), upload.key.clone(), upload.summary.id);
         self.cluster.spawn(async move {
             if let Err(Error::NoSuchUpload) = objects.multipart(&bucket, &key, id).await {
-                objects.clear_parts(&bucket, id).await;
+                objects.clear_parts(&bucket, id);
             }
         });
     }

@@ -8,12 +8,10 @@ use cobble_model::{
     mutation::{Limit, rule},
 };
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use tokio::{sync::oneshot, time::timeout};
 
 use crate::{
     Bucket, Multipart, Objects, Result,
     entries::change::Change,
-    quota::FREEING_TIME,
     schema::{
         names::PART,
         part::{BLOCKS, MultipartId, Part},
@@ -79,28 +77,18 @@ impl Objects {
     }
 
     /// For an upload that has ended.
-    pub(crate) async fn clear_parts(self: &Arc<Self>, bucket: &Arc<Bucket>, id: MultipartId) {
+    pub(crate) fn clear_parts(self: &Arc<Self>, bucket: &Arc<Bucket>, id: MultipartId) {
         let (objects, bucket) = (self.clone(), bucket.clone());
-        self.clear_up(&bucket.clone(), async move { objects.remove_parts(&bucket, id).await }).await;
+        self.clear_up(async move { objects.remove_parts(&bucket, id).await });
     }
 
-    /// An upload's parts count toward a quota until they are gone, so under a tight one its answer waits for the work
-    /// that removes them, if that is quick. What this node fails to remove is left to housekeeping.
-    pub(super) async fn clear_up(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        work: impl Future<Output = Result<()>> + Send + 'static,
-    ) {
-        let (ends, ended) = oneshot::channel::<()>();
+    /// No answer waits for this work. What this node fails to remove is left to housekeeping.
+    pub(super) fn clear_up(&self, work: impl Future<Output = Result<()>> + Send + 'static) {
         self.cluster.spawn(async move {
             if let Err(error) = work.await {
                 tracing::debug!(%error, "left the remains of an upload to housekeeping");
             }
-            drop(ends);
         });
-        if self.reservation(bucket).is_tight() {
-            _ = timeout(FREEING_TIME, ended).await;
-        }
     }
 
     pub(crate) async fn remove_parts(&self, bucket: &Bucket, id: MultipartId) -> Result<()> {

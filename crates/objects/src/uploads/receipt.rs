@@ -33,7 +33,7 @@ impl Objects {
         let receipt = self.read_receipt(bucket, key, id).await?;
         // The gateway that completed it may have died before this. Parts go only once their upload has ended.
         if receipt.is_some() {
-            self.clear_parts(bucket, id).await;
+            self.clear_parts(bucket, id);
         }
         Ok(receipt)
     }

@@ -276,7 +276,7 @@ impl Objects {
         Ok(outcomes)
     }
 
-    /// The same for a member who waits. Only under a tight quota does the answer wait for the room to be freed.
+    /// The same for a member who waits. The answer does not wait for the archive.
     pub(crate) async fn remove_versions_soon(
         self: &Arc<Self>,
         bucket: &Bucket,
@@ -293,9 +293,7 @@ impl Objects {
         };
         if may_take_room(&outcomes) {
             let (objects, bucket, key) = (self.clone(), bucket.clone(), key.to_owned());
-            let is_tight = self.reservation(&bucket).is_tight();
-            let follow_up = Box::pin(async move { objects.follow_up(&bucket, &key).await });
-            if is_tight { follow_up.await } else { self.cluster.spawn(follow_up) }
+            self.cluster.spawn(Box::pin(async move { objects.follow_up(&bucket, &key).await }));
         }
         Ok(outcomes)
     }

@@ -154,6 +154,7 @@ impl Objects {
     ) -> Result<Option<Summary>> {
         self.note_request(bucket);
         let place = bucket.object_key(key);
+        self.allow_a_trace(bucket, &place).await?;
         let delete = || self.replace(bucket, &place, Change::delete(), condition);
         let deleted = if condition.is_none() {
             self.leave_trace(bucket, key).await?;
@@ -183,6 +184,7 @@ impl Objects {
         versions: &[(VersionId, &Condition, Authority)],
     ) -> Result<Vec<Removal>> {
         self.note_request(bucket);
+        self.allow_a_trace(bucket, &bucket.object_key(key)).await?;
         let ids = self.own_ids(bucket, key, versions.iter().map(|it| it.0).collect()).await?;
         let own = Vec::from_iter(ids.into_iter().zip(versions).map(|(id, it)| (id, it.1, it.2)));
         let outcomes = self.tracing(bucket, key, Box::pin(self.remove_by_id(bucket, key, &own))).await?;

@@ -65,6 +65,7 @@ impl Objects {
         self.note_request(bucket);
         let Summary { size, etag, .. } = source.summary;
         let (key, head) = (bucket.object_key(key), self.new_head(size, etag, attributes).await?);
+        self.allow_a_trace(bucket, &key).await?;
         let mut room = self.reserve(bucket, Usage::of_entry(&key, size, head.metadata)).await?;
         let replaced = match &source.data {
             Data::Inline(_) => {

@@ -203,6 +203,7 @@ impl Draft {
     /// The same. After [`Error::PreconditionFailed`] the draft still has its body, and may try again. After anything else
     /// it must be dropped.
     pub async fn try_to_commit(&mut self, etag: Etag, attributes: &Attributes) -> Result<Summary> {
+        self.objects.allow_a_trace(&self.bucket, &self.key).await?;
         let head = self.objects.new_head(self.size, etag, attributes).await?;
         self.commit_head(head, attributes).await
     }

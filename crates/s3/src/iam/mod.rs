@@ -298,7 +298,8 @@ impl Call<'_> {
         let buckets = objects.known_buckets_of(&self.account.id).await?;
         let shards: usize = buckets.iter().map(|bucket| bucket.all_shards().count()).sum();
         admission.owe(self.payer, shards as u64 * COST_OF_LOOKUP);
-        let census = objects.usage_of(&buckets, |entries| admission.owe(self.payer, entries * COST_OF_ENTRY)).await?;
+        let census =
+            objects.listed_usage_of(&buckets, |entries| admission.owe(self.payer, entries * COST_OF_ENTRY)).await?;
         let (usage, Quota { bytes, objects: most }) = (census.usage, self.account.quota);
         let counts = [
             ("Bytes", Some(usage.bytes)),

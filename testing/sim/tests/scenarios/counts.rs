@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use cobble_model::{NodeId, shard_move::Stage};
 use cobble_objects::{Attributes, Bucket, Date, Expiry, Rule, Versioning};
-use cobble_sim::{Calls, Setup, Shows, World, known_issue, needs_rule};
+use cobble_sim::{Calls, Setup, World, needs_rule};
 use futures::{StreamExt, stream};
 
 use crate::{
@@ -115,7 +115,7 @@ fn deleting_makes_just_as_much_room_amid_a_stalled_move() {
 
 #[test]
 fn a_quota_holds_amid_a_stalled_move() {
-    needs_rule("quota_adds_the_sets_until_copying", || {
+    needs_rule("quota_adds_the_sets_of_a_move", || {
         nearly_full(async |w, bucket, [a, _, c]| {
             let bucket = &stall_a_move(w, bucket, a, c).await;
             let stored = stored_until_full(w, a, bucket).await;
@@ -145,10 +145,9 @@ fn rewrites_amid_a_stalled_move_take_no_more_room_than_at_rest() {
     });
 }
 
-/// Known issue 853.
 #[test]
 fn a_quota_holds_while_a_move_copies() {
-    known_issue(Shows::Always, "the quota was passed", || {
+    needs_rule("quota_adds_the_sets_of_a_move", || {
         nearly_full(async |w, bucket, [a, b, _]| {
             w.move_bucket(a, bucket, 1).await.unwrap();
             let stage = || w.known_record(a, bucket).moving_to().map(|(stage, _)| stage);
@@ -166,6 +165,21 @@ fn a_quota_holds_while_a_move_copies() {
             drop(slow);
             w.buckets_have_moved().await;
             assert_eq!(usage(w, b, &w.known_record(b, bucket)).await.objects, 11, "the quota was passed");
+        })
+    });
+}
+
+#[test]
+fn what_a_move_has_copied_counts_once_without_a_walk() {
+    needs_rule("mover_publishes_its_copies", || {
+        nearly_full(async |w, bucket, [a, b, _]| {
+            w.move_bucket(a, bucket, 1).await.unwrap();
+            let stage = || w.known_record(b, bucket).moving_to().map(|(stage, _)| stage);
+            w.until("it copies", async || stage() == Some(Stage::Copying)).await;
+            w.wait(3).await;
+            let _no_walk = w.net().lose(Calls::named("Sketch").from(b));
+            assert!(fitted(put(w, b, &w.known_record(b, bucket), 100, 3000).await));
+            assert_eq!(stage(), Some(Stage::Copying), "it has waited for the move to end");
         })
     });
 }

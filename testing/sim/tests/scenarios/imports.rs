@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cobble_cluster::Tuning;
 use cobble_import::Event;
 use cobble_model::{Format, Kind, PartitionId};
-use cobble_objects::{Bucket, DAY, Expiry, NewBucket, Rule, VersionRule, Versioning};
+use cobble_objects::{Bucket, DAY, Error, Expiry, NewBucket, Quota, Rule, VersionRule, Versioning};
 use cobble_sim::{OtherStore, Setup, World, needs_rule};
 use tokio::time::{Duration, sleep};
 
@@ -244,5 +244,39 @@ fn no_import_begins_before_the_switch_to_its_format() {
     setup.run(async |w| {
         assert!(import(w, &OtherStore::new(None)).await.contains("needs a newer release"));
         assert!(w.objects(w.nodes()[1]).buckets().is_empty());
+    });
+}
+
+#[test]
+fn traces_are_bounded_by_a_quota_and_a_full_one_lets_members_delete() {
+    let is_refused =
+        |outcome: Result<(), Error>| matches!(outcome, Err(Error::TooManyTraces)) || outcome.map(|()| false).unwrap();
+    needs_rule("traces_need_room", || {
+        for is_stored_first in [false, true] {
+            setup().run(async |w| {
+                let (store, bucket) = imported(w, None, "a b").await;
+                let [first, second] = [1, 2].map(|node| w.objects(w.nodes()[node]));
+                let bucket = first.set_bucket_quota(&bucket, crate::quotas::bytes(2000)).await.unwrap();
+                let mut deleted = Vec::new();
+                for key in (0..100).map(|number| format!("new {number}")) {
+                    // Through another node than the deletion, which no quota may then refuse.
+                    let is_stored = is_stored_first && !is_refused(first.put(&bucket, &key, "".into()).await.map(drop));
+                    let is_deleted = !is_refused(second.delete(&bucket, &key).await);
+                    assert!(is_deleted || !is_stored);
+                    deleted.extend(is_deleted.then_some(key));
+                }
+                assert!((20..70).contains(&count(w, Kind::NOTE).await), "traces have passed the quota");
+                delete(w, &bucket, "a").await;
+                second.put(&bucket, "b", "mine".into()).await.unwrap();
+
+                let bucket = first.set_bucket_quota(&bucket, Quota::default()).await.unwrap();
+                w.wait(20).await;
+                deleted.iter().for_each(|key| store.put(key, Some(40)));
+                assert_eq!(import(w, &store).await, "");
+                for key in deleted.iter().map(String::as_str).chain(["a"]) {
+                    assert!(first.get(&bucket, key).await.unwrap().is_none(), "{key} has come back");
+                }
+            });
+        }
     });
 }

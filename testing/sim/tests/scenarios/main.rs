@@ -34,6 +34,7 @@ mod folders;
 mod forced_deletions;
 mod forgeries;
 mod forgetting;
+mod freed_room;
 mod gossip;
 mod grantors;
 mod housekeeping;

@@ -82,34 +82,32 @@ fn an_abort_takes_four_trips_and_its_parts_go_afterwards() {
 }
 
 #[test]
-fn only_a_tight_quota_costs_a_completion_trips_and_the_room_of_its_parts_can_be_used_at_once() {
-    needs_rule("refusal_waits_for_room_that_is_being_freed", || {
-        for (size, is_tight) in [(20_000, false), (60_000, true)] {
-            scene(Setup { fast_writes: true, ..calm() }, None, async |s| {
-                let begun = s.at(s.near, move |objects, bucket| async move {
-                    let id = objects.begin_multipart(&bucket, "film", None, None, &Attributes::default()).await?;
-                    let mut part = objects.draft_part(&objects.multipart(&bucket, "film", id).await?, 1);
-                    part.body.write(&vec![1; size]).await?;
-                    part.commit(Etag::default(), None, None).await?;
-                    objects.set_bucket_quota(&bucket, Quota { bytes: Some(100_000), objects: None }).await?;
-                    Ok(Upload { key: "film".into(), id })
-                });
-                let upload = begun.await.unwrap();
-                s.move_apart().await;
-                let trips = s.trips(s.complete(s.far, &upload)).await;
-                // This node has never counted, so it does before it hands out the last room.
-                let other = s.w.replicas("")[1];
-                let fill = |size| {
-                    s.at(other, move |objects, bucket| async move {
-                        objects.put(&bucket, &format!("{size}"), vec![2; size].into()).await
-                    })
-                };
-                fill(95_000 - size).await.unwrap();
-                assert_eq!(trips >= 5.0, is_tight, "{trips}");
-                assert!(matches!(fill(10_000).await, Err(Failure::Objects(Error::QuotaExceeded(_)))));
+fn no_quota_costs_a_completion_a_trip_and_the_room_of_its_parts_can_be_used_at_once() {
+    for size in [20_000, 60_000] {
+        scene(Setup { fast_writes: true, ..calm() }, None, async |s| {
+            let begun = s.at(s.near, move |objects, bucket| async move {
+                let id = objects.begin_multipart(&bucket, "film", None, None, &Attributes::default()).await?;
+                let mut part = objects.draft_part(&objects.multipart(&bucket, "film", id).await?, 1);
+                part.body.write(&vec![1; size]).await?;
+                part.commit(Etag::default(), None, None).await?;
+                objects.set_bucket_quota(&bucket, Quota { bytes: Some(100_000), objects: None }).await?;
+                Ok(Upload { key: "film".into(), id })
             });
-        }
-    });
+            let upload = begun.await.unwrap();
+            s.move_apart().await;
+            let trips = s.trips(s.complete(s.far, &upload)).await;
+            // This node has never counted, so it does before it hands out the last room.
+            let other = s.w.replicas("")[1];
+            let fill = |size| {
+                s.at(other, move |objects, bucket| async move {
+                    objects.put(&bucket, &format!("{size}"), vec![2; size].into()).await
+                })
+            };
+            fill(95_000 - size).await.unwrap();
+            assert!(trips < 5.0, "{trips}");
+            assert!(matches!(fill(10_000).await, Err(Failure::Objects(Error::QuotaExceeded(_)))));
+        });
+    }
 }
 
 #[test]
