@@ -9,17 +9,13 @@ import time
 from contextlib import closing
 
 import pytest
-from backups import blank_cluster
+from backups import blank_cluster, export
 from exported import MIB, answer, cli, restore
 from harness import http, wait_for
 from moving import Move, add_user, allow, both_ways, import_accounts, outcome_of
 from other_store import Minio, import_buckets
 from page_name import call, key_in
 from wire import keys, read, send
-
-
-def export(cluster, place, *flags):
-    cli(cluster.nodes[0], "export", "--to", place, *flags)
 
 
 def restore_buckets(cluster, place, *flags, **options):
