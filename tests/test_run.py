@@ -4,7 +4,7 @@ import os
 import subprocess
 
 import pytest
-from harness import COBBLE, ZONES, Cluster, cobble, wait_for
+from harness import COBBLE, PATIENCE, ZONES, Cluster, cobble, http, wait_for
 
 
 def environment(node, **more):
@@ -73,6 +73,20 @@ def test_a_token_moves_a_node_that_is_alone_and_no_other(three):
     gent.wait_ready()
     assert {node["zone"] for node in gent.status()["nodes"]} == set(ZONES)
     assert {node["zone"] for node in stranger.status()["nodes"]} == {"graz", "oslo"}
+
+
+def test_a_token_is_trimmed_is_never_logged_and_is_judged_only_by_a_node_that_needs_it(three):
+    lyon, gent, _ = three.nodes
+    token, new = lyon.cli("invite").stdout.strip(), three.blank("gent")
+    for spoilt in ("", f"{token}!"):
+        launch(new, JOIN=spoilt)
+        assert new.process.wait(timeout=PATIENCE) == 1 and "not a join token" in new.log.read_text()
+    gent.stop()
+    launch(gent, JOIN="")
+    launch(new, JOIN=f"{token}\n")
+    wait_for("the old node to listen", lambda: http(f"{gent.admin_url}/health")[0])
+    wait_for("the new node to join", lambda: len(lyon.json("status")["nodes"]) == 4)
+    assert token not in new.log.read_text()
 
 
 @pytest.mark.parametrize(

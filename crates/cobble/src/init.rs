@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::Path};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use cobble_cluster::Token;
 
@@ -38,7 +38,8 @@ pub struct Init {
     /// A token from `cobble invite`. Without one, this node founds a new cluster. Until a node has joined, `init` may be
     /// run on its folder again
     #[arg(long, env = "COBBLE_JOIN", hide_env_values = true, value_name = "TOKEN")]
-    pub join: Option<Token>,
+    // It is parsed only where it is needed, and not by clap, whose errors quote a value.
+    pub join: Option<String>,
     /// How many partitions a new cluster has, for good [default: 4096]
     #[arg(long, env = "COBBLE_PARTITIONS", conflicts_with = "join", value_parser = clap::value_parser!(u16).range(1..))]
     pub partitions: Option<u16>,
@@ -70,12 +71,13 @@ impl Init {
 
     pub fn checked_settings(&self) -> Result<String> {
         ensure!(self.s3 != self.admin, "--s3 and --admin are the same address: give each its own port");
-        let text = self.settings();
+        let token = self.join.as_deref().map(|text| text.trim().parse()).transpose();
+        let text = self.settings(token.context("correct --join, or COBBLE_JOIN")?);
         Settings::parse(&text).map(|_| text)
     }
 
-    fn settings(&self) -> String {
-        let (cluster, partitions) = match &self.join {
+    fn settings(&self, token: Option<Token>) -> String {
+        let (cluster, partitions) = match &token {
             Some(token) => (token.cluster, token.partitions),
             None => (rand::random(), self.partitions.unwrap_or(DEFAULT_PARTITIONS)),
         };
@@ -90,7 +92,7 @@ impl Init {
             admin = self.admin,
             cluster = cluster,
             partitions = partitions,
-            join = self.join.as_ref().map(|token| format!("join = \"{token}\"\n")).unwrap_or_default(),
+            join = token.map(|token| format!("join = \"{token}\"\n")).unwrap_or_default(),
         )
     }
 }

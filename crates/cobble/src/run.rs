@@ -47,8 +47,9 @@ impl Run {
         let has_cluster = folder.exists()? && join::has_met_others(folder, None)?;
         if let (Some(file), None, false) = (&self.join_file, self.first_nodes, has_cluster) {
             ensure!(self.init.partitions.is_none(), "a node that joins takes its cluster's partitions: set none");
-            self.init.join = Some(await_token(file)?);
+            self.init.join = Some(await_token(file)?.to_string());
         }
+        self.init.join.take_if(|_| has_cluster);
         if folder.exists()? {
             self.update(folder, !has_cluster && self.init.join.is_some())?;
         } else {
