@@ -115,6 +115,21 @@ def test_an_old_style_url_for_a_part_cannot_replace_the_object(cluster, s3, buck
     assert read(s3, bucket, "k") == b"mine"
 
 
+@pytest.mark.parametrize(("status", "expected"), [("Suspended", 403), ("Enabled", 200)])
+def test_an_old_style_url_erases_no_null_version_under_a_marker(cluster, s3, bucket, status, expected):
+    it, node = {"Bucket": bucket, "Key": "k"}, cluster.nodes[0]
+    s3.put_object(**it, Body=b"from before versioning")
+    s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    s3.delete_object(**it)
+    s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": status})
+    url = cluster.s3(node, signature_version="s3").generate_presigned_url("put_object", it)
+    assert send("PUT", url, body=b"theirs").status == expected
+    assert read(s3, bucket, "k", VersionId="null") == b"from before versioning"
+    if status == "Suspended":
+        s3.put_object(**it, Body=b"mine", IfNoneMatch="*")
+        assert read(s3, bucket, "k", VersionId="null") == b"mine"
+
+
 def test_an_old_style_request_cannot_be_replayed_under_a_fresh_date(cluster, s3, bucket):
     s3.put_object(Bucket=bucket, Key="k", Body=b"mine")
     url, now, then = f"{cluster.nodes[0].s3_url}/{bucket}/k", formatdate(), formatdate(LONG_AGO.timestamp())

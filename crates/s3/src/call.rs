@@ -231,6 +231,9 @@ impl Query {
     }
 }
 
+/// The parameter that only a presigned URL of version 2 has.
+pub(crate) const OLD_SIGNATURE: &str = "Signature";
+
 /// What a presigned URL of either version consists of.
 pub(crate) const SIGNATURE_PARAMETERS: [&str; 9] = [
     "X-Amz-Algorithm",
@@ -241,7 +244,7 @@ pub(crate) const SIGNATURE_PARAMETERS: [&str; 9] = [
     "X-Amz-Signature",
     "AWSAccessKeyId",
     "Expires",
-    "Signature",
+    OLD_SIGNATURE,
 ];
 
 pub(crate) fn stands_for_header(parameter: &str) -> bool {

@@ -15,7 +15,7 @@ use cobble_host::runtime::expendable;
 use futures::future::select_all;
 use http_body_util::BodyExt;
 use hyper::{
-    HeaderMap, StatusCode,
+    HeaderMap, Method, StatusCode,
     body::Incoming,
     header::{CONNECTION, HOST},
     rt::Executor,
@@ -120,7 +120,9 @@ impl Shared {
         match header_value(authority) {
             Ok(host) if site_host(authority).is_some_and(|host| website::is_host(&self.context, &host)) => {
                 request.headers_mut().insert(HOST, host);
-                self.respond(request, client, true).await
+                // hyper drops the body of an answer to HEAD only in HTTP/1.
+                let is_head = request.method() == Method::HEAD;
+                self.respond(request, client, true).await.map(|body| if is_head { Body::empty() } else { body })
             }
             _ => response(StatusCode::MISDIRECTED_REQUEST, HeaderMap::new(), Body::empty()),
         }

@@ -41,7 +41,7 @@ const MAX_SKEW: Duration = Duration::from_secs(15 * 60);
 const MAX_PRESIGNED_SECONDS: u32 = 7 * 24 * 60 * 60;
 
 const V4_PARAMETER: &str = "X-Amz-Signature";
-pub(super) const V2_PARAMETER: &str = "Signature";
+pub(super) const V2_PARAMETER: &str = crate::call::OLD_SIGNATURE;
 
 /// The cluster's time. Its two readings differ only after most clocks have jumped.
 #[derive(Clone, Copy)]

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use crate::{
     access::Action,
-    call::Call,
+    call::{Call, OLD_SIGNATURE},
     encryption::{self, CustomerKey},
     error::{Refusal, Result},
 };
@@ -46,7 +46,13 @@ impl Terms {
     /// `asked` is the request's own condition.
     pub(super) fn new(call: &Call<'_>, bucket: &Bucket, key: &str, asked: Condition) -> Result<Self> {
         if call.scope().may_change(&bucket.name, key) {
-            return Ok(Self { condition: asked, is_imposed: false, contended_since: None });
+            // A presigned URL of version 2 may replace nothing, and that includes a `null` version under a marker.
+            let keeps_old_versions = asked.keeps_old_versions || call.query.has(OLD_SIGNATURE);
+            return Ok(Self {
+                condition: Condition { keeps_old_versions, ..asked },
+                is_imposed: false,
+                contended_since: None,
+            });
         }
         let is_adding = asked.is_none() || asked == Condition::absent();
         require!(

@@ -142,6 +142,9 @@ async fn copy_to(
 
         let may_read = call.may(&bucket, Action::GET_TAGS.on_version(&bucket, version), Some(key))?;
         destination.attributes.tags = if may_read { object.attributes.tags.clone() } else { Vec::new() };
+        if !destination.attributes.tags.is_empty() {
+            call.bucket(&input.bucket, Action::PUT_WITH_TAGS, Some(destination.key)).await?;
+        }
     }
 
     let size = object.summary.size;

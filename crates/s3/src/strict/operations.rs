@@ -94,8 +94,10 @@ const SOURCE: Headers = &[
     "source-expected-bucket-owner",
 ];
 /// Clients that copy in parts send these with the start of the upload and with each part too. No object here has
-/// annotations, so to copy them and to exclude them are the same.
-const DIRECTIVES: Headers = &["metadata-directive", "object-annotation-directive", "tagging-directive"];
+/// annotations, so to copy them and to exclude them are the same. s3cmd also sends back two headers of the source's HEAD,
+/// which ask for nothing.
+const DIRECTIVES: Headers =
+    &["expiration", "metadata-directive", "object-annotation-directive", "tagging-count", "tagging-directive"];
 const ACL: Headers = &["acl", "grant-full-control", "grant-read", "grant-read-acp", "grant-write", "grant-write-acp"];
 const NEW_BUCKET: Headers =
     &["bucket-namespace", "bucket-object-lock-enabled", "object-ownership", "x-cobble-shards", "x-cobble-versioning"];
