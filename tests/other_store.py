@@ -145,8 +145,9 @@ Spoiler = Callable[[str, str, int, bytes], tuple[int, bytes]]
 
 
 @contextmanager
-def proxy(store: Minio, spoil: Spoiler, is_gateway: bool = False) -> Iterator[str]:
-    """Gives its URL. A gateway makes its own answers, so those that are spoilt have none of the store's headers."""
+def proxy(store: Minio, spoil: Spoiler, is_gateway: bool = False, server: str | None = None) -> Iterator[str]:
+    """Gives its URL. A gateway makes its own answers, so those that are spoilt have none of the store's headers.
+    `server` replaces the name that the store gives itself."""
 
     class Handler(BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
@@ -160,6 +161,7 @@ def proxy(store: Minio, spoil: Spoiler, is_gateway: bool = False) -> Iterator[st
             status, body = spoil(self.command, self.path, *right)
             upstream.close()
             headers = {name.lower(): value for name, value in reply.getheaders() if name != "Transfer-Encoding"}
+            headers |= {"server": server} if server else {}
             if is_gateway and (status, body) != right:
                 headers = {"content-length": str(len(body))}
             self.send_response_only(status)

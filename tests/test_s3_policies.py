@@ -31,6 +31,33 @@ def test_only_one_site_may_embed_a_picture(cluster, s3, bucket):
     assert stranger_gets(cluster, bucket) == 403
 
 
+def test_a_deny_of_tagging_holds_for_the_tags_that_a_copy_takes_along(cluster, s3, bucket):
+    source, it = cluster.new_bucket(), {"Bucket": bucket, "Key": "k"}
+    s3.put_object(Bucket=source, Key="tagged", Tagging="keep=forever")
+    s3.put_object(Bucket=source, Key="plain")
+    s3.put_bucket_policy(Bucket=bucket, Policy=policy(bucket, {"Effect": "Deny", "Action": "s3:PutObjectTagging"}))
+    with refused("AccessDenied"):
+        s3.put_object(**it, Tagging="keep=forever")
+    with refused("AccessDenied"):
+        s3.copy_object(**it, CopySource=f"{source}/tagged")
+    s3.copy_object(**it, CopySource=f"{source}/plain")
+    s3.copy_object(**it, CopySource=f"{source}/tagged", TaggingDirective="REPLACE")
+    assert s3.get_object_tagging(**it)["TagSet"] == []
+
+
+def test_a_principal_for_strangers_binds_no_member_and_counts_as_public(cluster, s3, bucket):
+    strangers = {"Principal": {"CanonicalUser": "65a011a29cdf8ec533ec3d1ccaae921c"}}
+    hidden = {"Effect": "Deny", "Resource": f"arn:aws:s3:::{bucket}/hidden"}
+    for key in ("k", "hidden"):
+        s3.put_object(Bucket=bucket, Key=key, Body=b"x")
+    s3.put_bucket_policy(Bucket=bucket, Policy=policy(bucket, strangers, strangers | hidden))
+    assert [stranger_gets(cluster, bucket, path) for path in ("/k", "/hidden")] == [200, 403]
+    assert read(s3, bucket, "hidden") == b"x"
+    with refused("AccessDenied"):
+        read(cluster.s3(key=cluster.new_key("passer-by")), bucket, "k")
+    assert s3.get_bucket_policy_status(Bucket=bucket)["PolicyStatus"]["IsPublic"]
+
+
 def status_from(cluster, bucket, address, headers):
     node = cluster.nodes[0]
     connection = http.client.HTTPConnection(node.host, node.s3_port, source_address=(address, 0))

@@ -213,6 +213,9 @@ impl Survey {
         if bucket.is_none() {
             rights = run.birth_of(&name, settings.former.as_ref()).await?.words;
         }
+        if bucket.as_ref().is_none_or(|it| !it.has_own(POLICY) && POLICY.differs(&it.settings, &settings.wanted)) {
+            rights.extend(settings.losses.iter().map(|loss| format!("in its policy, {loss}")));
+        }
         let summary =
             Summary { bucket: name.clone(), is_new: bucket.is_none(), has_other_source, rights, ..Summary::default() };
         let terms = Terms {

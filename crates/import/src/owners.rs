@@ -44,6 +44,8 @@ pub struct Proposal<'a> {
     owner: Option<&'a Claimant>,
     /// Those who have an equal claim to own it, if there are several.
     rivals: Vec<&'a str>,
+    /// The one who would own it, were her account not suspended. That would close it for the others who use it.
+    suspended: Option<&'a str>,
     /// Without the owner's.
     shares: Vec<Share<'a>>,
     /// How many get nothing, since they are too many.
@@ -95,15 +97,17 @@ impl Owners {
         shares.retain(|it| it.rights != Rights::default() || it.lost != Actions::NONE);
         shares.sort_by(|a, b| a.rank().cmp(&b.rank()).then(a.of.name.cmp(&b.of.name)));
         let best = shares.iter().take_while(|it| it.may_own() && it.rank() == shares[0].rank());
-        let (owner, rivals) = match &Vec::from_iter(best.map(|it| it.of))[..] {
-            _ if chosen.is_some() => (None, Vec::new()),
-            [one] => (Some(*one), Vec::new()),
-            several => (None, several.iter().map(|it| &*it.name).collect()),
+        let is_in_use = !crowds.is_empty() || shares.iter().any(|it| it.of.is_active && it.rights != Rights::default());
+        let (owner, rivals, suspended) = match &Vec::from_iter(best.map(|it| it.of))[..] {
+            _ if chosen.is_some() => (None, Vec::new(), None),
+            [one] if !one.is_active && is_in_use => (None, Vec::new(), Some(&*one.name)),
+            [one] => (Some(*one), Vec::new(), None),
+            several => (None, several.iter().map(|it| &*it.name).collect(), None),
         };
         shares.retain(|it| Some(&*it.of.id) != chosen.or(owner.map(|it| &*it.id)));
         let crowd = crowds.iter().map(|it| it.len()).max().unwrap_or(0) + shares.len().saturating_sub(MAX_GRANTS);
         shares.truncate(MAX_GRANTS);
-        Proposal { owner, rivals, shares, crowd }
+        Proposal { owner, rivals, suspended, shares, crowd }
     }
 }
 
@@ -112,21 +116,25 @@ impl Proposal<'_> {
         self.owner.map(|it| &*it.id)
     }
 
-    pub(crate) fn grants(&self) -> impl Iterator<Item = (&str, Rights)> {
+    pub fn grants(&self) -> impl Iterator<Item = (&str, Rights)> {
         self.shares.iter().map(|it| (&*it.of.id, it.rights)).filter(|(_, rights)| *rights != Rights::default())
     }
 
     /// Why it has no owner, if so.
     pub fn lack_of_owner(&self) -> Option<String> {
-        let cause = match &self.rivals[..] {
-            [] => "no imported account has a claim to own it".into(),
-            rivals => format!("{} have equal claims to it", rivals.join(", ")),
+        let cause = match (self.suspended, &self.rivals[..]) {
+            (Some(name), _) => {
+                format!("{name} has the best claim to it but is suspended, which would close it for all")
+            }
+            (None, []) => "no imported account has a claim to own it".into(),
+            (None, rivals) => format!("{} have equal claims to it", rivals.join(", ")),
         };
         self.owner.is_none().then(|| format!("{cause}; say with --owner whose it is to be"))
     }
 
     pub fn words(&self) -> Vec<String> {
-        let mut words = Vec::from_iter(self.owner.map(|it| format!("{} owns it", it.name)));
+        let closure = |it: &Claimant| if it.is_active { "" } else { " and is suspended, so it is closed to all" };
+        let mut words = Vec::from_iter(self.owner.map(|it| format!("{} owns it{}", it.name, closure(it))));
         for Share { of: Claimant { name, .. }, rights, lost, .. } in &self.shares {
             let grant = match *rights {
                 Rights { owner: true, .. } => "has an owner's rights",

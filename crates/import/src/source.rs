@@ -98,6 +98,8 @@ pub struct Settings {
     pub has_grants: bool,
     /// Why its ACL could not be read, if so.
     pub unread_acl: Option<String>,
+    /// What strangers could do under the source's policy, and cannot under the one in `wanted`.
+    pub losses: Vec<String>,
     /// If the source is an export.
     pub former: Option<Former>,
 }

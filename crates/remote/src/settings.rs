@@ -84,6 +84,18 @@ async fn quota(client: &Arc<Client>, bucket: &str) -> Result<Option<Option<u64>>
     Ok(Some(Some(quota.max(size)).filter(|&bytes| bytes > 0)))
 }
 
+/// Whether the store that gave this policy is MinIO, which reads it otherwise than Amazon does. A proxy may hide its name,
+/// and its own calls too. Then only the nameless owner in its ACL shows it.
+fn is_minio(policy: &Answer, quota: &Result<Option<Option<u64>>>, acl: &Result<Option<Answer>>) -> Result<bool> {
+    const NOBODY: &str = "<Owner><ID></ID><DisplayName></DisplayName></Owner>";
+    match (quota, acl) {
+        _ if policy.headers.get("server").is_some_and(|it| it.as_bytes().starts_with(b"MinIO")) => Ok(true),
+        (Ok(quota), _) => Ok(quota.is_some()),
+        (Err(_), Ok(acl)) => Ok(acl.as_ref().is_some_and(|it| String::from_utf8_lossy(&it.body).contains(NOBODY))),
+        (Err(_), Err(_)) => Err(Fault::Refused("it cannot be told whether the source is MinIO".into())),
+    }
+}
+
 /// The cause why a setting is unknown. A store that is away ends the work on its bucket instead.
 fn cause_of(fault: Fault) -> Result<String> {
     if let Fault::Unreachable(_) = fault { Err(fault) } else { Ok(fault.to_string()) }
@@ -111,9 +123,20 @@ pub(crate) async fn read(client: &Arc<Client>, bucket: &str) -> Result<Settings>
         join!(join_all(documents), ask("acl", Wanted::Document(acl::ROOT)), quota(client, bucket));
     for ((document, ..), answer) in DOCUMENTS.into_iter().zip(answers) {
         let setting = Setting::Document(document);
+        let mut is_minios = false;
+        let answer = answer.and_then(|answer| {
+            if let Some(policy) = answer.as_ref().filter(|_| document == Document::Policy) {
+                is_minios = is_minio(policy, &quota, &acl)?;
+            }
+            Ok(answer)
+        });
         settings.known.extend(answer.is_ok().then_some(setting));
         let cause = match answer {
             Ok(Some(answer)) if document == Document::Lifecycle && has_no_rule(&answer) => None,
+            Ok(Some(answer)) if is_minios => {
+                let set = foreign::set_policy_of_minio(&mut settings.wanted, bucket, &answer.body);
+                set.map(|losses| settings.losses = losses).err()
+            }
             Ok(Some(answer)) => foreign::set_document(&mut settings.wanted, bucket, document, &answer.body).err(),
             Ok(None) => None,
             Err(fault) => Some(cause_of(fault)?),

@@ -71,7 +71,10 @@ pub fn read(bytes: &[u8], form: Form) -> Result<Members> {
         unknown.join(" and ")
     );
 
-    let mut accounts = BTreeMap::<String, OldAccount>::new();
+    // Two people may have one name, and then only their addresses tell them apart.
+    let has_plain_names = names.is_some_and(|column| headings[column] == "name");
+    let addresses = Vec::from_iter(others().filter(|(_, it)| has_plain_names && it.starts_with("email")));
+    let (mut accounts, mut first_rows) = (BTreeMap::<String, OldAccount>::new(), BTreeMap::new());
     for (row, line) in roster.rows.iter().zip(&roster.lines) {
         let cell = |column: Option<usize>| column.map_or("", |column| row[column].as_str());
         let (id, secret) = (row[roster.column].clone(), row[secrets].clone());
@@ -89,6 +92,11 @@ pub fn read(bytes: &[u8], form: Form) -> Result<Members> {
         let new = || OldAccount { name: name.clone(), ..OldAccount::default() };
         let account = accounts.entry(name.to_lowercase()).or_insert_with(new);
         ensure!(account.name == name, "the account on line {line} differs from an earlier one only in its capitals");
+        let (first, first_line) = *first_rows.entry(name).or_insert((row, line));
+        ensure!(
+            addresses.iter().all(|&(column, _)| first[column].to_lowercase() == row[column].to_lowercase()),
+            "lines {first_line} and {line} have one name but not one address: add a column headed account, which says whose each key is"
+        );
         for bucket in cell(buckets).split([' ', ',', ';', '\n']).filter(|it| !it.is_empty()) {
             let reach = bucket.parse::<Reach>().ok().filter(|it| it.prefix.is_empty());
             let advice = || format!("write the buckets on line {line} as in \"photos ada-*\", in small letters");
@@ -141,6 +149,8 @@ mod tests {
             ("access key,secret\nA,1.23457E+19\n", "line 2 has a key that a spreadsheet"),
             ("access key,secret\nA,hush\nA,hush\n", "lines 2 and 3"),
             ("access key,secret,account\nA,hush,ada\nB,hush,Ada\n", "line 3 differs"),
+            ("access key,secret,name,email\nA,hush,Sam,a\nB,hush,Sam,b\n", "lines 2 and 3 have one name"),
+            ("access key,secret,name,email\nA,hush,Sam,\nB,hush,Sam,b\n", "lines 2 and 3 have one name"),
             ("access key,secret,account\nA,hush,\n", "line 2 has no account"),
         ] {
             let refusal = keys(list).unwrap_err().to_string();

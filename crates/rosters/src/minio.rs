@@ -60,7 +60,7 @@ struct ServiceAccount {
     secret_key: String,
     status: Status,
     name: Option<String>,
-    /// 1970, or the year 1, for never.
+    /// 1970, or the year 1, for never. Before April 2024 MinIO exported neither this nor `claims`.
     expiration: Option<Time>,
     groups: Option<Vec<String>>,
     session_policy: Option<Policy>,
@@ -201,7 +201,13 @@ impl Export {
         if !groups.is_empty() {
             allowance = allowance.within(&self.allowance(parent.clone(), &key.parent, &groups, losses), losses);
         }
-        let inherits = key.claims.and_then(|it| it.kind_of_policy).is_some_and(|it| it == "inherited-policy");
+        let inherits = match key.claims {
+            Some(claims) => claims.kind_of_policy.is_some_and(|it| it == "inherited-policy"),
+            None => key.session_policy.is_none(),
+        };
+        if key.expiration.is_none() {
+            losses.insert(format!("this MinIO exports no end of key {id}; if it has one, use `cobble key expire`"));
+        }
         let policy = key.session_policy.filter(|it| !it.is_empty());
         if policy.is_some() || !inherits {
             let (mut own, title) = (Allowance::default(), format!("the policy of key {id}"));

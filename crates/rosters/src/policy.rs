@@ -10,16 +10,6 @@ use serde::Deserialize;
 use serde_json::Value;
 use wildmatch::WildMatch;
 
-/// MinIO allows the first of each pair with the second, and some of its releases deny it with either.
-const ON_VERSIONS: [(Actions, Actions); 6] = [
-    (Actions::one("GetObjectVersion"), Actions::GET),
-    (Actions::one("GetObjectVersionTagging"), Actions::one("GetObjectTagging")),
-    (Actions::one("PutObjectVersionTagging"), Actions::one("PutObjectTagging")),
-    (Actions::one("DeleteObjectVersionTagging"), Actions::one("DeleteObjectTagging")),
-    (Actions::one("DeleteObjectVersion"), Actions::one("DeleteObject")),
-    (Actions::one("ListBucketVersions"), Actions::one("ListBucket")),
-];
-
 /// MinIO writes every field that may have several values as a list.
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase", deny_unknown_fields)]
@@ -45,6 +35,8 @@ enum Effect {
 struct Statement {
     text: StatementText,
     actions: Actions,
+    /// What is lost of its actions.
+    losses: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -55,27 +47,12 @@ pub(crate) struct Policy {
 
 impl From<StatementText> for Statement {
     fn from(text: StatementText) -> Self {
-        let named = |patterns: &Option<Vec<String>>| {
-            let patterns = Vec::from_iter(patterns.iter().flatten().map(|it| WildMatch::new_case_insensitive(it)));
-            let matches = |name: &str| patterns.iter().any(|it| it.matches(&format!("s3:{name}")));
-            (!patterns.is_empty()).then(|| Actions::matching(matches))
-        };
-        let mut actions = match (named(&text.action), named(&text.not_action)) {
-            (None, None) => Actions::NONE,
-            (only, but) => only.unwrap_or(Actions::ALL) & !but.unwrap_or_default(),
-        };
-        // To MinIO, that name also stands for the plain action.
-        if text.effect == Effect::Deny && actions.has_any(ON_VERSIONS[0].0) {
-            actions = actions | Actions::GET;
-        }
-        for (on_version, plain) in ON_VERSIONS {
-            if actions.has_any(plain) {
-                actions = actions | on_version;
-            } else if text.effect == Effect::Allow {
-                actions = actions & !on_version;
-            }
-        }
-        Self { text, actions }
+        let [only, but] = [&text.action, &text.not_action]
+            .map(|list| Vec::from_iter(list.iter().flatten().map(|it| WildMatch::new_case_insensitive(it))));
+        let is_in = |patterns: &[WildMatch], name: &str| patterns.iter().any(|it| it.matches(&format!("s3:{name}")));
+        let (names, mut losses) = (|name: &str| is_in(&only, name) || (only.is_empty() && !but.is_empty()), Vec::new());
+        let actions = Actions::in_minio(text.effect == Effect::Deny, names, |it| is_in(&but, it), |it| losses.push(it));
+        Self { text, actions, losses }
     }
 }
 
@@ -133,6 +110,9 @@ impl Statement {
                 tell(format!("a Deny of {resource} now holds in all of {reach}"));
             }
             // In case the store matches a listing by its prefix.
+            if !about.has_any(Actions::LISTING) && self.actions.has_any(Actions::LISTING) {
+                tell(format!("a Deny of {resource} now holds for listings of {reach} too"));
+            }
             permits.deny(reach, self.actions & (about | Actions::LISTING));
         }
     }
@@ -188,6 +168,7 @@ impl Policy {
             if is_for_operators && statement.text.effect == Effect::Allow {
                 tell("its rights to run the store are left out".into());
             }
+            statement.losses.iter().cloned().for_each(&mut tell);
             match statement.text.effect {
                 _ if statement.actions == Actions::NONE => {}
                 Effect::Allow => statement.allow(user, permits, &mut tell),

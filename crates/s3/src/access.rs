@@ -145,9 +145,17 @@ impl Call<'_> {
         let (scope, key) = (self.scope(), key.unwrap_or_default());
         let listed = || self.query.get("prefix").unwrap_or_default();
         if let Some(permits) = scope.permits() {
-            let may_be_stolen = action.need == Need::Own && !action.name.starts_with("s3:Get") && self.is_replaced();
-            let key = if action.need == Need::List { listed() } else { key };
-            return permits.allows(Actions::needed_for(action.name), bucket, key) && !may_be_stolen;
+            let configures =
+                action.need == Need::Own && !action.name.starts_with("s3:Get") && action != Action::DELETE_VERSION;
+            let (key, needed) =
+                (if action.need == Need::List { listed() } else { key }, Actions::needed_for(action.name));
+            return match action {
+                // In MinIO an upload's own tags take no right of their own.
+                Action::PUT_WITH_TAGS => {
+                    permits.allows(Actions::PUT, bucket, key) && !permits.denied_at(bucket, key).has_any(needed)
+                }
+                _ => permits.allows(needed, bucket, key) && !(configures && self.is_replaced()),
+            };
         }
         // A shared link shows what is there now: no older version, no tag, and no setting of the bucket.
         if self.shared_link().is_some() {
@@ -170,6 +178,11 @@ impl Call<'_> {
             Need::Own if action == Action::DELETE_VERSION => scope.may_configure(bucket),
             Need::Own => self.may_configure(bucket),
         }
+    }
+
+    /// MinIO takes an upload with any ACL, and keeps it private. That goes on for an imported key which may set no ACL.
+    pub(crate) fn ignores_acls(&self, bucket: &str, key: &str) -> bool {
+        self.scope().permits().is_some() && !self.is_in_scope(bucket, Action::PUT_WITH_ACL, Some(key))
     }
 
     /// A shared link opens no later bucket of the same name.
@@ -235,17 +248,26 @@ impl Call<'_> {
             return Ok(true);
         }
         if let Some(policy) = self.context.rules.policy(bucket)? {
-            let prefix =
-                self.query.get("prefix").filter(|prefix| action.need == Need::List && prefix.len() <= MAX_KEY_BYTES);
-            let request =
-                AccessRequest { caller, action: action.name, bucket: &bucket.name, key, prefix, source: &self.source };
-            match policy.answer(&request) {
+            match self.answer_of(&policy, bucket, action, key) {
                 Some(Effect::Deny) => return Ok(false),
                 Some(Effect::Allow) if !self.is_restricted(bucket, &policy)? => return Ok(true),
                 _ => {}
             }
         }
         self.is_granted(bucket, action, object_acl)
+    }
+
+    fn answer_of(&self, policy: &Policy, bucket: &Bucket, action: Action, key: Option<&str>) -> Option<Effect> {
+        let prefix = self.query.get("prefix").filter(|it| action.need == Need::List && it.len() <= MAX_KEY_BYTES);
+        let (caller, source) = (self.caller(), &self.source);
+        policy.answer(&AccessRequest { caller, action: action.name, bucket: &bucket.name, key, prefix, source })
+    }
+
+    /// Whether a Deny, in the policy or in an imported key's scope, names this action on the bucket.
+    pub(crate) fn is_denied(&self, bucket: &Bucket, action: Action) -> Result<bool> {
+        let in_scope = self.scope().permits().map(|it| it.denied_at(&bucket.name, "")).unwrap_or_default();
+        let answer = self.context.rules.policy(bucket)?.and_then(|it| self.answer_of(&it, bucket, action, None));
+        Ok(in_scope.has_any(Actions::needed_for(action.name)) || answer == Some(Effect::Deny))
     }
 
     fn is_restricted(&self, bucket: &Bucket, policy: &Policy) -> Result<bool> {

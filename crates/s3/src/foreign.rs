@@ -29,7 +29,7 @@ use crate::{
         cors, from_xml,
         lifecycle::{self, Lifecycle},
         policy::Policy,
-        to_xml, website,
+        policy_minio, to_xml, website,
     },
     strict::{grammar, grammar::Element, xml::simplify},
     versions::STATUSES,
@@ -120,6 +120,13 @@ pub fn set_document(
         Lifecycle { rules: settings.lifecycle, version_rules: settings.version_rules } = lifecycle;
     }
     Ok(())
+}
+
+/// As [`set_document`], for a policy that MinIO has judged. Gives what strangers could do there, and cannot here.
+pub fn set_policy_of_minio(settings: &mut BucketSettings, bucket: &str, text: &[u8]) -> Result<Vec<String>, String> {
+    documents::check_size(text).map_err(in_words)?;
+    let (text, losses) = policy_minio::from_minio(text, bucket);
+    set_document(settings, bucket, Document::Policy, &text).map(|()| losses.into_iter().collect())
 }
 
 fn read_document(bucket: &str, document: Document, text: &[u8]) -> Result<(Bytes, Lifecycle)> {

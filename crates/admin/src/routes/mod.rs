@@ -9,6 +9,7 @@ mod contacts;
 mod disks;
 mod exports;
 mod health;
+mod imported;
 mod imports;
 mod invitations;
 mod keys;
@@ -101,6 +102,7 @@ pub(crate) fn router(admin: Arc<Admin>, token: &str) -> Router {
         .merge(audit::routes())
         .merge(activity::routes())
         .merge(exports::routes())
+        .merge(imported::routes())
         .merge(imports::routes())
         .merge(buckets::routes());
     let (api, mut description) = Routes::with_openapi(Description::openapi()).nest("/v1", v1).split_for_parts();

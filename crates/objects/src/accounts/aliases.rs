@@ -49,6 +49,11 @@ impl Imported {
     pub fn is_empty(&self) -> bool {
         self.aliases.is_empty()
     }
+
+    /// The ids that its keys had in the other store.
+    pub fn old_ids(&self) -> impl Iterator<Item = &str> {
+        self.aliases.values().map(String::as_str)
+    }
 }
 
 /// Whether a signature and a command can carry it.

@@ -102,6 +102,11 @@ impl OldKey {
 }
 
 impl AccessKey {
+    /// Switches it off or ends it sooner, as the other store has.
+    fn narrow(&mut self, to: &Self) {
+        (self.state, self.expires) = (self.state.max(to.state), earlier(self.expires, to.expires));
+    }
+
     /// Whether somebody here has ended it or switched it off.
     fn is_behind(&self, old: &Self, now: Date) -> bool {
         self.replaced_by.is_some() || self.state > old.state || (self.has_ended(now) && !old.has_ended(now))
@@ -140,7 +145,7 @@ impl Account {
         let (mut next, mut has_changed) = (before.replaced_by.clone(), false);
         while let Some(key) = next.and_then(|id| self.keys.iter_mut().find(|key| key.id == id)) {
             let unchanged = key.clone();
-            key.state = key.state.max(wanted.state);
+            key.narrow(wanted);
             if key.scope == before.scope {
                 key.scope.clone_from(&wanted.scope);
             }
@@ -154,11 +159,16 @@ impl Account {
         let suffix = suffix_of(&wanted.id).to_owned();
         let was_imported = self.imported.aliases.contains_key(&suffix);
         match self.keys.iter_mut().find(|key| key.id == wanted.id) {
-            Some(held) if held.secret != wanted.secret => Fate::Skipped("it has another secret here, which stays"),
+            Some(held) if held.secret != wanted.secret => {
+                // It may be a namesake's, who must not widen the scope.
+                let before = held.clone();
+                held.narrow(&wanted);
+                self.pass_to_successors(&before, &AccessKey { scope: before.scope.clone(), ..wanted });
+                Fate::Skipped("it has another secret here, which stays")
+            }
             Some(held) => {
                 let before = held.clone();
-                held.state = held.state.max(wanted.state);
-                held.expires = earlier(held.expires, wanted.expires);
+                held.narrow(&wanted);
                 held.scope.clone_from(&wanted.scope);
                 let (is_behind, is_same) = (held.is_behind(&wanted, now), *held == before);
                 if self.pass_to_successors(&before, &wanted) {

@@ -10,6 +10,7 @@ mod intake;
 mod invitations;
 mod keys;
 mod last_use;
+mod minio_actions;
 mod names;
 mod origins;
 mod permits;

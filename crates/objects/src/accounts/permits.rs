@@ -118,8 +118,13 @@ impl Actions {
         self & of != Self::NONE
     }
 
+    /// The name of each.
+    pub fn each(self) -> impl Iterator<Item = &'static str> {
+        NAMES.into_iter().filter(move |name| self.has_any(Self::one(name)))
+    }
+
     fn names(self) -> String {
-        Vec::from_iter(NAMES.into_iter().filter(|name| self.has_any(Self::one(name)))).join(",")
+        Vec::from_iter(self.each()).join(",")
     }
 }
 
@@ -266,8 +271,11 @@ impl Permits {
 
     /// `key` is a listing's prefix, and empty for any other action on the bucket.
     pub fn allows(&self, action: Actions, bucket: &str, key: &str) -> bool {
-        let at = |permits| gather(permits, bucket, |prefix| key.starts_with(prefix));
-        (at(&self.allowed) & !at(&self.denied)).has_any(action)
+        (gather(&self.allowed, bucket, |prefix| key.starts_with(prefix)) & !self.denied_at(bucket, key)).has_any(action)
+    }
+
+    pub fn denied_at(&self, bucket: &str, key: &str) -> Actions {
+        gather(&self.denied, bucket, |prefix| key.starts_with(prefix))
     }
 
     /// What it allows for every key of the bucket.

@@ -109,14 +109,16 @@ pub(crate) async fn list_buckets(call: &Call<'_>, input: ListBucketsInput) -> Re
     reply(ListBucketsOutput { buckets, continuation_token, owner, prefix: input.prefix })
 }
 
-/// Clients ask this before anything else, so whoever may do anything in the bucket may ask.
+/// Clients ask this before anything else, so whoever may do anything in the bucket may ask, unless that is denied.
 pub(crate) async fn get_bucket_location(
     call: &Call<'_>,
     input: GetBucketLocationInput,
 ) -> Reply<GetBucketLocationOutput> {
     let actions = [Action::administer("s3:GetBucketLocation"), Action::FIND, Action::PUT];
-    let may_ask =
-        |bucket: &_| actions.iter().try_fold(false, |any, &action| Ok(any || call.may(bucket, action, None)?));
+    let may_ask = |bucket: &_| {
+        let may = |any: bool, &action| call.may(bucket, action, None).map(|may| any || may);
+        Ok(actions.iter().try_fold(false, may)? && !call.is_denied(bucket, actions[0])?)
+    };
     let bucket = call.bucket_if(&input.bucket, may_ask).await?;
     call.context.current_bucket(&call.payer, &bucket.name).await?;
     reply(GetBucketLocationOutput::default())

@@ -45,7 +45,10 @@ impl<'a> Destination<'a> {
             InvalidArgument,
             "A key cannot hold control characters, which no listing can show."
         );
-        let attributes = Attributes { lock: call.asked_lock()?, ..attributes::from_headers(&call.headers)? };
+        let mut attributes = Attributes { lock: call.asked_lock()?, ..attributes::from_headers(&call.headers)? };
+        if call.ignores_acls(bucket, key) {
+            attributes.acl = Acl::Private;
+        }
         let allows = |bucket: &Bucket| {
             let may = |action| call.may(bucket, action, Some(key));
             Ok(may(Action::PUT)?

@@ -6,6 +6,7 @@ pub(crate) mod lifecycle;
 pub(crate) mod policy;
 pub(crate) mod policy_conditions;
 mod policy_denials;
+pub(crate) mod policy_minio;
 pub(crate) mod website;
 
 use std::sync::Arc;

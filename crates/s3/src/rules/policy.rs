@@ -18,6 +18,8 @@ use crate::{
 };
 
 const RESOURCE_PREFIX: &str = "arn:aws:s3:::";
+/// The id that S3 gives whoever sends an unsigned request. As a principal it means those, and no member.
+pub(super) const STRANGERS: &str = "65a011a29cdf8ec533ec3d1ccaae921c";
 
 /// Matching a key goes over what follows a pattern's first wildcard once for each of the key's bytes. So bounding the
 /// sum of those tails bounds what a member's policy can make a request cost, at about a millisecond.
@@ -172,9 +174,12 @@ impl Statement {
         self.resources.iter().chain(in_conditions).map(tail).sum()
     }
 
+    fn names(&self, caller: Option<&str>) -> bool {
+        self.principals.as_ref().is_none_or(|ids| ids.iter().any(|id| id == caller.unwrap_or(STRANGERS)))
+    }
+
     fn is_about(&self, caller: Option<&str>, action: &str) -> bool {
-        self.principals.as_ref().is_none_or(|ids| ids.iter().any(|id| Some(id.as_str()) == caller))
-            && self.actions.iter().any(|pattern| pattern.matches(action))
+        self.names(caller) && self.actions.iter().any(|pattern| pattern.matches(action))
     }
 
     fn applies(&self, request: &AccessRequest, action: &str, resource: &str) -> bool {
@@ -205,7 +210,7 @@ impl Policy {
             if *effect == Effect::Deny {
                 require!(!principals.as_ref().is_some_and(Vec::is_empty), MalformedPolicy, "A Deny names nobody.");
                 policy_denials::check(bucket, actions, resources, conditions)?;
-                accounts.extend(principals.iter().flatten().map(String::as_str));
+                accounts.extend(principals.iter().flatten().map(String::as_str).filter(|&id| id != STRANGERS));
             }
         }
         Ok(accounts)
@@ -215,7 +220,7 @@ impl Policy {
     pub(crate) fn is_public(&self) -> bool {
         self.statements.iter().any(|statement| {
             statement.effect == Effect::Allow
-                && statement.principals.is_none()
+                && statement.names(None)
                 && !statement.conditions.iter().any(Condition::excludes_the_public)
         })
     }

@@ -1,5 +1,7 @@
 //! `cobble import accounts`. It reads the file, has the node say what it would do for each member, and then has it do that.
 
+mod leftovers;
+
 use std::{
     fs,
     path::PathBuf,
@@ -14,10 +16,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use cobble_admin::{
     Client, ClientError,
-    api::{
-        self, AccountImport, ImportedAccount, ImportedKey,
-        import::{Claimant, Owners},
-    },
+    api::{self, AccountImport, ImportedAccount, ImportedKey, ImportedRights},
     words::{counted, date},
 };
 use cobble_objects::{Date, OldAccount, OldKey, Permits};
@@ -103,14 +102,8 @@ fn show_member(Member { account, losses }: &Member, plan: &ImportedAccount) -> R
 }
 
 /// As `import buckets` will, if these are all the imported accounts.
-fn show_owners<'a>(accounts: impl Iterator<Item = &'a OldAccount>) -> Result<()> {
-    let claimant = |OldAccount { name, is_suspended, claims, .. }: &OldAccount| Claimant {
-        id: name.clone(),
-        name: name.clone(),
-        is_active: !is_suspended,
-        claims: claims.clone(),
-    };
-    let owners = Owners::new(accounts.map(claimant).collect());
+fn show_owners(accounts: &[&OldAccount]) -> Result<()> {
+    let owners = leftovers::owners_among(accounts);
     owners.names().try_for_each(|bucket| {
         let proposal = owners.propose(&bucket, None);
         let words = Vec::from_iter(proposal.words().into_iter().chain(proposal.lack_of_owner()));
@@ -185,6 +178,15 @@ impl Accounts {
         }
     }
 
+    /// A plain list may well be a part of all members, so only some of the others are named.
+    fn show_departed(&self, names: &[&str]) -> Result<()> {
+        let (named, more) = names.split_at(if self.csv.is_some() { names.len().min(20) } else { names.len() });
+        for name in named {
+            show(&format!("account {name}: not in the file, and works here until `cobble account suspend`"))?;
+        }
+        if more.is_empty() { Ok(()) } else { show(&format!("and so do {} more", more.len())) }
+    }
+
     pub fn run(self, client: &Client) -> Result<()> {
         if let Some(from) = &self.from {
             return self.restore.run(client, (from, &self.passphrase), self.dry_run, &self.consent);
@@ -195,7 +197,12 @@ impl Accounts {
         planned().try_for_each(|(member, plan)| show_member(member, plan))?;
         skipped.iter().try_for_each(|(id, cause)| show(&format!("key {id}: skipped: {cause}")))?;
         let arrives = |plan: &ImportedAccount| plan.keys.iter().any(|key| key.cause.is_none());
-        show_owners(planned().filter(|(_, plan)| arrives(plan)).map(|(member, _)| &member.account))?;
+        let arriving = Vec::from_iter(planned().filter(|(_, plan)| arrives(plan)).map(|(member, _)| &member.account));
+        show_owners(&arriving)?;
+        let here: ImportedRights = client.get("imports/rights")?;
+        self.show_departed(&leftovers::departed(&here, &accounts, &skipped))?;
+        let lacking = leftovers::lacking_rights(&here, &arriving);
+        lacking.iter().try_for_each(|line| show(line))?;
 
         let due = Vec::from_iter(planned().filter(|(_, plan)| plan.changes).map(|(member, _)| member));
         let new = plans.iter().filter(|plan| plan.is_new).count();
@@ -212,7 +219,13 @@ impl Accounts {
             skipped.extend(due.iter().zip(&done).flat_map(|(member, done)| skipped_of(member, done)));
             show(&format!("Imported {}.", counted(due.len(), "account")))?;
         }
-        let Some((id, cause)) = skipped.first() else { return Ok(()) };
+        let Some((id, cause)) = skipped.first() else {
+            let Some(first) = lacking.first().map(|it| it.replace(char::is_control, " ")) else { return Ok(()) };
+            bail!(
+                "{} in the old store cannot be given by an import. The first: {first}",
+                counted(lacking.len(), "right")
+            );
+        };
         let (verb, cause) = (if self.dry_run { "would be" } else { "had to be" }, cause.replace(char::is_control, " "));
         bail!("{} {verb} skipped. The first is {id:?}: {cause}", counted(skipped.len(), "key"))
     }
