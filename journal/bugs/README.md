@@ -342,3 +342,5 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-2504-filters-that-tools-wrote-back.md](bug-2504-filters-that-tools-wrote-back.md): a lifecycle rule lost its prefix when a tool wrote it back
 - [bug-2507-2582-2443-after-an-accepted-loss.md](bug-2507-2582-2443-after-an-accepted-loss.md): a kept bucket was missing from its owner's list, and a survivor of 0.5 was not reconciled
 - [bug-2338-moves-beside-a-gateway-of-0.5.md](bug-2338-moves-beside-a-gateway-of-0.5.md): old versions were lost with two disks amid a move and an upgrade
+- [bug-2077-one-reading-of-minios-rights.md](bug-2077-one-reading-of-minios-rights.md): imported policies and keys allowed more than MinIO had, or less with no word
+- [bug-2114-2506-2570-small-holes.md](bug-2114-2506-2570-small-holes.md): a copy set denied tags, a URL of version 2 erased a version, and a join token was logged. Forms that outlast a week are open
