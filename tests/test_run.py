@@ -1,31 +1,10 @@
 """`cobble run`: nodes that are made and started by their environment alone, as in containers."""
 
 import os
-import subprocess
 
 import pytest
-from harness import COBBLE, PATIENCE, ZONES, Cluster, cobble, http, wait_for
-
-
-def environment(node, **more):
-    ports = {"LISTEN": node.port, "S3": node.s3_port, "ADMIN": node.admin_port}
-    named = {name: f"{node.host}:{port}" for name, port in ports.items()}
-    named |= {"DIR": node.dir, "ZONE": node.zone, "CAPACITY": "10GB"} | more
-    return {f"COBBLE_{name}": str(value) for name, value in named.items()} | {"XDG_CACHE_HOME": f"{node.dir}.cache"}
-
-
-def launch(node, **more):
-    with open(node.log, "a") as log:
-        command = [COBBLE, "run", "--supervised"]
-        node.process = subprocess.Popen(command, stdin=subprocess.PIPE, stderr=log, env=environment(node, **more))
-
-
-def launch_all(cluster, **more):
-    """The founder comes last, so the others must wait for its token."""
-    for node in reversed(cluster.nodes):
-        founding = {"FIRST_NODES": 3, "PARTITIONS": 64} if node is cluster.nodes[0] else {}
-        launch(node, JOIN_FILE=cluster.dir / "token", **founding, **more)
-    cluster.wait_ready()
+from containers import environment, launch, launch_all
+from harness import PATIENCE, ZONES, Cluster, cobble, http, wait_for
 
 
 @pytest.fixture
