@@ -7,7 +7,7 @@ import subprocess
 import blake3
 import pytest
 from backups import attempt, blank_cluster, export, said
-from exported import cli, path_of, restore, rows
+from exported import PASSPHRASE, cli, path_of, restore, rows
 from harness import ROOT, run
 
 
@@ -35,8 +35,8 @@ def forge(place, **more):
 
 
 def expect_refusals(node, place):
-    for command in ["import", "accounts", "--yes", "--from"], ["export", "--verify", "--to"]:
-        done = attempt(node, *command, place)
+    for command in "import accounts --yes --from", "import buckets --from", "export --verify --to":
+        done = attempt(node, *command.split(), place)
         assert done.returncode == 1 and "was not signed" in done.stderr, said(done)
 
 
@@ -50,6 +50,10 @@ def test_a_forged_run_is_refused_and_no_later_run_vouches_for_it(cluster, s3, bu
     node = blank_cluster(new_cluster).nodes[0]
     if not more:
         expect_refusals(node, tmp_path)
+    (secret := tmp_path.with_name(f"{tmp_path.name}-passphrase")).write_text(PASSPHRASE)
+    assert (
+        "was not signed" in attempt(node, "import", "buckets", "--from", tmp_path, "--passphrase-file", secret).stderr
+    )
     assert "run 2 was not signed" in cli(cluster.nodes[0], "export", "--to", tmp_path, bucket).stderr
     expect_refusals(node, tmp_path)
     export(cluster, tmp_path, bucket, "--full", "--adopt")
@@ -63,7 +67,8 @@ def test_a_run_without_the_passphrase_is_restored_on_request(cluster, s3, bucket
     node = blank_cluster(new_cluster).nodes[0]
     expect_refusals(node, tmp_path)
     cli(node, "import", "accounts", "--from", tmp_path, "--yes", "--unsigned")
-    assert "copied 1" in cli(node, "import", "buckets", "--from", tmp_path, env={}).stdout
+    assert "copied 1" in cli(node, "import", "buckets", "--from", tmp_path, "--unsigned").stdout
+    assert "nothing changed" in cli(node, "import", "buckets", "--from", tmp_path, env={}).stdout
 
 
 def test_an_export_from_before_signatures_is_signed_from_its_next_run_on(new_cluster, tmp_path):

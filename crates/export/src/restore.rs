@@ -45,6 +45,8 @@ pub struct Choice {
     pub run: Option<u32>,
     /// Another name for the request's one bucket.
     pub new_name: Option<String>,
+    /// With it, a run that it has not signed is refused.
+    pub passphrase: Option<String>,
 }
 
 impl Snapshot {
@@ -86,12 +88,15 @@ impl Snapshot {
 /// `founder` is this cluster's.
 pub fn restore(
     (objects, founder): (Arc<Objects>, String),
-    Choice { export, run, new_name }: Choice,
+    Choice { export, run, new_name, passphrase }: Choice,
     mut request: Request,
     events: mpsc::Sender<Event>,
 ) -> BoxFuture<'static, Result<(), Error>> {
     Box::pin(async move {
         let manifest = export.manifest(run).await?;
+        if let Some(passphrase) = passphrase {
+            export.require_signature(&manifest, &passphrase).await?;
+        }
         let (mut snapshot, gaps) = Snapshot::open(export, &manifest).await?;
         let is_last = snapshot.export.runs().await?.last() == Some(&manifest.run);
         (request.run, request.has_later_runs) = (manifest.run, !is_last);

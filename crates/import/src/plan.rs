@@ -26,6 +26,8 @@ pub(crate) enum Step {
         version: Version,
         over: Option<Box<Summary>>,
         deletes: bool,
+        /// The bytes are the same, but the object has other headers or tags than the export's.
+        mends_headers: bool,
     },
 }
 
@@ -83,9 +85,18 @@ impl Version {
 fn put_back(offered: &[Version], held: &[Summary], terms: Terms) -> Option<Step> {
     let (version, over) = (offered.first().filter(|it| !it.is_marker)?, held.first().filter(|it| !it.is_marker));
     let is_same = over.is_some_and(|it| version.is_backup_of(it));
-    let is_wanted = if is_same { version.size > INLINE_LIMIT as u64 || over?.etag.parts > 0 } else { terms.replaces };
-    let deletes = !is_same && !terms.keeps_versions && over.is_some_and(|it| it.version == VersionId::Null);
-    is_wanted.then(|| Step::PutBack { version: version.clone(), over: over.map(|&it| it.into()), deletes })
+    let may_differ = |it: &Summary| {
+        version.size > INLINE_LIMIT as u64 || it.etag.parts > 0 || (terms.replaces && it.modified != version.modified)
+    };
+    let is_wanted = if is_same { may_differ(over?) } else { terms.replaces };
+    let (over, deletes) = (over.map(|&it| it.into()), !is_same && erases_a_version(held, terms));
+    is_wanted.then(|| Step::PutBack { version: version.clone(), over, deletes, mends_headers: false })
+}
+
+/// Whether a new object takes the place of the null version, as it does unless versioning is enabled.
+pub(crate) fn erases_a_version(held: &[Summary], terms: Terms) -> bool {
+    let is_lost = |(index, it): (usize, &Summary)| it.version == VersionId::Null && (index > 0 || !it.is_marker);
+    !terms.keeps_versions && held.iter().enumerate().any(is_lost)
 }
 
 /// Both lists are newest first.

@@ -14,7 +14,7 @@ use crate::{
     bucket::Job,
     doubts::UNLISTED,
     listing::MAX_VERSIONS,
-    plan::{Step, plan},
+    plan::{Step, erases_a_version, plan},
 };
 
 /// So often a key is listed anew while the source has versions of it that each listing lacks.
@@ -116,11 +116,16 @@ impl Job {
             let is_marked = self.former().is_some() && held.first().is_some_and(|it| it.is_marker);
             let cause = if is_marked && offered.first().is_some_and(|it| !it.is_marker) { MARKED } else { MEMBERS };
             task.events.extend(plan.is_members.then(|| Event::Kept(about(None, cause))));
-            if let (Some(bucket), [Step::PutBack { version, over, .. }]) = (bucket, &plan.steps[..])
-                && (over.as_ref().is_none_or(|it| !version.is_backup_of(it))
-                    || self.is_lost(bucket, key, version).await?)
-            {
-                task.steps = plan.steps;
+            if let (Some(bucket), [Step::PutBack { version, over, .. }]) = (bucket, &plan.steps[..]) {
+                let same = over.as_deref().filter(|it| version.is_backup_of(it));
+                if same.is_some_and(|it| self.terms.replaces && it.modified != version.modified)
+                    && self.has_other_headers(bucket, key, version).await?
+                {
+                    let (version, over, deletes) = (version.clone(), over.clone(), erases_a_version(held, self.terms));
+                    task.steps = vec![Step::PutBack { version, over, deletes, mends_headers: true }];
+                } else if same.is_none() || self.is_lost(bucket, key, version).await? {
+                    task.steps = plan.steps;
+                }
             }
         } else if offered.len().max(held.len()) > MAX_VERSIONS {
             let cause = format!("it has over {MAX_VERSIONS} versions; delete some old ones in the source");
@@ -162,6 +167,13 @@ impl Job {
         }
         task.offered = if task.steps.is_empty() { Vec::new() } else { offered.into() };
         Ok(task)
+    }
+
+    async fn has_other_headers(&self, bucket: &Bucket, key: &str, version: &Version) -> Result<bool> {
+        let Some(here) = Box::pin(self.run.objects.get(bucket, key)).await? else { return Ok(false) };
+        // If the export lacks them, the step fails and says so.
+        let Ok(saved) = self.run.source.attributes(&self.name, key, version).await else { return Ok(true) };
+        Ok((here.attributes.fields, here.attributes.tags) != (saved.fields, saved.tags))
     }
 
     async fn is_lost(&self, bucket: &Bucket, key: &str, version: &Version) -> Result<bool> {

@@ -6,7 +6,7 @@ use std::sync::{
 };
 
 use cobble_model::mutation::reached;
-use cobble_objects::{Acl, Arrival, Attributes, Bucket, Draft, Error as Refusal, Etag, Origin, SourceId};
+use cobble_objects::{Acl, Arrival, Attributes, Bucket, Draft, Error as Refusal, Etag, Origin, Replacing, SourceId};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::SemaphorePermit;
@@ -183,9 +183,11 @@ impl Work<'_> {
                 self.write(step, run.objects.amend_imported(bucket, key, **copy, &wanted)).await?;
             }
             Step::Remove(copy) => self.write(step, run.objects.remove_imported(bucket, key, **copy)).await?,
-            Step::PutBack { version, over, .. } => {
+            Step::PutBack { version, over, deletes, mends_headers } => {
                 let (draft, body, _memory) = Box::pin(self.fetch(version)).await?;
-                let put_back = draft.put_back((key, over.as_deref().copied()), body.etag, body.attributes, body.parts);
+                let over =
+                    Replacing { object: over.as_deref().copied(), may_erase: *deletes, with_headers: *mends_headers };
+                let put_back = draft.put_back((key, over), body.etag, body.attributes, body.parts);
                 self.write(step, Box::pin(put_back)).await?;
             }
         }

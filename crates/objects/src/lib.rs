@@ -47,7 +47,7 @@ pub use cobble_cluster::Times;
 pub use cobble_model::{BLOCK_SIZE, Date, Format, lock, shards::MAX_SHARDS};
 pub use entries::pace::Feed;
 pub use error::{Doubt, Error, ProposedKey, Result};
-pub use foreign::{restoring::Former, versions::Arrival};
+pub use foreign::{putting_back::Replacing, restoring::Former, versions::Arrival};
 pub use import::Uploaded;
 pub use inspect::{Inspected, InspectedEntry, blocks_named_in};
 pub use reads::listing::{ListRequest, Page};

@@ -13,6 +13,9 @@ pub struct BucketImport {
     pub from: String,
     /// Restore this run of the export that `from` then names, as in `https://s3.example.org/backups`.
     pub run: Option<u32>,
+    /// The export's. The run is refused unless it was signed with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub passphrase: Option<String>,
     /// For the audit log, if that export is a folder which the command serves.
     pub folder: Option<String>,
     /// `us-east-1`, if absent.

@@ -130,7 +130,10 @@ async fn import_buckets(State(admin): State<Arc<Admin>>, Json(asked): Json<Bucke
     let objects = admin.objects.clone();
     if asked.run.is_some() {
         let export = super::exports::open(&admin, address).await?;
-        let (choice, founder) = (Choice { export, run: asked.run, new_name: asked.new_name }, admin.cluster.founder());
+        let (choice, founder) = (
+            Choice { export, run: asked.run, new_name: asked.new_name, passphrase: asked.passphrase },
+            admin.cluster.founder(),
+        );
         return run_while_read(&admin, |events| {
             cobble_export::restore((objects, founder.to_string()), choice, request, events)
         });

@@ -12,6 +12,16 @@ use crate::{
     Acl, Attributes, Bucket, Condition, Draft, Error, Etag, Objects, Result, Segment, Summary, schema::object::Data,
 };
 
+/// What an object from an export takes the place of.
+#[derive(Clone, Copy)]
+pub struct Replacing {
+    pub object: Option<Summary>,
+    /// Also of an old null version, while versioning is suspended.
+    pub may_erase: bool,
+    /// Of the object's headers and tags, even if its bytes are the same.
+    pub with_headers: bool,
+}
+
 impl Objects {
     /// Whether the key's object has a block that nobody can read. Its body is read only if a block seems to be missing.
     pub async fn has_lost_body(self: &Arc<Self>, bucket: &Bucket, key: &str) -> Result<bool> {
@@ -28,25 +38,25 @@ impl Objects {
 }
 
 impl Draft {
-    /// Makes the body the key's object, if that is still `over`. If that has the same bytes, its attributes stay. Otherwise the
+    /// Makes the body the key's object, if that is still `over`. If only its blocks were lost, its attributes stay. Otherwise the
     /// ACL is the narrower of the two. A deleted object comes back private, since nothing shows how its owner had left it.
     pub async fn put_back(
         mut self,
-        (key, over): (&str, Option<Summary>),
+        (key, over): (&str, Replacing),
         etag: Etag,
         saved: Attributes,
         parts: Vec<Segment>,
     ) -> Result<()> {
         let held = self.objects.get(&self.bucket, key).await?;
         let mark = |it: Summary| (it.modified, it.etag);
-        if held.as_ref().map(|it| mark(it.summary)) != over.map(mark) {
+        if held.as_ref().map(|it| mark(it.summary)) != over.object.map(mark) {
             return Err(Error::PreconditionFailed);
         }
         let unchanged = |it| Condition { original: Some(self.objects.original(it)), ..Condition::default() };
         let condition = held.as_ref().map_or_else(Condition::absent, unchanged);
-        (self.condition, self.parts) = (Condition { keeps_old_versions: true, ..condition }, parts);
+        (self.condition, self.parts) = (Condition { keeps_old_versions: !over.may_erase, ..condition }, parts);
         let mut attributes = match held {
-            Some(held) if (held.summary.size, held.summary.etag) == (self.size, etag) => {
+            Some(held) if (held.summary.size, held.summary.etag) == (self.size, etag) && !over.with_headers => {
                 Attributes { encryption: saved.encryption, checksum: saved.checksum, ..held.attributes }
             }
             Some(held) => Attributes { acl: saved.acl.min(held.attributes.acl), ..saved },

@@ -18,7 +18,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::staging::{accept_loss, missing_writes};
+use crate::staging::accept_loss;
 
 const BUCKETS: [&str; 2] = ["letters", "photos"];
 const KEYS: [&str; 5] = ["a", "b", "c", "d", "e"];
@@ -99,7 +99,7 @@ impl Story<'_> {
         let (owner, buckets) = (Some(self.owner.clone()), vec![bucket.into()]);
         let request = cobble_import::Request { owner, buckets, deletes_freely: true, ..request };
         let parts = (self.w.objects(node), self.w.cluster(node).founder().to_string());
-        let choice = Choice { export: self.export.clone(), run: None, new_name: None };
+        let choice = Choice { export: self.export.clone(), run: None, new_name: None, passphrase: None };
         self.ends_well(node, life, |it| cobble_export::restore(parts, choice, request, it)).await;
     }
 
@@ -197,7 +197,7 @@ fn nights() {
             story.owner = new_account(w).await;
         } else {
             // Only the two disks that are lost have the last changes.
-            let _behind = (missing_writes(w, &nodes[2..]), w.stop_repair());
+            w.crash(nodes[2]);
             story.change(6).await;
             story.night(false).await;
             story.lose(&nodes[..2]).await;
@@ -229,6 +229,11 @@ fn no_run_drops_a_bucket_that_was_lost() {
 #[test]
 fn nor_what_a_restore_has_yet_to_bring() {
     needs_rule("export_waits_for_a_restore", nights);
+}
+
+#[test]
+fn nor_what_an_accepted_loss_has_taken() {
+    needs_rule("export_keeps_what_a_loss_took", nights);
 }
 
 #[test]

@@ -11,7 +11,7 @@ use cobble_admin::{
 
 use super::{
     events::{Undone, follow},
-    place::{Place, is_a_store},
+    place::{Place, Signature, is_a_store},
     profile::credentials,
     progress::Meter,
 };
@@ -26,6 +26,8 @@ pub struct Buckets {
     /// The export's run [default: the last]
     #[arg(long, value_name = "NUMBER")]
     run: Option<u32>,
+    #[command(flatten)]
+    signature: Signature,
     /// The profile that has the key [default: AWS_PROFILE, or `default`]
     #[arg(long)]
     profile: Option<String>,
@@ -129,14 +131,18 @@ impl Buckets {
         );
         let place = (!is_a_store(&self.from)).then(|| Place::new(&self.from, self.profile.as_deref())).transpose()?;
         ensure!(place.is_some() || self.run.is_none(), "--run is for an export, whose address has its bucket");
-        let (store, run) = match &place {
-            Some(place) => (place.store.clone(), Some(place.choose(self.run)?.run)),
-            None => (Store { url: self.from.clone(), ..credentials(self.profile.as_deref())? }, None),
+        let (store, run, passphrase) = match &place {
+            Some(place) => {
+                let manifest = place.choose(self.run)?;
+                (place.store.clone(), Some(manifest.run), self.signature.passphrase_for(&manifest)?)
+            }
+            None => (Store { url: self.from.clone(), ..credentials(self.profile.as_deref())? }, None, None),
         };
         let mut request = BucketImport {
             folder: place.as_ref().map(|it| it.name.clone()).filter(|name| *name != store.url),
             from: store.url,
             run,
+            passphrase,
             region: store.region,
             access_key_id: store.access_key_id,
             secret_access_key: store.secret_access_key,

@@ -117,3 +117,22 @@ impl Passphrase {
         Ok(typed)
     }
 }
+
+/// Buckets need no passphrase, but one that is given shows whether their run is genuine.
+#[derive(clap::Args)]
+pub struct Signature {
+    /// Refuse a run of an export that was not signed with the passphrase in this file [default: COBBLE_PASSPHRASE, if it is set]
+    #[arg(long, value_name = "FILE")]
+    passphrase_file: Option<PathBuf>,
+    /// Take such a run all the same, as after an export with --no-accounts
+    #[arg(long)]
+    unsigned: bool,
+}
+
+impl Signature {
+    /// One in the environment is not meant for an export that has never had a passphrase.
+    pub fn passphrase_for(&self, run: &Manifest) -> Result<Option<String>> {
+        let is_meant = !self.unsigned && (self.passphrase_file.is_some() || run.has_accounts());
+        Ok(Passphrase { passphrase_file: self.passphrase_file.clone() }.given()?.filter(|_| is_meant))
+    }
+}
