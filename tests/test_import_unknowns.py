@@ -145,12 +145,12 @@ class Trial:
     def __init__(self, cluster, seed):
         self.cluster, self.s3, self.name, self.dice = cluster, cluster.s3(), new_name(), random.Random(seed)
         arn = f"arn:aws:s3:::{self.name}"
-        denial = {"Effect": "Deny", "Principal": "*", "Action": "s3:GetObject", "Resource": f"{arn}/denied"}
+        denial = {"Effect": "Deny", "Principal": "*", "Action": "s3:DeleteObject", "Resource": f"{arn}/notice"}
         documents = {"policy": json.dumps({"Version": "2012-10-17", "Statement": [denial]}), "lifecycle": RULES}
         self.store = MockStore(has_versions=seed % 2 == 0, page=4, documents=documents)
         if self.store.has_versions:
             documents["object-lock"] = LOCKED
-        self.store.put("denied", b"secret").is_public = True
+        self.store.put("notice", b"for all").is_public = True
         self.change()
         self.store.put("passing", b"soon gone")
 
