@@ -1,4 +1,4 @@
-# Bugs 2281, 2280, 2194, 2282, 2314, 2196, 2283, 2001, 1684 and 853: a quota refused what fitted
+# Bugs 2281, 2280, 2194, 2282, 2314, 2196, 2502, 2283, 2001, 1684 and 853: a quota refused what fitted
 
 Models found them, on real nodes. Clients do not repeat a 403, so a nightly backup stayed incomplete.
 
@@ -8,6 +8,7 @@ Models found them, on real nodes. Clients do not repeat a 403, so a nightly back
 | 2280, 2194 | A node went away just after it had deleted a version, which then kept its room for up to a day |
 | 2282, 2314, 2283 | The same for an ended upload's parts: for 20 minutes after a cut, and for 18 s with 10,000 parts and no fault |
 | 2196 | A PUT that was given up left a copy of the current version in the archive. That kept out the retry which would have mended it |
+| 2502 | A completion that was repeated while it ran left the same copy, with no fault |
 | 2001, 1684 | Counts are rationed. Without one a node refused by its estimate: for 0.2 s after a burst, and for 129 s with 900 buckets |
 | 853 | The reverse: while a move copied, the greater of its two sets counted, so a bucket could reach twice its quota |
 
@@ -18,7 +19,7 @@ Models found them, on real nodes. Clients do not repeat a 403, so a nightly back
 - The lower bound of a count has only current objects. Parts and old versions enter it by a walk (`buckets/walk.rs`), which leaves out what is hidden.
 - A walk stands while its bucket's count is unchanged, so a full account is walked once by each gateway. In a bucket that changes meanwhile, only entries older than the walk can refuse.
 - A bucket with no old versions has only its uploads walked.
-- A node removes the leftovers that its walks meet. The copy of a current version stays, since a PUT may be about to rely on it.
+- A node removes the leftovers that its walks meet. The copy of a current version stays, since a PUT may be about to rely on it. Until the key changes, it costs a walk near the quota, and the list of accounts counts it.
 - While a count of all buckets is not paid for, a node counts those that it has written to. That count is not published.
 - A move's two sets are added, less what the mover has published as copied (`quota/copies.rs`).
 - No answer waits for room to be freed any more. `is_tight`, `may_get_room` and `FREEING_TIME` are gone.
@@ -36,3 +37,6 @@ GetAccountSummary walks up to 5,000 entries, and beyond that marks a bucket with
 
 **The tests.** `freed_room.rs` and `counts.rs` in the simulator, `tests/faults/buckets/test_freed_room_after_faults.py` and `tests/test_freed_room.py`. The random runs in `freed_room.rs` keep a member near her quota
 amid kills, cuts and hang-ups. They judge each 403 by her listings before and after it, and each listing by the quota.
+
+**Open.** Under the seed shifts 2000 and 3000 one random run each finds more listed than the quota. In the one that was traced, a client had hung up amid the swap of a completion.
+The member then lists both the object and its upload, which share their blocks, and the quota counts them once. So the judge probably has to leave out such an upload. That is not tried yet.

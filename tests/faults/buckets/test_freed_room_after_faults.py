@@ -168,3 +168,23 @@ def test_a_member_with_many_buckets_can_replace_a_file_that_fits_her_quota(lyon,
     answers = Counter(last_word(lyon, key, "/dumps/latest", 2 * MB) for _ in range(20))
     assert answers == {200: 20}, f"her uploads got {answers}"
     assert last_word(lyon, key, "/dumps/too-much", 19 * MB) == "QuotaExceeded"
+
+
+@slow
+@with_control
+def test_a_completion_that_is_repeated_while_it_runs_takes_no_room(new_cluster, control):
+    """Each of ten completions is repeated 0 to 90 ms after it was sent. In the control that is after its answer."""
+    cluster = new_cluster(delays_ms=EVENLY_APART)
+    (lyon, gent, _), key = cluster.nodes, cluster.key
+    enable_versioning(lyon)
+
+    def complete_twice(path, pause):
+        upload = upload_parts(lyon, key, path, [4 * MB])
+        each(lambda turn: time.sleep(turn * pause) or done((lyon, gent)[turn].s3("POST", *upload)), (0, 1))
+
+    for number in range(10):
+        complete_twice(f"/photos/backup{number}", 2 if control else number / 100)
+    need([*map(len, versions(lyon).values())] == [1] * 10, "one version of each file")
+    need(lyon.cli("key", "quota", key.access_key, "--size", "50MB"), "a quota")
+    assert json.loads(lyon.cli("bucket", "show", "photos", "--json"))["usage"] == {"bytes": 40 * MB, "objects": 10}
+    check_room(lyon, key, "photos", listed=40 * MB, quota=50 * MB)

@@ -112,7 +112,7 @@ fn leftovers_take_no_room(is_versioned: bool, first: Ask, last: fn(&Listed) -> A
         let listed = Listed::at(w, a, bucket).await.bytes;
         assert!(usage(w, a, bucket).await.bytes > listed, "nothing was left over");
 
-        assert!(fitted(put(w, a, bucket, 1, (QUOTA - listed - 2000) as usize).await));
+        assert!(fitted(ask(w, a, bucket, Ask::Upload(1, (QUOTA - listed - 2000) as usize)).await));
         let shown = w.objects(a).listed_usage_of(&[Bucket::clone(bucket)], drop).await.unwrap();
         assert!(shown.is_exact() && shown.usage.bytes == QUOTA - 2000, "she is shown {:?}", shown.usage);
         assert!(!fitted(put(w, a, bucket, 2, 3000).await));
@@ -124,7 +124,7 @@ fn leftovers_take_no_room(is_versioned: bool, first: Ask, last: fn(&Listed) -> A
 
 #[test]
 fn a_deleted_version_takes_no_room_although_its_gateway_has_died() {
-    for rule in ["hidden_entries_take_no_room", "walk_leads_to_the_leftovers"] {
+    for rule in ["hidden_entries_take_no_room", "walk_ends_with_any_change", "walk_leads_to_the_leftovers"] {
         needs_rule(rule, || leftovers_take_no_room(true, Ask::Put(0, 12_000), |it| Ask::Delete(0, it.versions[1].1)));
     }
 }
@@ -136,6 +136,26 @@ fn the_parts_of_an_ended_upload_take_no_room_although_its_gateway_has_died() {
             leftovers_take_no_room(is_versioned, Ask::Upload(5, 12_000), |it| Ask::Abort(5, it.uploads[0].1));
             leftovers_take_no_room(is_versioned, Ask::Upload(5, 12_000), |it| Ask::Complete(5, it.uploads[0].1));
         }
+    });
+}
+
+#[test]
+fn a_version_that_a_stalled_write_has_archived_counts_once_and_is_kept() {
+    needs_rule("hidden_entries_take_no_room", || {
+        scene(Setup::default(), true, async |w, bucket, [a, b, c]| {
+            put(w, a, bucket, 0, 12_000).await.unwrap();
+            w.wait(5).await;
+            let step = w.net().hold(Calls::named("AcceptSwap").from(b));
+            let stalled = put(w, b, bucket, 0, 100);
+            step.catches(1).await;
+            // This node has never counted, so it does before it hands out the last room.
+            assert!(fitted(put(w, c, bucket, 1, 16_000).await));
+            step.release();
+            stalled.await.unwrap();
+            w.wait(30).await;
+            assert_eq!(Listed::at(w, a, bucket).await.bytes, 28_100);
+            assert!(!fitted(put(w, c, bucket, 2, 3000).await));
+        })
     });
 }
 
