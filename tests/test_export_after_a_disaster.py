@@ -7,6 +7,7 @@ from backups import attempt, blank_cluster, export, nightly, said
 from exported import answer, cli, restore, versions_in
 from harness import ZONES, wait_for
 from members import read
+from moving import both_ways
 
 
 def fill(cluster, place):
@@ -140,3 +141,22 @@ def test_what_was_deleted_hours_before_a_run_is_known_to_be_deleted(new_cluster,
     wait_for("her key", lambda: "refused" not in answer(new.s3(key=mallory).list_buckets))
     assert "close account mallory" in cli(new.nodes[0], "import", "accounts", "--from", tmp_path, "--yes").stdout
     assert "refused" in answer(new.s3(key=mallory).create_bucket, Bucket="more-phishing")
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2645, "the deleted account works")
+@both_ways
+def test_a_new_passphrase_forgets_no_deleted_account(new_cluster, tmp_path, trigger):
+    old = new_cluster(partitions=16, settings='[tuning]\ncollection_delay = "6s"').form()
+    node, mallory = old.nodes[0], old.new_key("mallory")
+    export(old, tmp_path)
+    cli(node, "account", "delete", "mallory", "--yes")
+    export(old, tmp_path)
+    time.sleep(20)
+    renewed = {"env": {"COBBLE_PASSPHRASE": "another passphrase"}} if trigger else {}
+    cli(node, "export", "--to", tmp_path, *["--new-passphrase"] * trigger, **renewed)
+    new = blank_cluster(new_cluster)
+    cli(new.nodes[0], "import", "accounts", "--from", tmp_path, "--run", 1, "--yes")
+    wait_for("her key", lambda: "refused" not in answer(new.s3(key=mallory).list_buckets))
+    cli(new.nodes[0], "import", "accounts", "--from", tmp_path, "--yes", **renewed)
+    assert "refused" in answer(new.s3(key=mallory).create_bucket, Bucket="phishing"), "the deleted account works"

@@ -8,7 +8,8 @@ import blake3
 import pytest
 from backups import attempt, blank_cluster, export, said
 from exported import PASSPHRASE, cli, path_of, restore, rows
-from harness import ROOT, run
+from harness import ROOT, http, run
+from moving import both_ways, outcome_of
 
 
 def rewrite_page(place, link, change):
@@ -79,3 +80,34 @@ def test_an_export_from_before_signatures_is_signed_from_its_next_run_on(new_clu
     assert "is intact" in export(cluster, place, "--verify")
     shutil.rmtree(place / "signatures")
     expect_refusals(cluster.nodes[0], place)
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2646, "the forged file is restored")
+@both_ways
+def test_a_new_passphrase_vouches_for_no_forged_run(cluster, s3, bucket, new_cluster, tmp_path, trigger):
+    s3.put_object(Bucket=bucket, Key="install.sh", Body=b"original")
+    export(cluster, tmp_path, bucket)
+    forge(tmp_path)
+    renewed = {"env": {"COBBLE_PASSPHRASE": "another passphrase"}} if trigger else {}
+    attempt(cluster.nodes[0], "export", "--to", tmp_path, bucket, *["--new-passphrase"] * trigger, **renewed)
+    new = blank_cluster(new_cluster)
+    for command in "import accounts --yes --from", "import buckets --from":
+        attempt(new.nodes[0], *command.split(), tmp_path, **renewed)
+    assert http(f"{new.endpoint()}/{bucket}/install.sh")[0] != 200, "the forged file is restored, and public"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2647, "the revoked key works")
+@both_ways
+def test_a_restore_notices_that_the_last_run_was_deleted(cluster, bucket, new_cluster, tmp_path, trigger):
+    key = cluster.nodes[0].json("key", "create", bucket, "--account", "tests")
+    export(cluster, tmp_path, bucket)
+    cli(cluster.nodes[0], "key", "revoke", key["access_key_id"])
+    export(cluster, tmp_path, bucket)
+    if trigger:
+        (tmp_path / "runs/000002").unlink()
+    new = blank_cluster(new_cluster)
+    done = attempt(new.nodes[0], "import", "accounts", "--from", tmp_path, "--yes")
+    is_let_in = outcome_of(new.s3(key=key).list_buckets) == "done"
+    assert done.returncode == 1 or not is_let_in, f"the revoked key works after {said(done)}"

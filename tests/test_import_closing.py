@@ -4,13 +4,15 @@ import glob
 import json
 import os
 import sys
+import threading
 import time
 
 import pytest
-from backups import blank_cluster
+from backups import begun, blank_cluster
 from exported import PASSPHRASE, cli, path_of, restore, versions_in
-from harness import client_environment, http, run, wait_for
-from moving import Move, allow, both_ways, deny, outcome_of
+from harness import PATIENCE, client_environment, http, run, wait_for
+from mock_store import MockStore
+from moving import Move, allow, both_ways, bring, deny, new_name, outcome_of
 from other_store import environment_for, import_buckets, proxy, versions
 from wire import keys, read, send
 
@@ -292,3 +294,88 @@ def test_a_version_that_cannot_be_restored_does_not_make_the_one_before_it_curre
     restore(new.nodes[0], tmp_path)
     assert versions(s3, "history") == versions(old.s3(), "history")
     assert http(f"{new.endpoint()}/history/page")[0] == 403
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2641, "the deleted file is served")
+@both_ways
+@pytest.mark.parametrize("reader", ["member", "acl", "own_policy"])
+def test_a_kill_amid_a_key_leaves_no_deleted_file_on_top(cluster, s3, reader, trigger):
+    """A file was written twice and deleted. The run is killed as it fetches the second body, or in the control ends."""
+    node, name, has_come, may_go = cluster.nodes[0], new_name(), threading.Event(), threading.Event()
+    store = MockStore(has_versions=True)
+    store.put("notice", b"for all")
+
+    def hold(method, key, query, answer):
+        if (method, query) == ("GET", {"versionId": second.id}):
+            has_come.set()
+            may_go.wait(PATIENCE)
+        return answer
+
+    with store.serving() as url:
+        bring(cluster, url, name, check=True)
+        if reader == "own_policy":
+            s3.put_bucket_policy(Bucket=name, Policy=policy(allow("GetObject", f"arn:aws:s3:::{name}/*")))
+        store.put("withdrawn", b"first").is_public = reader == "acl"
+        second, _, store.quirk = store.put("withdrawn", b"second"), store.put("withdrawn", None), hold
+        with begun(node, "import", "buckets", "--from", url, name) as job:
+            assert has_come.wait(PATIENCE)
+            wait_for("the first version", lambda: len(versions(s3, name)) > 1)
+            if trigger:
+                node.kill()
+            may_go.set()
+            job.wait(PATIENCE)
+    if trigger:
+        node.start()
+        cluster.wait_ready()
+    if reader == "member":
+        assert outcome_of(s3.get_object, Bucket=name, Key="withdrawn") == "NoSuchKey", "the deleted file is served"
+    else:
+        assert http(f"{node.s3_url}/{name}/withdrawn")[0] != 200, "the deleted file is served to strangers"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2642, "the imported rule has deleted")
+@both_ways
+def test_a_member_who_adds_a_rule_sets_no_imported_rule_off(cluster, s3, trigger):
+    """A draft is imported, and then made final at the source. She adds a rule for her logs, but not in the control."""
+    drafts = "<Filter><Tag><Key>state</Key><Value>draft</Value></Tag></Filter><Expiration><Days>30</Days></Expiration>"
+    rules = f"<LifecycleConfiguration><Rule><ID>a</ID><Status>Enabled</Status>{drafts}</Rule></LifecycleConfiguration>"
+    store, name = MockStore(documents={"lifecycle": rules}), new_name()
+    (thesis := store.put("thesis", b"x")).tags = {"state": "draft"}
+    with store.serving() as url:
+        bring(cluster, url, name, check=True)
+        thesis.tags = {"state": "final"}
+        if trigger:
+            all_rules = [*s3.get_bucket_lifecycle_configuration(Bucket=name)["Rules"], {"Status": "Enabled"} | LOGS]
+            s3.put_bucket_lifecycle_configuration(Bucket=name, LifecycleConfiguration={"Rules": all_rules})
+        time.sleep(10)
+        done = bring(cluster, url, name, check=True)
+    assert keys(s3, name) == ["thesis"], f"the imported rule has deleted the thesis for good: {done.stdout}"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2644, "a stranger reads")
+@both_ways
+def test_an_open_bucket_publishes_nothing_that_its_source_got_after_it_was_closed(move, trigger):
+    """The member closes her bucket in MinIO and stores a diary: once the run has read its policy, or before the run."""
+    move.make("notice")
+    move.minio.mc("anonymous", "set", "download", f"old/{move.name}")
+    is_armed = []
+
+    def close():
+        is_armed.clear()
+        move.old.delete_bucket_policy(**move.it)
+        move.put("diary")
+
+    def after_the_policy(method, path, *answer):
+        if is_armed and "policy" in path:
+            close()
+        return answer
+
+    with proxy(move.minio, after_the_policy) as url:
+        move.run(url=url)
+        is_armed.append(True) if trigger else close()
+        move.run(url=url, check=False)
+    assert "diary" in keys(move.new, move.name), move.said
+    assert as_stranger(move, "diary") == 403, f"a stranger reads the diary: {move.said}"

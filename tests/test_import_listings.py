@@ -4,6 +4,7 @@ import re
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import parse_qs, urlsplit
 
+import pytest
 from mock_store import MockStore
 from moving import both_ways, bring, new_name, outcome_of
 from other_store import proxy, versions
@@ -87,3 +88,13 @@ def test_what_a_large_run_leaves_undone_is_told_once(move, trigger):
         done = move.run(url=url, check=False)
     is_left = outcome_of(move.new.head_object, **move.it, Key="withdrawn") == "done"
     assert (is_left, done.stdout.count('"withdrawn"'), done.stdout.count('"odd')) == (trigger, trigger, 1), move.said
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2643, "is missing after exit 0")
+@both_ways
+def test_a_key_that_no_listing_has_ever_shown_arrives_or_fails_the_run(move, trigger):
+    move.make("photos/beach", "photos" if trigger else "photos.txt")
+    move.old.head_object(**move.it, Key="photos/beach")
+    done = move.run(check=False)
+    assert done.returncode == 1 or "photos/beach" in keys(move.new, move.name), "the photo is missing after exit 0"

@@ -34,3 +34,26 @@ def test_deletions_take_no_room_beyond_a_quota(new_cluster, minio, way):
             move.put(key)
         move.run()
         assert [it["Key"] for it in move.new.list_objects_v2(**move.it)["Contents"]] == ["later"]
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2652, "more deletions pass")
+@pytest.mark.parametrize("way", ["another node", "a restart", "control"])
+def test_a_used_up_allowance_of_deletions_is_not_renewed(new_cluster, minio, way):
+    cluster = new_cluster(partitions=16).form()
+    move, node = Move(cluster, minio, "--no-grants"), cluster.nodes[1]
+    move.make()
+    move.run()
+    node.cli("account", "quota", "tests", "--size", "10kB")
+
+    def passing(node, name):
+        s3 = cluster.s3(node)
+        return sum(outcome_of(s3.delete_object, **move.it, Key=f"{name}-{it}") == "done" for it in range(300))
+
+    assert 0 < passing(node, "first") < 300
+    if way == "a restart":
+        node.stop()
+        node.start()
+        cluster.wait_ready()
+    more = passing(cluster.nodes[2] if way == "another node" else node, "second")
+    assert more == 0, f"{more} more deletions pass"

@@ -246,3 +246,35 @@ def test_two_people_of_one_name_share_no_account(cluster, tmp_path, trigger):
     one, two = (cluster.s3(key=key_of(who + mark)) for _, who in rows)
     assert (outcome_of(one.create_bucket, Bucket=f"diary-{mark}") == "done") != trigger
     assert outcome_of(two.list_objects_v2, Bucket=f"diary-{mark}") != "done"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2648, "she still reads")
+@both_ways
+def test_a_user_who_was_removed_from_the_old_store_is_shut_out_or_fails_the_run(cluster, move, trigger):
+    """In the control she is disabled there."""
+    move.make("minutes")
+    leaver, _ = user_of(move), add_user(move.minio, allow("*", "arn:aws:s3:::elsewhere/*"))
+    bring(cluster, move)
+    move.minio.mc("admin", "user", "remove" if trigger else "disable", "old", leaver)
+    done = import_accounts(cluster, move.minio, check=False)
+    there, here = in_both(move, leaver, "get_object", Key="minutes")
+    assert there != "done"
+    assert here != "done" or done.returncode == 1, "she still reads after exit 0"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2649, "only MinIO refuses")
+@both_ways
+@pytest.mark.parametrize("action", ["GetObjectAttributes", "GetBucketLocation"])
+def test_a_key_gains_neither_attributes_nor_the_location(cluster, move, action, trigger):
+    """In the control her policy names the action."""
+    move.make("photo")
+    member = user_of(move, "GetObject PutObject DeleteObject ListBucket" + f" {action}" * (not trigger))
+    bring(cluster, move)
+    if action == "GetObjectAttributes":
+        there, here = in_both(move, member, "get_object_attributes", Key="photo", ObjectAttributes=["ETag"])
+    else:
+        there, here = in_both(move, member, "get_bucket_location")
+    assert there == ("AccessDenied" if trigger else "done")
+    assert here == there, "only MinIO refuses it"

@@ -248,3 +248,20 @@ def test_no_spoilt_answer_of_any_kind_hides_behind_exit_0(cluster, failure, seed
 @pytest.mark.parametrize("failure", ["404", "page", "403"])
 def test_no_answer_that_stays_spoilt_hides_behind_exit_0(cluster, failure, which):
     replace_each_request(cluster, 4, which, failure, 1000)
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2650, "the rules are gone")
+@both_ways
+@pytest.mark.parametrize("setting", ["cors", "lifecycle"])
+def test_two_empty_404s_remove_no_rules(cluster, s3, setting, trigger):
+    """In the control there is one."""
+    rule = "<CORSRule><AllowedMethod>GET</AllowedMethod><AllowedOrigin>*</AllowedOrigin></CORSRule>"
+    documents = {"cors": f"<CORSConfiguration>{rule}</CORSConfiguration>", "lifecycle": RULES}
+    store, name, failures = MockStore(documents=documents), new_name(), [(404, {}, "")] * (1 + trigger)
+    with store.serving() as url:
+        bring(cluster, url, name, check=True)
+        store.quirk = lambda method, key, query, answer: failures.pop() if failures and setting in query else answer
+        done = bring(cluster, url, name)
+    call = s3.get_bucket_cors if setting == "cors" else s3.get_bucket_lifecycle_configuration
+    assert outcome_of(call, Bucket=name) == "done", f"the rules are gone after exit {done.returncode}"

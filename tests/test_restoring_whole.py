@@ -6,7 +6,7 @@ import subprocess
 import pytest
 from exported import cli, path_of, versions_in
 from moving import both_ways
-from other_store import contents, versions
+from other_store import contents, proxy, versions
 from wire import keys, read
 
 
@@ -73,3 +73,26 @@ def test_a_key_under_a_members_delete_marker_is_named(cluster, s3, bucket, tmp_p
         assert f'kept {bucket} "thesis": a member has deleted it here; --replace' in said and keys(s3, bucket) == []
         cli(node, *command, "--replace")
     assert read(s3, bucket, "thesis") == b"x"
+
+
+@pytest.mark.slow
+@pytest.mark.known_issue(2640, "the older version never comes")
+@both_ways
+def test_a_proxys_404_is_not_taken_for_a_missing_file(cluster, s3, bucket, minio, trigger):
+    """The proxy has no route for the older version's file during one run. In the control it answers 403."""
+    node, copy, asked = cluster.nodes[0], f"copy-of-{bucket}", []
+    keep_versions(s3, bucket)
+    broken, failure = [], (404, b"404 page not found\n") if trigger else (403, b"Forbidden\n")
+    spoil = lambda method, path, *answer: asked.append(path) or (failure if path in broken else answer)
+    with proxy(minio, spoil, is_gateway=True) as url:
+        place = f"{url}/export-of-{bucket}"
+        for body in b"older", b"newer":
+            s3.put_object(Bucket=bucket, Key="thesis", Body=body)
+            cli(node, "export", "--to", place, "--no-accounts", bucket)
+        restore = lambda: cli(node, "import", "buckets", "--from", place, bucket, "--as", copy, "--yes", check=False)
+        broken.append(next(path for path in asked if path.endswith(".0")))
+        first = restore()
+        assert first.returncode == 1, first.stdout
+        broken.clear()
+        second = restore()
+    assert versions(s3, copy) == versions(s3, bucket), f"the older version never comes: {first.stdout}{second.stdout}"

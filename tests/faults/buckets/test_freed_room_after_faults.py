@@ -9,7 +9,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support.harness import each, eventually, need, slow, with_control
+from support.harness import each, eventually, known_issue, need, slow, with_control
 from support.steps import EVENLY_APART, MB, cut_off, done, enable_versioning, iam, kill, texts, versions
 
 FAR = (100, 100, 100)
@@ -188,3 +188,27 @@ def test_a_completion_that_is_repeated_while_it_runs_takes_no_room(new_cluster, 
     need(lyon.cli("key", "quota", key.access_key, "--size", "50MB"), "a quota")
     assert json.loads(lyon.cli("bucket", "show", "photos", "--json"))["usage"] == {"bytes": 40 * MB, "objects": 10}
     check_room(lyon, key, "photos", listed=40 * MB, quota=50 * MB)
+
+
+@slow
+@known_issue(2651, "the list of accounts counts", by_chance=True)
+@with_control
+def test_the_list_of_accounts_counts_a_file_once_after_its_replacement_was_given_up(new_cluster, control):
+    """She hangs up amid replacing a file, later each time. In the control her bodies never end."""
+    lyon = new_cluster(delays_ms=FAR).nodes[0]
+    enable_versioning(lyon)
+    for tenths in range(2, 12):
+        done(lyon.s3("PUT", f"/photos/dump{tenths}", os.urandom(MB)))
+    time.sleep(7)
+    for tenths in range(2, 12):
+        connection = lyon.begin("PUT", f"/photos/dump{tenths}", 100_000)
+        connection.send(os.urandom(100_000 - control))
+        time.sleep(tenths / 10)
+        connection.close()
+        time.sleep(2)
+    listed = sum(map(len, versions(lyon).values()))
+
+    def counted():
+        return sum(it["usage"]["objects"] for it in json.loads(lyon.cli("account", "list", "--json")))
+
+    assert eventually(lambda: counted() == listed, 30), f"the list of accounts counts {counted()} of {listed} versions"

@@ -13,8 +13,10 @@ from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlencode, urlsplit
 
-from support.harness import finish, need, slow, with_control
-from support.steps import run
+from support.harness import eventually, finish, known_issue, need, slow, with_control
+from support.layouts import await_absence
+from support.losses import accept_loss
+from support.steps import FOUR_SITES, answered, kill, run
 
 
 def encoded(data):
@@ -136,3 +138,38 @@ def test_a_token_may_name_further_audiences_if_it_was_issued_to_cobble(lyon):
             assert provider.sign_in(aud=["another", "cobble"], **claims).status != 200, claims
         assert provider.sign_in(aud=["another", "4711"], azp="cobble").status != 200
         assert provider.sign_in(aud=["cobble", "4711"], azp="cobble").status == 200
+
+
+@slow
+@known_issue(2655, "members are locked out")
+@with_control
+def test_members_sign_in_by_the_provider_after_an_accepted_loss(new_cluster, control):
+    """They join while porto is off, or in the control before. Lyon and gent then lose their disks, and porto returns.
+    Graz has run all the while, and knows every account."""
+    cluster = new_cluster(zones=FOUR_SITES)
+    lyon, gent, porto, graz = cluster.nodes
+    names = [f"member{number}" for number in range(24)]
+    with ExitStack() as cleanup:
+        provider = Provider(graz, cleanup)
+
+        def sign_in(name):
+            return answered(lambda: provider.sign_in(sub=name, preferred_username=name))
+
+        if not control:
+            kill(porto)
+            await_absence(porto, graz)
+        for name in names:
+            need(eventually(lambda name=name: sign_in(name).status == 200, 60), "a member to join")
+        need(graz.cli("settings", "set", "oidc_sign_up=false"), "the end of joining")
+        time.sleep(10)
+        kill(lyon, gent, porto)
+        for node in (lyon, gent):
+            node.wipe("meta", "blocks")
+        for node in (lyon, gent, porto):
+            node.start()
+        time.sleep(15)
+        accept_loss(graz)
+        need(eventually(cluster.is_whole, 120), "a whole cluster")
+        need(all(graz.cli("account", "show", name) for name in names), "every account to be kept")
+        refused = [reply for reply in map(sign_in, names) if reply.status != 200]
+    assert not refused, f"{len(refused)} of {len(names)} members are locked out: {refused[0]}"

@@ -4,19 +4,21 @@ import os
 import time
 
 import pytest
-from support.harness import eventually, need, slow, with_control
+from support.harness import eventually, known_issue, need, slow
 from support.losses import accept_loss
 from support.steps import enable_versioning, kill, move, stage, versions
+
+BEGUN_BY_0_5 = pytest.param("begun_by_0_5", marks=known_issue(2653, "versions are lost", by_chance=True))
 
 
 @slow
 @pytest.mark.skipif(not os.environ.get("COBBLE_PREVIOUS"), reason="no earlier release is named")
-@with_control
-def test_a_gateway_of_0_5_takes_no_old_version_along_into_a_loss_amid_a_move(new_cluster, monkeypatch, control):
+@pytest.mark.parametrize("case", ["fault", BEGUN_BY_0_5, "control"])
+def test_a_gateway_of_0_5_takes_no_old_version_along_into_a_loss_amid_a_move(new_cluster, monkeypatch, case):
     """Six nodes. All but one in lyon have been upgraded, and in the control that one too. One in porto dies as the
     bucket begins to move, and each note is written twice more through lyon. That node's disk and one in gent are then
     lost, and porto's returns."""
-    newest = os.environ["COBBLE"]
+    newest, control = os.environ["COBBLE"], case == "control"
     monkeypatch.setenv("COBBLE", os.environ["COBBLE_PREVIOUS"])
     cluster = new_cluster(zones=("lyon", "gent", "porto") * 2, delays_ms=(20,) * 6, partitions=64)
     lyon, gent, porto = cluster.nodes[:3]
@@ -27,7 +29,9 @@ def test_a_gateway_of_0_5_takes_no_old_version_along_into_a_loss_amid_a_move(new
     monkeypatch.setenv("COBBLE", newest)
     for node in cluster.nodes[0 if control else 1 :]:
         node.restart()
-    if not control and not move(gent, 40):
+    if case == "begun_by_0_5":
+        need(eventually(lambda: move(lyon, 40), 60), "the node of 0.5 to begin the move")
+    elif not control and not move(gent, 40):
         # The refusal lasts only while a node runs 0.5.
         lyon.restart()
     assert eventually(lambda: stage(gent) or move(gent, 40), 60), "the move is refused although every node is upgraded"
