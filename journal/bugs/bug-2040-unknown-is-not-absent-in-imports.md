@@ -45,7 +45,8 @@ Absent needs one of S3's error codes, and a document needs its own root. An answ
 
 A wrong address that answers with a web page takes eight seconds to fail. None of this was timed.
 
-**What is left.** A proxy that sends an empty 404 for `?cors` or `?lifecycle` twice, and passes `?versioning` between, removes those rules until the next run. Garage answers just so.
+**What is left.** A proxy that sends an empty 404 for `?cors` or `?lifecycle` twice, and passes `?versioning` between, removes those rules until the next run. Garage answers just so. That is known issue 2650.
+The store of an export is still believed when it sends any 404 (`remote/src/shelf.rs`), so a restore with `--yes` passes over that version for good (2640).
 
 ## The tests
 

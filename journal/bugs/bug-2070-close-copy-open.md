@@ -39,9 +39,9 @@ Rules that an import has set spare imported versions until `import finish` (`Buc
 - **A cover alone** leaves the old version public after a kill amid a key. Putting versions *beneath* a cover would need no closing, but the archive takes only what has been current, and changing that is a new protocol.
 - **Comparing policies by their text** closed a public bucket at every run, since MinIO lists actions in a new order at each request. They are compared as sets.
 - **Covering every key that lags** would hide a file after one passing error. So what an earlier run has left on top stays, unless the newest version can never come.
-- A kill amid a key still shows its old version to the bucket's members until the next run. Strangers get it by the version's own public ACL, by a policy that a member has set here, or under `--only`, which changes no setting.
-- A member who edits imported rules makes all of them her own, and they then act at once. So do they on a node of e78254ac.
-- A source that turns private amid a run is noticed before the bucket opens. One that was open already stays so until the next run.
+- A kill amid a key still shows its old version to the bucket's members until the next run. Strangers get it by the version's own public ACL, by a policy that a member has set here, or under `--only`, which changes no setting. That is known issue 2641, whose test lacks only `--only`.
+- A member who edits imported rules makes all of them her own, and they then act at once (2642). So do they on a node of e78254ac.
+- A source that turns private amid a run is noticed before the bucket opens. One that was open already stays so until the next run (2644). The run exits with 0, and publishes what the source got after it was closed.
 
 ## Tests
 

@@ -22,8 +22,8 @@ One table, `objects/src/accounts/minio_actions.rs`, now reads the actions of use
 - **The condition `aws:PrincipalType`** would say "unsigned" too. But a node of e78254ac cannot parse it, and would then refuse the bucket's owner as well. It takes the id that S3 gives
   anonymous callers for an account that nobody has. So it refuses strangers, and serves members as before.
 - **Binding only the Denys to strangers** would open the hidden prefix to every member, under the Allow to `*`.
-- **A new action for attributes** would change the stored set of all actions. An Allow of `GetObject` still gives an object's attributes, and one to list or write gives the bucket's location. MinIO asks for each by name.
-- **A removed user does not fail the run,** since a second store's export lacks all of the first one's members.
+- **A new action for attributes** would change the stored set of all actions. An Allow of `GetObject` still gives an object's attributes, and one to list or write gives the bucket's location. MinIO asks for each by name. That is known issue 2649.
+- **A removed user does not fail the run,** since a second store's export lacks all of the first one's members. She goes on working here (2648).
 
 ## What it costs
 

@@ -24,7 +24,7 @@ Dropping repeated ids is not enough for 2079, since the repeat may begin with a 
 
 A bucket with versions is listed twice, at the same time. The reporter keeps up to 4 MB of digests.
 
-**What is left.** A key that no listing shows, and of which no earlier run has brought anything, cannot be known. The guide tells how to avoid that in MinIO.
+**What is left.** A key that no listing shows, and of which no earlier run has brought anything, cannot be known (known issue 2643). The guide tells how to avoid that in MinIO.
 
 ## The tests
 

@@ -19,7 +19,7 @@ Models found them, on real nodes. Clients do not repeat a 403, so a nightly back
 - The lower bound of a count has only current objects. Parts and old versions enter it by a walk (`buckets/walk.rs`), which leaves out what is hidden.
 - A walk stands while its bucket's count is unchanged, so a full account is walked once by each gateway. In a bucket that changes meanwhile, only entries older than the walk can refuse.
 - A bucket with no old versions has only its uploads walked.
-- A node removes the leftovers that its walks meet. The copy of a current version stays, since a PUT may be about to rely on it. Until the key changes, it costs a walk near the quota, and the list of accounts counts it.
+- A node removes the leftovers that its walks meet. The copy of a current version stays, since a PUT may be about to rely on it. Until the key changes, it costs a walk near the quota, and the list of accounts counts it (known issue 2651).
 - While a count of all buckets is not paid for, a node counts those that it has written to. That count is not published.
 - A move's two sets are added, less what the mover has published as copied (`quota/copies.rs`).
 - No answer waits for room to be freed any more. `is_tight`, `may_get_room` and `FREEING_TIME` are gone.

@@ -49,7 +49,7 @@ Only a second sync for each commit would close that.
 A commit read the time, synced a revocation, and gave a waiver that ran from the old time. After a sync of over a second, its own write broke that waiver.
 
 The time is now read after all syncs. A commit also looks at its log's time before it is answered, and revokes a waiver that a pause has made late. That costs an `fstat` for each commit with a waiver.
-A pause of a second just before the write, with a crash before that revocation, still gives the false alarm. To forgive that could pass a backup.
+A pause of a second just before the write, with a crash before that revocation, still gives the false alarm (known issue 2654). To forgive that could pass a backup.
 
 ## Tests
 

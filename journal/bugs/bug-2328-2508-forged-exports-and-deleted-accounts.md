@@ -18,11 +18,11 @@ I first meant a run to refuse an unsigned base, or to write it all again. But a 
 
 **It costs** three more Argon2 hashes of 64 MiB in a run. A run that goes back to one with `--no-accounts` needs `--unsigned` to be restored with the passphrase.
 
-**It leaves** a forger free to delete runs, and so to put an older one in front. One who has kept accounts from before signatures can use those until the passphrase is changed. `--new-passphrase` cannot check the run before it.
+**It leaves** a forger free to delete runs, and so to put an older one in front (known issue 2647). One who has kept accounts from before signatures can use those until the passphrase is changed. `--new-passphrase` cannot check the run before it, and signs what was forged (2646).
 
 ## 2508: a second restore left a deleted account open
 
-A run took its deleted accounts from gossip, which forgets them after an hour or two. Now it also keeps the last run's, and asks the register about each account that has gone since. A run with `--new-passphrase` cannot read the last one's, and begins the list anew.
+A run took its deleted accounts from gossip, which forgets them after an hour or two. Now it also keeps the last run's, and asks the register about each account that has gone since. A run with `--new-passphrase` cannot read the last one's, and begins the list anew (known issue 2645).
 
 ## Tests
 

@@ -15,6 +15,6 @@ Beyond that it reads first, and refuses only a key that has neither an entry nor
 | Count the traces on the replicas | They lie in all partitions, so each count would ask all |
 
 **The cost.** Beyond the allowance each change takes a read more, and a new key gets 403 through that node until the import is finished.
-As with failed uploads, each node has its own allowance, and a restart forgets it. So the bound is a multiple of the quota.
+As with failed uploads, each node has its own allowance, and a restart forgets it. So the bound is a multiple of the quota (known issue 2652).
 
 **The tests.** `traces_are_bounded_by_a_quota_and_a_full_one_lets_members_delete` in the simulator, and `tests/test_import_quotas.py`.

@@ -6,6 +6,6 @@ Until the switch to format 10, a node of 0.6 now begins no move of a bucket with
 
 **Cost.** Such moves, also those that fit a bucket's shards to its size, wait for the upgrade, and while a node is away for the switch.
 
-**What stays open.** 0.5 cannot be mended. A move that a node of 0.5 begins, or that is under way when a node goes back, is as exposed as it is in a cluster of 0.5.
+**What stays open (known issue 2653).** 0.5 cannot be mended. A move that a node of 0.5 begins, or that is under way when a node goes back, is as exposed as it is in a cluster of 0.5. The first of those lost 9 of 150 versions.
 
 The test is `tests/faults/upgrades/test_moves_beside_the_last_release.py`.

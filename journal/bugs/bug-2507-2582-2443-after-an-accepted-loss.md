@@ -4,7 +4,7 @@ A model that tested the operator's tools found the first two on real nodes, and 
 
 **2507.** `accept-loss` keeps buckets from gossip, but an owner's buckets are known by their holdings, which are plain entries. For 10 of 16 members the bucket was served, and was missing from ListBuckets, from the quota and from `account delete`.
 The review after a loss now writes the first holding of each bucket again, beside the holds of moves (`objects/src/upkeep/revival.rs`). That costs a read for each bucket whose owner's partition was lost.
-By reading, the register that leads from an identity at the provider to its account is not restored either. That was not staged.
+The register that leads from an identity at the provider to its account is still not restored, which locked out 7 of 24 members. That is known issue 2655, in `tests/faults/rights/test_providers_tokens.py`.
 
 **2582.** The check for older releases asked a call that 0.5 has too, and the steps that 0.5 lacks took "unknown call" for "done". So versions were hidden, and deleted ones came back. The check now asks for the release, and an unknown call is an error.
 A survivor of 0.5 must be upgraded first, as the changelog had said.
