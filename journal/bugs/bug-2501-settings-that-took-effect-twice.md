@@ -20,7 +20,7 @@ The rule `bucket_id_lives_once` guarded one caller against the same thing, and i
 | Try again if the value is as it was found | That is just the policy's case: the rival has put the old value back |
 
 **Cost.** One small call to each replica for each change of a register, which nobody waits for, and up to 1 MB on each node. A change that is outbid after its accept may take one more trip.
-Older nodes keep and tell no lineage, so amid an upgrade such a change can get 503.
+Older nodes keep and tell no lineage, so amid an upgrade such a change can get 503. That is known issue 2602: a model saw it in 23 of 388 rival changes, with no fault. Running the edit again would bring this bug back.
 
 ## Tests
 
