@@ -41,6 +41,9 @@ a counted commit is a copy. The count never vouches for a folder. It replaced th
 **The cost.** One `pwrite` to memory for each commit, and at most one sync a second and 1% of the cache folder's disk. On ZFS each commit has a third sync, and hangs if that disk does.
 A disk that lies about its syncs is now exposed if the cache folder lies on another, so two such after one power cut need an operator.
 
+**One false alarm is new (known issue 2613),** and a model found it. A store that loses its index under 0.5 gets a new id but keeps its lineage, so the count from before going back seems to name commits that are all missing.
+An untried cure is to ignore another store's count once the lineage has gone on by over one turn. The test is `tests/faults/upgrades/test_lost_rows_after_going_back.py`.
+
 **What stays (2540).** A power cut takes the counts of the last seconds. A snapshot below the file system from within those, which is rolled back before the next start, is not noticed.
 Only a second sync for each commit would close that.
 
