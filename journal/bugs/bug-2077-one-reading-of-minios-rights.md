@@ -23,6 +23,8 @@ One table, `objects/src/accounts/minio_actions.rs`, now reads the actions of use
   anonymous callers for an account that nobody has. So it refuses strangers, and serves members as before.
 - **Binding only the Denys to strangers** would open the hidden prefix to every member, under the Allow to `*`.
 - **A new action for attributes** would change the stored set of all actions. An Allow of `GetObject` still gives an object's attributes, and one to list or write gives the bucket's location. MinIO asks for each by name. That is known issue 2649.
+- **Three writes still need more than in MinIO, and nobody is named** (known issue 2632, which a model found). A copy drops its source's tags without `GetObjectTagging`, an upload with a hold needs `PutObjectLegalHold`,
+  and `If-Match` needs `GetObject`. The test is `tests/test_imported_keys_writes.py`.
 - **A removed user does not fail the run,** since a second store's export lacks all of the first one's members. She goes on working here (2648).
 
 ## What it costs

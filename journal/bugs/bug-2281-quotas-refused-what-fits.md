@@ -38,5 +38,8 @@ GetAccountSummary walks up to 5,000 entries, and beyond that marks a bucket with
 **The tests.** `freed_room.rs` and `counts.rs` in the simulator, `tests/faults/buckets/test_freed_room_after_faults.py` and `tests/test_freed_room.py`. The random runs in `freed_room.rs` keep a member near her quota
 amid kills, cuts and hang-ups. They judge each 403 by her listings before and after it, and each listing by the quota.
 
+**Known issue 2633.** A model found that a move still lets one node pass a quota: 3.2 MB were listed under 2.5, in 2 of 16 timings. By reading, `quota/counts.rs` takes all that a count has above the walk before it
+for the two sets' overlap, also a completion's parts, and takes that off later counts. An untried cure is to keep an overlap only from a walk whose counts before and after agree.
+
 **Open.** Under the seed shifts 2000 and 3000 one random run each finds more listed than the quota. In the one that was traced, a client had hung up amid the swap of a completion.
 The member then lists both the object and its upload, which share their blocks, and the quota counts them once. So the judge probably has to leave out such an upload. That is not tried yet.

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from support.harness import each, eventually, known_issue, need, slow, with_control
-from support.steps import EVENLY_APART, MB, cut_off, done, enable_versioning, iam, kill, texts, versions
+from support.steps import EVENLY_APART, MB, cut_off, done, enable_versioning, iam, kill, move, stage, texts, versions
 
 FAR = (100, 100, 100)
 mishaps = pytest.mark.parametrize(
@@ -212,3 +212,41 @@ def test_the_list_of_accounts_counts_a_file_once_after_its_replacement_was_given
         return sum(it["usage"]["objects"] for it in json.loads(lyon.cli("account", "list", "--json")))
 
     assert eventually(lambda: counted() == listed, 30), f"the list of accounts counts {counted()} of {listed} versions"
+
+
+@slow
+@known_issue(2633, "quotas of 2.5 MB hold .*3200000", by_chance=True)
+@with_control
+def test_a_completion_beside_a_walk_gives_no_room_amid_a_move(new_cluster, control):
+    """Each member has 1 MB under a quota of 2.5 MB, and completes an upload of 1 MB more, each a little later after she
+    has sent a PUT of 1.2 MB, which cannot fit. A node is down, so the moves wait. In the control no bucket moves."""
+    cluster = new_cluster(delays_ms=FAR)
+    lyon, _, porto = cluster.nodes
+    buckets = [f"videos-{number}" for number in range(16)]
+    keys = dict(zip(buckets, each(lambda it: cluster.new_member(it, "2500kB"), buckets), strict=True))
+    each(lambda it: done(lyon.s3("PUT", f"/{it}/old", bytes(MB), key=keys[it])), buckets)
+
+    def is_draining(bucket):
+        return str(stage(lyon, bucket)).lower() == "draining"
+
+    if not control:
+        need(all(each(lambda it: move(lyon, 2, it), buckets)), "the moves to begin")
+        need(eventually(lambda: all(each(is_draining, buckets)), 20), "writes to go to the new shards")
+    kill(porto)
+    time.sleep(5)
+
+    def listed_in_the_end(number):
+        bucket, key = buckets[number], keys[buckets[number]]
+        upload, parts = upload_parts(lyon, key, f"/{bucket}/film", [MB])
+        time.sleep(3)
+        with ThreadPoolExecutor() as pool:
+            pool.submit(lambda: time.sleep(2) or last_word(lyon, key, f"/{bucket}/too-much", 1200_000))
+            time.sleep(number / 4)
+            done(lyon.s3("POST", upload, parts, key=key))
+        time.sleep(2)
+        last_word(lyon, key, f"/{bucket}/too-much", 1200_000)
+        return sum(map(int, texts(done(lyon.s3("GET", f"/{bucket}?list-type=2", key=key)), "Size")))
+
+    listed = each(listed_in_the_end, range(len(buckets)))
+    need(control or all(each(is_draining, buckets)), "the moves to wait")
+    assert set(listed) == {2 * MB}, f"quotas of 2.5 MB hold {listed}"
