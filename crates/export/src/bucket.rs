@@ -143,6 +143,9 @@ impl Exporter {
         // It may have been given versions or locks meanwhile, and never loses those.
         let record =
             Some(self.record(name).await?).filter(|it| it.id == job.bucket.id).ok_or(Refusal::BucketReplaced)?;
+        if let Some(guard) = &job.guard {
+            guard.require_settings(&record)?;
+        }
         let mut domains = self.domains.get(&record.id).cloned().unwrap_or_default();
         domains.retain(|host| run.objects.known_bucket_at(host).is_some_and(|it| it.id == record.id));
         run.note_owner(&record.owner);

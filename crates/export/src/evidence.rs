@@ -3,13 +3,16 @@
 //! Invariant: a run drops only what the cluster knows to be deleted, or what an operator gives up. Any other bucket stays as the
 //! last run has it, with a `lack`, and no old run is deleted while the last one lacks something.
 
+use std::collections::BTreeSet;
+
 use cobble_import::Error;
-use cobble_model::mutation::rule;
-use cobble_objects::{Bucket, Date, ImportStage, Standing};
+use cobble_model::{PartitionId, mutation::rule};
+use cobble_objects::{Bucket, Date, ImportStage, Setting, Standing};
 use data_encoding::BASE64;
 
 use crate::{
     format::{BucketRow, VersionRow, Whole},
+    restore::DOCUMENTS,
     run::Run,
 };
 
@@ -19,7 +22,7 @@ const NO_RECORD: &str = "this cluster has no record of it, so it stays as an ear
 const NOT_RESTORED: &str = "it has not been restored in full, so it stays as an earlier run has it; \
     restore the rest, or give that up with `cobble import finish`";
 const MAY_BE_LOST: &str = "it lacks objects that `accept-loss` may have cost, so it stays as an earlier run has it; \
-    restore them, and then export it with --adopt";
+    restore them, and give up any others by naming it in an export with --adopt";
 
 /// What has become of a bucket that the export has.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -52,7 +55,7 @@ impl BucketRow {
 
 /// Whether `found`, the cluster's record under that name, shows that it has never had the `saved` bucket.
 pub(crate) fn was_never_here(saved: &Bucket, found: Option<&Bucket>) -> bool {
-    found.is_none_or(|it| it.id != saved.id && it.is_first_of_its_name())
+    found.is_none_or(|it| it.id != saved.id && (it.is_first_of_its_name() || it.created < saved.created))
 }
 
 /// Another bucket of that name shows a deletion only in a cluster that has had the saved one, which it has not if that `awaits_restore`.
@@ -86,10 +89,23 @@ impl Guard {
         let Some(whole) = row.whole.as_ref().filter(|_| !gives_up) else { return Ok(None) };
         let Some(saved) = whole.bucket() else { return Err(Error::Refused(NO_RECORD.into())) };
         let found = run.reporter.patiently(|| async { Ok(run.objects.last_bucket_named(&row.name).await?) }).await?;
-        match fate(&saved, found.as_ref(), row.awaits_restore()) {
-            Fate::Lost => Err(Error::Refused(NO_RECORD.into())),
-            fate => Ok(Some(Self { fate, saved, seen_by: whole.run })),
+        let guard = Self { fate: fate(&saved, found.as_ref(), row.awaits_restore()), saved, seen_by: whole.run };
+        // Its own record may have been lost before another bucket took the name.
+        let is_inferred = guard.fate == Fate::Deleted && found.is_some_and(|it| it.id != guard.saved.id);
+        let is_in_doubt = is_inferred
+            && rule("export_keeps_a_lost_bucket")
+            && guard.has_had_a_loss(run, [run.objects.partition_of_record(&row.name)].into()).await?;
+        if guard.fate == Fate::Lost || is_in_doubt { Err(Error::Refused(NO_RECORD.into())) } else { Ok(Some(guard)) }
+    }
+
+    /// Fails if a restore has yet to give its copy one of the settings that wait for the objects.
+    pub(crate) fn require_settings(&self, bucket: &Bucket) -> Result<(), Error> {
+        let waits = |it: Setting| it.differs(&bucket.settings, &self.saved.settings) && !bucket.has_own(it);
+        let is_copy = self.fate == Fate::BeingRestored && bucket.created == self.saved.created;
+        if is_copy && DOCUMENTS.map(Setting::Document).into_iter().chain([Setting::Quota]).any(waits) {
+            return Err(Error::Refused(NOT_RESTORED.into()));
         }
+        Ok(())
     }
 
     /// Fails if a restore has yet to bring this version, which the bucket lacks. `None` stands for any in a damaged page.
@@ -104,7 +120,8 @@ impl Guard {
         }
         if let Some(row) = row {
             let (key, version) = crate::restore::listed(row.clone(), self.saved.versioning().is_some());
-            for origin in [None, Some(version.origin())] {
+            let of_key = version.goes_with_its_key(bucket.versioning()).then_some(None);
+            for origin in of_key.into_iter().chain([Some(version.origin())]) {
                 if run.reporter.patiently(|| async { Ok(run.objects.is_traced(bucket, &key, origin).await?) }).await? {
                     return Ok(());
                 }
@@ -115,13 +132,21 @@ impl Guard {
 
     /// Fails if the loss of one of the bucket's partitions has been accepted since the export saw it.
     pub(crate) async fn require_no_loss(&self, run: &Run, bucket: &Bucket) -> Result<(), Error> {
-        if self.fate == Fate::Deleted || run.adopts || !rule("export_keeps_what_a_loss_took") {
+        // In a restored bucket, traces show what was deleted.
+        let is_restored = self.fate == Fate::BeingRestored && run.adopts;
+        if self.fate == Fate::Deleted || is_restored || !rule("export_keeps_what_a_loss_took") {
             return Ok(());
         }
-        let shards = || bucket.all_shards().chain(self.saved.all_shards()).collect();
-        let look = || async { Ok(run.cluster.last_loss_in(shards()).await.map_err(cobble_objects::Error::from)?) };
-        let Some(age) = run.reporter.patiently(look).await? else { return Ok(()) };
+        let shards = bucket.all_shards().chain(self.saved.all_shards()).collect();
+        if self.has_had_a_loss(run, shards).await? { Err(Error::Refused(MAY_BE_LOST.into())) } else { Ok(()) }
+    }
+
+    /// Whether one has been accepted in these partitions since the export saw the bucket.
+    async fn has_had_a_loss(&self, run: &Run, partitions: BTreeSet<PartitionId>) -> Result<bool, Error> {
+        let look =
+            || async { Ok(run.cluster.last_loss_in(partitions.clone()).await.map_err(cobble_objects::Error::from)?) };
+        let Some(age) = run.reporter.patiently(look).await? else { return Ok(false) };
         let seen = run.export.manifest(self.seen_by).await.ok().and_then(|it| it.began).unwrap_or(Date::UNIX_EPOCH);
-        if run.objects.now().since(seen) < age { Ok(()) } else { Err(Error::Refused(MAY_BE_LOST.into())) }
+        Ok(run.objects.now().since(seen) >= age)
     }
 }

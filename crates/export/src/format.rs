@@ -45,12 +45,6 @@ pub struct Manifest {
     pub lacking: u64,
 }
 
-impl Manifest {
-    pub fn has_accounts(&self) -> bool {
-        self.accounts.is_some()
-    }
-}
-
 /// Names a page or a pack: the run that has written it, and a number that no other has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]

@@ -21,7 +21,7 @@ use crate::{
 
 /// Each page of the listing begins with a descent through the tree, which this many rows make up for.
 const ROWS_IN_PAGE: usize = 4000;
-const DOCUMENTS: [Document; 6] = {
+pub(crate) const DOCUMENTS: [Document; 6] = {
     use Document::*;
     [Cors, Lifecycle, Policy, Tagging, Website, PublicAccessBlock]
 };
@@ -100,7 +100,10 @@ pub fn restore(
         let (mut snapshot, gaps) = Snapshot::open(export, &manifest).await?;
         let is_last = snapshot.export.runs().await?.last() == Some(&manifest.run);
         (request.run, request.has_later_runs) = (manifest.run, !is_last);
-        if manifest.cluster != founder && gaps.is_empty() && request.buckets.is_empty() {
+        if gaps.is_empty()
+            && request.buckets.is_empty()
+            && (manifest.cluster != founder || snapshot.has_copies_in(&objects, manifest.run))
+        {
             suspend_the_deleted(&objects, &snapshot, &request, &events).await?;
         }
         for cause in gaps {
@@ -121,6 +124,17 @@ pub fn restore(
         }
         cobble_import::run(objects, Arc::new(snapshot), request, events).await
     })
+}
+
+impl Export {
+    /// Whether another cluster has written this run. `founder` is this cluster's.
+    pub async fn is_foreign(&self, manifest: &Manifest, (objects, founder): (&Objects, &str)) -> Result<bool> {
+        if manifest.cluster != founder {
+            return Ok(true);
+        }
+        let (snapshot, gaps) = Snapshot::open(self.clone(), manifest).await?;
+        Ok(gaps.is_empty() && snapshot.has_copies_in(objects, manifest.run))
+    }
 }
 
 /// Takes each bucket out of service that has come from this export, and that its cluster has deleted since.
@@ -178,6 +192,20 @@ impl Snapshot {
                 Some(cause) => format!("the export could not read it from the cluster: {cause}"),
                 None => "this run of the export has no such bucket; `cobble export --list` shows the others".into(),
             })
+        })
+    }
+
+    /// Whether this `run` or an earlier one has brought a bucket that the cluster had never had. That tells a cluster which was
+    /// formed anew around the same founder from the one that wrote the run.
+    fn has_copies_in(&self, objects: &Objects, run: u32) -> bool {
+        objects.buckets().iter().any(|bucket| {
+            let followed = bucket.import.as_ref().and_then(|it| it.run_of(self.identity()));
+            let is_of_another = |row: &BucketRow| {
+                row.lack.is_none() && row.whole.as_ref().and_then(Whole::bucket).is_some_and(|it| it.id != bucket.id)
+            };
+            followed.is_some_and(|it| (1..=run).contains(&it))
+                && bucket.is_first_of_its_name()
+                && self.catalog.get(&bucket.name).is_none_or(is_of_another)
         })
     }
 

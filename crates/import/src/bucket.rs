@@ -210,6 +210,10 @@ impl Survey {
             }
         }
         let has_other_source = tie == Tie::Elsewhere;
+        if let Some(here) = bucket.as_ref().filter(|_| has_other_source && !seen.is_export) {
+            let look = || async { Ok(run.objects.has_lost_traces(here).await?) };
+            seen.has_lost_traces = Box::pin(run.reporter.patiently(look)).await?;
+        }
         if bucket.is_none() {
             rights = run.birth_of(&name, settings.former.as_ref()).await?.words;
         }

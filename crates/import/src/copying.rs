@@ -142,6 +142,10 @@ impl Survey {
         }
         let open = || async { Ok(run.objects.open_import(&*self.make().await?, run.request.again, note).await?) };
         let first = run.reporter.patiently(open).await?;
+        if job.terms.tie != Tie::Original && job.former().is_some_and(|it| it.record.import.is_some()) {
+            let note = || async { Ok(run.objects.note_lost_traces(&first).await?) };
+            Box::pin(run.reporter.patiently(note)).await?;
+        }
         if !job.may_configure.load(Relaxed) {
             return self.settle_all(&first).await;
         }

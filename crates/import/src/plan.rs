@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use cobble_objects::{Acl, INLINE_LIMIT, Origin, SourceId, Summary, VersionId};
+use cobble_objects::{Acl, INLINE_LIMIT, Origin, SourceId, Summary, VersionId, Versioning};
 
 use crate::{Counts, Version, cover::is_cover, tie::Tie};
 
@@ -74,6 +74,11 @@ pub(crate) struct Terms {
 }
 
 impl Version {
+    /// Whether a plain write or deletion of its key would erase it, in a bucket with this versioning.
+    pub fn goes_with_its_key(&self, versioning: Option<Versioning>) -> bool {
+        self.id.as_deref().is_none_or(|id| id == "null" && versioning != Some(Versioning::Enabled))
+    }
+
     /// Whether it is an export's, and that has its bytes.
     pub(crate) fn is_backup_of(&self, held: &Summary) -> bool {
         self.row.is_some()

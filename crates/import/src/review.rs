@@ -7,7 +7,7 @@
 use std::{borrow::Cow, collections::BTreeSet, sync::atomic::Ordering::Relaxed};
 
 use cobble_model::mutation::rule;
-use cobble_objects::{Acl, Bucket, Origin, SourceId, Summary, is_fit_key};
+use cobble_objects::{Acl, Bucket, Origin, SourceId, Summary, VersionId, is_fit_key};
 
 use crate::{
     Counts, Error, Event, Fault, Result, Version,
@@ -15,6 +15,7 @@ use crate::{
     doubts::UNLISTED,
     listing::MAX_VERSIONS,
     plan::{Step, erases_a_version, plan},
+    tie::Tie,
 };
 
 /// So often a key is listed anew while the source has versions of it that each listing lacks.
@@ -25,6 +26,8 @@ const TOO_LATE: &str = "a newer version has been imported already, and none can 
 const NO_ID: &str = "the source no longer lists it, but cannot be asked for it without its old id; delete it by hand";
 const MEMBERS: &str = "a member has written, changed or deleted it here";
 const MARKED: &str = "a member has deleted it here; --replace brings it back";
+const SET_BACK: &str = "it is older here, perhaps since `accept-loss`; --replace with --only brings the export's back";
+const SHUT_OUT: &str = "a member has changed it here before all its versions had come; get those with --as and --only";
 const EXPIRED: &str = "a lifecycle rule has deleted it here";
 
 /// What there is to do for one key.
@@ -165,8 +168,45 @@ impl Job {
                 task = Task { events: vec![Event::Kept(about(None, MEMBERS))], key: task.key, ..Task::default() };
             }
         }
+        if let Some(bucket) = bucket.filter(|_| self.former().is_some() && task.steps.is_empty())
+            && matches!(&task.events[..], [Event::Kept(it)] if it.version.is_none())
+            && let Some(cause) = Box::pin(self.lack_of_a_kept_key(bucket, key, (offered, held))).await?
+        {
+            task.events = vec![Event::Skipped(about(None, cause))];
+        }
         task.offered = if task.steps.is_empty() { Vec::new() } else { offered.into() };
         Ok(task)
+    }
+
+    /// Why a key that a restore leaves to its member lacks something of the export's that nobody has deleted, if it does.
+    async fn lack_of_a_kept_key(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        (offered, held): (&[Version], &[Summary]),
+    ) -> Result<Option<&'static str>> {
+        let objects = &self.run.objects;
+        if self.terms.tie == Tie::Original {
+            let is_newer = |it: &&Version| {
+                !it.is_marker && held.first().is_some_and(|top| top.modified < it.modified && !it.is_backup_of(top))
+            };
+            let Some(newer) = offered.first().filter(is_newer) else { return Ok(None) };
+            return Ok(objects.has_had_a_loss_since(bucket, newer.modified).await?.then_some(SET_BACK));
+        }
+        let here = BTreeSet::from_iter(held.iter().filter_map(|it| Some(it.origin?.fingerprint)));
+        // A later run may have removed what an earlier one has.
+        for version in offered.iter().filter(|_| self.terms.tie != Tie::Ahead) {
+            let origin = version.origin();
+            let is_replaced = origin.id == SourceId::Null && held.iter().any(|it| it.version == VersionId::Null);
+            if !version.goes_with_its_key(bucket.versioning())
+                && !is_replaced
+                && !here.contains(&origin.fingerprint)
+                && !objects.is_traced(bucket, key, Some(origin)).await?
+            {
+                return Ok(Some(SHUT_OUT));
+            }
+        }
+        Ok(None)
     }
 
     async fn has_other_headers(&self, bucket: &Bucket, key: &str, version: &Version) -> Result<bool> {

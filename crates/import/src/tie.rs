@@ -52,6 +52,8 @@ pub(crate) struct Evidence {
     pub would_bind: bool,
     /// Whether the source has versioning or object lock, and the bucket has not.
     pub lacks_versions: bool,
+    /// Whether a restore has brought the bucket without the traces of an earlier import.
+    pub has_lost_traces: bool,
 }
 
 impl Tie {
@@ -61,6 +63,9 @@ impl Tie {
             Self::Ahead => only_adds("has followed a later run of this export"),
             Self::Elsewhere if !seen.shares && rule("import_fills_no_namesake") => {
                 AsksFor::Anything("came from another address, and has no object in common with this source")
+            }
+            Self::Elsewhere if seen.has_lost_traces => {
+                AsksFor::Anything("was restored from an export, which does not tell what its members had changed")
             }
             // Nothing tells which of two exports is the later.
             Self::Elsewhere if seen.is_export => only_adds("last came from another export or store"),

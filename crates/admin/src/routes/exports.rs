@@ -64,9 +64,11 @@ async fn restore_accounts(
     if !asked.unsigned {
         export.require_signature(&manifest, &asked.passphrase).await?;
     }
-    let began = manifest.began.filter(|_| manifest.cluster != admin.cluster.founder().to_string());
     admin.objects.require_format(cobble_objects::Format::RELEASE_0_6)?;
     admin.cluster.catch_up().boxed().await?;
+    let founder = admin.cluster.founder().to_string();
+    let is_foreign = export.is_foreign(&manifest, (&admin.objects, &founder)).boxed().await?;
+    let began = manifest.began.filter(|_| is_foreign);
     let done = members.restore(&admin.objects, began, asked.dry_run).await.map_err(|error| match error {
         Error::Cluster(error) => error.into(),
         error => Refusal::bad_request(error.to_string()),

@@ -2,7 +2,7 @@
 //!
 //! While a bucket is open to imports, a member who deletes or edits anything under a key first leaves a trace of that key. A
 //! lifecycle rule that deletes an imported version leaves a trace of that version alone, so the source's later ones
-//! still arrive. A member's new object needs none, since it has no [origin](crate::Origin). Traces are
+//! still arrive. A member who deletes one by its id leaves both. A member's new object needs none, since it has no [origin](crate::Origin). Traces are
 //! [notes](crate::schema::note), and stay until the import is finished or the bucket is deleted.
 //!
 //! Invariant: a trace is on a quorum before its change is sent, and an import reads the traces after its ballot is fixed.
@@ -25,6 +25,7 @@ use tokio::sync::OnceCell;
 use crate::{
     Bucket, Error, ImportStage, Objects, Origin, Result, VersionId,
     schema::note::{NOTE, Note, Subject},
+    versions::aliases::UNKNOWN,
 };
 
 /// Leaves traces at the last look of a change, so that one which is refused leaves none.
@@ -156,6 +157,27 @@ impl Objects {
         Ok(())
     }
 
+    /// What a member's deletion of versions leaves traces of: the key, and each imported version that is here. `ids` are those
+    /// that the member has sent, each with Cobble's own.
+    pub(crate) async fn traces_of_removal(
+        self: &Arc<Self>,
+        bucket: &Bucket,
+        key: &str,
+        ids: Vec<(VersionId, VersionId)>,
+    ) -> Result<Vec<Option<Origin>>> {
+        let mut traces = vec![None];
+        if !bucket.keeps_traces() || bucket.versioning().is_none() {
+            return Ok(traces);
+        }
+        if ids.iter().any(|it| it.0 == VersionId::Null) {
+            let null = self.version_by_own_id(bucket, key, VersionId::Null).await?;
+            traces.extend(null.and_then(|it| it.summary.origin).map(Some));
+        }
+        let imported = ids.into_iter().filter(|(sent, own)| sent != own && *own != UNKNOWN);
+        traces.extend(imported.map(|(sent, _)| Some(Origin::of_id(&sent.to_string()))));
+        Ok(traces)
+    }
+
     /// Runs a member's change of a key, which leaves a trace unless it is refused.
     pub(crate) fn tracing<F: Future>(
         &self,
@@ -166,7 +188,7 @@ impl Objects {
         self.tracing_expiry(bucket, key, &[None], change)
     }
 
-    /// The same for a rule's deletion of the versions that have these origins, or have none.
+    /// The same for a deletion of the versions that have these origins, or have none.
     pub(crate) fn tracing_expiry<F: Future>(
         &self,
         bucket: &Bucket,
@@ -185,7 +207,7 @@ impl Objects {
         Ok(found.iter().any(|it| it.entry.as_ref().is_some_and(|entry| entry.content.is_some())))
     }
 
-    /// Whether a rule has deleted the version with this origin here. With `None`, whether a member has changed the key.
+    /// Whether a rule or a member has deleted the version with this origin here. With `None`, whether a member has changed the key.
     pub async fn is_traced(&self, bucket: &Bucket, key: &str, version: Option<Origin>) -> Result<bool> {
         Ok(bucket.keeps_traces() && self.has_any(&self.traces_of(bucket, key, &[version])).await?)
     }

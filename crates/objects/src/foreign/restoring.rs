@@ -3,9 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use cobble_model::id::short_hash;
+use cobble_model::{Date, PartitionId, id::short_hash};
 
 use crate::{Bucket, BucketSettings, NewBucket, Objects, Quota, Result, Rights, Standing, record::Registered};
+
+/// No object has this key, so its [trace](crate::entries::traces) can stand for all those that a lost cluster had.
+const ANY_KEY: &str = "";
 
 /// A bucket as an export has it.
 #[derive(Clone, Debug)]
@@ -78,6 +81,26 @@ impl Former {
 }
 
 impl Objects {
+    /// The partition that keeps the record of a bucket with this name.
+    pub fn partition_of_record(&self, name: &str) -> PartitionId {
+        PartitionId::of(&Bucket::register(name), self.cluster.partitions())
+    }
+
+    /// Whether a loss has been accepted in one of the bucket's shards after that time.
+    pub async fn has_had_a_loss_since(&self, bucket: &Bucket, time: Date) -> Result<bool> {
+        let age = self.cluster.last_loss_in(bucket.all_shards().collect()).await?;
+        Ok(age.is_some_and(|age| age <= self.now().since(time)))
+    }
+
+    /// Notes that a restored bucket lacks the traces that its members had left. An export has none.
+    pub async fn note_lost_traces(&self, bucket: &Bucket) -> Result<()> {
+        self.leave_trace(bucket, ANY_KEY).await
+    }
+
+    pub async fn has_lost_traces(&self, bucket: &Bucket) -> Result<bool> {
+        self.is_traced(bucket, ANY_KEY, None).await
+    }
+
     /// Whether this cluster has deleted a bucket of that name, or has one that is neither the former bucket nor its copy.
     pub async fn has_given_up(&self, former: &Former) -> Result<bool> {
         let is_other = |it: &Bucket| it.id != former.record.id && !former.has_its_copy_in(it);

@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// No version has this id, and a listing that goes on after it shows all of its key's.
-const UNKNOWN: VersionId = VersionId::Numbered(Number { time: u64::MAX, random: u64::MAX });
+pub(crate) const UNKNOWN: VersionId = VersionId::Numbered(Number { time: u64::MAX, random: u64::MAX });
 /// How often a walk begins again because a version has been promoted.
 const ATTEMPTS: usize = 8;
 

@@ -187,7 +187,10 @@ impl Objects {
         self.allow_a_trace(bucket, &bucket.object_key(key)).await?;
         let ids = self.own_ids(bucket, key, versions.iter().map(|it| it.0).collect()).await?;
         let own = Vec::from_iter(ids.into_iter().zip(versions).map(|(id, it)| (id, it.1, it.2)));
-        let outcomes = self.tracing(bucket, key, Box::pin(self.remove_by_id(bucket, key, &own))).await?;
+        let ids = Vec::from_iter(versions.iter().zip(&own).map(|(asked, own)| (asked.0, own.0)));
+        let traces = Box::pin(self.traces_of_removal(bucket, key, ids)).await?;
+        let outcomes =
+            self.tracing_expiry(bucket, key, &traces, Box::pin(self.remove_by_id(bucket, key, &own))).await?;
         let absent = versions.iter().zip(&outcomes).filter(|(_, outcome)| **outcome == Removal::Absent);
         Box::pin(self.check_none_may_arrive(bucket, key, absent.map(|(it, _)| it.0).collect())).await?;
         Ok(outcomes)

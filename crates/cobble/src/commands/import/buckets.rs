@@ -134,7 +134,7 @@ impl Buckets {
         let (store, run, passphrase) = match &place {
             Some(place) => {
                 let manifest = place.choose(self.run)?;
-                (place.store.clone(), Some(manifest.run), self.signature.passphrase_for(&manifest)?)
+                (place.store.clone(), Some(manifest.run), self.signature.passphrase()?)
             }
             None => (Store { url: self.from.clone(), ..credentials(self.profile.as_deref())? }, None, None),
         };

@@ -130,9 +130,8 @@ pub struct Signature {
 }
 
 impl Signature {
-    /// One in the environment is not meant for an export that has never had a passphrase.
-    pub fn passphrase_for(&self, run: &Manifest) -> Result<Option<String>> {
-        let is_meant = !self.unsigned && (self.passphrase_file.is_some() || run.has_accounts());
-        Ok(Passphrase { passphrase_file: self.passphrase_file.clone() }.given()?.filter(|_| is_meant))
+    /// The run has no say in this, since it may be forged.
+    pub fn passphrase(&self) -> Result<Option<String>> {
+        Ok(Passphrase { passphrase_file: self.passphrase_file.clone() }.given()?.filter(|_| !self.unsigned))
     }
 }
