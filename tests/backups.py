@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from typing import Any
 
 from exported import ENVIRONMENT, MIB, cli
-from harness import COBBLE, ZONES, Cluster, Node
+from harness import COBBLE, ZONES, Cluster, Node, wait_for
 
 # The least that gets a file of its own.
 LARGE = 2 * MIB + 1
@@ -35,6 +35,35 @@ def blank_cluster(new_cluster: Callable[..., Cluster]) -> Cluster:
         cluster.add(zone)
     cluster.apply()
     return cluster
+
+
+def lose_all_disks_but_the_last(cluster: Cluster) -> None:
+    """The last node has been stopped."""
+    *lost, left = cluster.nodes
+    for node in lost:
+        node.kill()
+        node.wipe()
+    for node in cluster.nodes:
+        node.start()
+    wait_for("the loss", lambda: "Accepted" in attempt(left, "layout", "accept-loss", "--yes").stdout)
+    cluster.wait_ready()
+
+
+def form_anew(cluster: Cluster, machines_kept: int) -> Node:
+    """All data is lost, and so many machines still have their system disks. Gives the first node."""
+    for node in cluster.nodes:
+        node.kill()
+        node.wipe()
+    for node in cluster.nodes[:machines_kept]:
+        node.start()
+    for zone in ZONES[machines_kept:]:
+        cluster.add(zone)
+    first = cluster.running()[0]
+    wait_for("a layout", lambda: attempt(first, "layout", "apply", "--yes").returncode == 0)
+    if machines_kept == 3:
+        wait_for("the loss", lambda: "Accepted" in attempt(first, "layout", "accept-loss", "--yes").stdout)
+    cluster.wait_ready()
+    return first
 
 
 @contextmanager

@@ -96,7 +96,7 @@ class Site:
         for what in "export", "export again":
             other.time(f"{name}: {what}", count, size, "export", "--to", folder, "--no-accounts", name)
         rewrite(folder, f"{name}-back", None)
-        self.time(f"{name}: restore", count, size, "import", "buckets", "--from", folder)
+        self.time(f"{name}: restore", count, size, "import", "buckets", "--unsigned", "--from", folder)
         shutil.rmtree(folder)
 
     def many(self, count: int) -> None:
@@ -106,12 +106,12 @@ class Site:
         self.s3.put_object(Bucket="seed", Key="seed", Body=b"a few bytes")
         run(COBBLE, "export", "--dir", self.dir, "--to", source, "--no-accounts", "seed")
         rewrite(source, "many", count)
-        self.time("many: restore", count, 0, "import", "buckets", "--from", source)
+        self.time("many: restore", count, 0, "import", "buckets", "--unsigned", "--from", source)
         for pack in source.glob("data/*/*.0"):
             pack.unlink()
         # The first of these also fills the row store's caches.
         for what in "restore again", "restore once more":
-            self.time(f"many: {what}", count, 0, "import", "buckets", "--from", source)
+            self.time(f"many: {what}", count, 0, "import", "buckets", "--unsigned", "--from", source)
         for what in "export", "export again":
             self.time(f"many: {what}", count, 0, "export", "--to", folder, "--no-accounts", "many")
 

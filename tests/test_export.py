@@ -182,15 +182,16 @@ class Gate:
         return status, body
 
 
-@pytest.mark.parametrize("victim", ["command", "node"])
-def test_a_killed_export_passes_for_none_and_resumes_while_a_site_is_cut(new_cluster, minio, victim):
+@pytest.mark.parametrize(("victim", "is_signed"), [("command", False), ("node", False), ("command", True)])
+def test_a_killed_export_passes_for_none_and_resumes_while_a_site_is_cut(new_cluster, minio, victim, is_signed):
+    flags = [] if is_signed else ["--no-accounts"]
     cluster, gate = new_cluster().form(), Gate(8)
     (lyon, gent, porto), s3, bucket = cluster.nodes, cluster.s3(), cluster.new_bucket()
     for number in range(12):
         s3.put_object(Bucket=bucket, Key=f"{number:02}", Body=random.randbytes(4 * MIB))
     seen, place = contents(s3, bucket), f"{minio.url}/{bucket}"
     with proxy(minio, gate) as url:
-        command = [COBBLE, "export", "--dir", lyon.dir, "--to", f"{url}/{bucket}", "--no-accounts"]
+        command = [COBBLE, "export", "--dir", lyon.dir, "--to", f"{url}/{bucket}", *flags]
         exporter = subprocess.Popen(command, env=ENVIRONMENT, stderr=subprocess.PIPE, text=True)
         wait_for(
             "a checkpoint", lambda: "has not ended" in cli(gent, "export", "--to", place, "--list", check=False).stdout
@@ -202,7 +203,7 @@ def test_a_killed_export_passes_for_none_and_resumes_while_a_site_is_cut(new_clu
         assert "no run of this export has ended" in fails(gent, "export", "--to", place, "--verify")
         if victim == "command":
             porto.freeze()
-        written = json.loads(cli(gent, "export", "--to", place, "--no-accounts", "--json").stdout)["bucket"]["copied"]
+        written = json.loads(cli(gent, "export", "--to", place, *flags, "--json").stdout)["bucket"]["copied"]
         gate.is_open.set()
     assert 4 <= written < 12
     if victim == "command":
@@ -210,7 +211,7 @@ def test_a_killed_export_passes_for_none_and_resumes_while_a_site_is_cut(new_clu
     else:
         lyon.start()
         lyon.wait_ready()
-    take_back(cluster, place, bucket)
+    take_back(cluster, place, bucket, *([] if is_signed else ["--unsigned"]))
     assert contents(s3, bucket) == seen
 
 

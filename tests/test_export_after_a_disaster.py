@@ -3,9 +3,9 @@
 import time
 
 import pytest
-from backups import attempt, blank_cluster, export, nightly, said
+from backups import blank_cluster, export, form_anew, lose_all_disks_but_the_last, nightly, said
 from exported import answer, cli, restore, versions_in
-from harness import ZONES, wait_for
+from harness import wait_for
 from members import read
 from moving import both_ways
 
@@ -34,18 +34,7 @@ def test_the_nightly_job_of_a_cluster_that_was_formed_anew_spares_the_backup(new
     cluster = new_cluster(partitions=16).form()
     fill(cluster, tmp_path)
     before = files(tmp_path)
-    for node in cluster.nodes:
-        node.kill()
-        node.wipe()
-    for node in cluster.nodes[:machines_kept]:
-        node.start()
-    for zone in ZONES[machines_kept:]:
-        cluster.add(zone)
-    first = cluster.running()[0]
-    wait_for("a layout", lambda: attempt(first, "layout", "apply", "--yes").returncode == 0)
-    if machines_kept == 3:
-        wait_for("the loss", lambda: "Accepted" in attempt(first, "layout", "accept-loss", "--yes").stdout)
-    cluster.wait_ready()
+    first = form_anew(cluster, machines_kept)
     for flags in [], ["--no-accounts"], ["--full"]:
         done = nightly(first, tmp_path, *flags)
         assert done.returncode == 1 and "--adopt" in done.stderr and files(tmp_path) == before, said(done)
@@ -89,18 +78,12 @@ def test_a_bucket_that_was_deleted_or_made_again_needs_no_consent(new_cluster, t
 def test_objects_that_an_accepted_loss_has_taken_stay_in_the_backup(new_cluster, tmp_path):
     """The one disk that is left has missed an upload."""
     cluster = new_cluster(partitions=16).form()
-    (*lost, left), s3 = cluster.nodes, cluster.s3()
+    left, s3 = cluster.nodes[-1], cluster.s3()
     fill(cluster, tmp_path)
     left.stop()
     s3.put_object(Bucket="photos", Key="late", Body=b"late")
     export(cluster, tmp_path)
-    for node in lost:
-        node.kill()
-        node.wipe()
-    for node in cluster.nodes:
-        node.start()
-    wait_for("the loss", lambda: "Accepted" in attempt(left, "layout", "accept-loss", "--yes").stdout)
-    cluster.wait_ready()
+    lose_all_disks_but_the_last(cluster)
     for _ in range(2):
         done = nightly(left, tmp_path)
         assert done.returncode == 1 and "photos: it lacks objects that `accept-loss`" in done.stdout, said(done)

@@ -51,6 +51,7 @@ def test_a_forged_run_is_refused_and_no_later_run_vouches_for_it(cluster, s3, bu
     node = blank_cluster(new_cluster).nodes[0]
     if not more:
         expect_refusals(node, tmp_path)
+    assert "was not signed" in attempt(node, "import", "buckets", "--from", tmp_path).stderr
     (secret := tmp_path.with_name(f"{tmp_path.name}-passphrase")).write_text(PASSPHRASE)
     assert (
         "was not signed" in attempt(node, "import", "buckets", "--from", tmp_path, "--passphrase-file", secret).stderr

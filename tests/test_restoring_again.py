@@ -114,7 +114,7 @@ def test_objects_are_put_back_only_on_request_and_overwrite_only_with_consent(cl
     put_in_parts(s3, {"Bucket": name, "Key": "a/parts"}, {1: bytes(5 * MIB), 2: b"end"})
     etag = s3.head_object(Bucket=name, Key="a/parts")["ETag"]
     cli(node, "export", "--to", folder, name, "--no-accounts")
-    again = lambda *flags: cli(node, "import", "buckets", "--from", folder, name, *flags, check=False)
+    again = lambda *flags: cli(node, "import", "buckets", "--from", folder, "--unsigned", name, *flags, check=False)
     assert again().stdout == f"{name}: nothing changed\n"
 
     for key in "a/deleted", "a/parts", "b":
@@ -150,7 +150,7 @@ def test_a_bucket_under_another_name_has_every_version_and_is_private(new_cluste
     node, keys = cluster.nodes[0], fill(cluster)
     s3, seen = cluster.s3(key=keys["ada"]), describe(cluster, keys)
     cli(node, "export", "--to", folder, "--no-accounts")
-    aside = lambda *words: cli(node, "import", "buckets", "--from", folder, *words, check=False)
+    aside = lambda *words: cli(node, "import", "buckets", "--from", folder, "--unsigned", *words, check=False)
     for name in "plain", "history", "locked":
         assert aside(name, "--as", f"old-{name}").returncode == 0
         assert versions(s3, f"old-{name}") == versions(s3, name)

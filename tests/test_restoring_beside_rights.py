@@ -46,7 +46,7 @@ def test_an_object_that_is_put_back_is_no_more_public_than_its_owner_has_left_it
     node, it = cluster.nodes[0], {"Bucket": bucket, "Key": "report"}
     s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     s3.put_object(**it, Body=b"published by mistake", ACL="public-read")
-    cli(node, "export", "--to", tmp_path / "export", bucket, "--no-accounts")
+    cli(node, "export", "--to", tmp_path / "export", bucket)
     if case == "blocked":
         s3.put_public_access_block(Bucket=bucket, PublicAccessBlockConfiguration={"BlockPublicAcls": True})
         assert answer(s3.put_object, **it, ACL="public-read") == {"refused": "AccessDenied"}

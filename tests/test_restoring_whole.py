@@ -26,7 +26,9 @@ def test_a_file_that_is_away_keeps_no_version_out_for_good(cluster, s3, bucket, 
     s3.delete_object(**it, Key="deleted")
     s3.put_object(**it, Key="replaced", Body=b"later")
     cli(node, "export", "--to", place, "--no-accounts", bucket)
-    restore = lambda *flags: cli(node, "import", "buckets", "--from", place, bucket, "--as", copy, *flags, check=False)
+    restore = lambda *flags: cli(
+        node, "import", "buckets", "--unsigned", "--from", place, bucket, "--as", copy, *flags, check=False
+    )
 
     file.rename(tmp_path / "away")
     done = restore()
@@ -50,7 +52,7 @@ def test_a_page_that_is_away_keeps_no_version_out_for_good(cluster, s3, bucket, 
     root = path_of(place, versions_in(place, bucket)[0]["file"], "page")
     *_, last = subprocess.run(["zstd", "-dc", root], capture_output=True, check=True).stdout.splitlines()
     file = path_of(place, json.loads(last)["page"]["file"], "page")
-    restore = lambda: cli(node, "import", "buckets", "--from", place, bucket, "--as", copy, check=False)
+    restore = lambda: cli(node, "import", "buckets", "--unsigned", "--from", place, bucket, "--as", copy, check=False)
 
     file.rename(tmp_path / "away")
     assert restore().returncode == 1
@@ -62,7 +64,7 @@ def test_a_page_that_is_away_keeps_no_version_out_for_good(cluster, s3, bucket, 
 @both_ways
 def test_a_key_under_a_members_delete_marker_is_named(cluster, s3, bucket, tmp_path, trigger):
     """In the control the bucket keeps no versions, and the key comes back."""
-    node, command = cluster.nodes[0], ("import", "buckets", "--from", tmp_path, bucket)
+    node, command = cluster.nodes[0], ("import", "buckets", "--unsigned", "--from", tmp_path, bucket)
     if trigger:
         keep_versions(s3, bucket)
     s3.put_object(Bucket=bucket, Key="thesis", Body=b"x")
@@ -89,7 +91,9 @@ def test_a_proxys_404_is_not_taken_for_a_missing_file(cluster, s3, bucket, minio
         for body in b"older", b"newer":
             s3.put_object(Bucket=bucket, Key="thesis", Body=body)
             cli(node, "export", "--to", place, "--no-accounts", bucket)
-        restore = lambda: cli(node, "import", "buckets", "--from", place, bucket, "--as", copy, "--yes", check=False)
+        restore = lambda: cli(
+            node, "import", "buckets", "--unsigned", "--from", place, bucket, "--as", copy, "--yes", check=False
+        )
         broken.append(next(path for path in asked if path.endswith(".0")))
         first = restore()
         assert first.returncode == 1, first.stdout
