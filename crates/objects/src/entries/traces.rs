@@ -25,7 +25,6 @@ use tokio::sync::OnceCell;
 use crate::{
     Bucket, Error, ImportStage, Objects, Origin, Result, VersionId,
     schema::note::{NOTE, Note, Subject},
-    versions::aliases::UNKNOWN,
 };
 
 /// Leaves traces at the last look of a change, so that one which is refused leaves none.
@@ -155,27 +154,6 @@ impl Objects {
             }
         }
         Ok(())
-    }
-
-    /// What a member's deletion of versions leaves traces of: the key, and each imported version that is here. `ids` are those
-    /// that the member has sent, each with Cobble's own.
-    pub(crate) async fn traces_of_removal(
-        self: &Arc<Self>,
-        bucket: &Bucket,
-        key: &str,
-        ids: Vec<(VersionId, VersionId)>,
-    ) -> Result<Vec<Option<Origin>>> {
-        let mut traces = vec![None];
-        if !bucket.keeps_traces() || bucket.versioning().is_none() {
-            return Ok(traces);
-        }
-        if ids.iter().any(|it| it.0 == VersionId::Null) {
-            let null = self.version_by_own_id(bucket, key, VersionId::Null).await?;
-            traces.extend(null.and_then(|it| it.summary.origin).map(Some));
-        }
-        let imported = ids.into_iter().filter(|(sent, own)| sent != own && *own != UNKNOWN);
-        traces.extend(imported.map(|(sent, _)| Some(Origin::of_id(&sent.to_string()))));
-        Ok(traces)
     }
 
     /// Runs a member's change of a key, which leaves a trace unless it is refused.

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use cobble_model::versions::Number;
 
 use crate::{
-    Alias, Bucket, Error, Objects, Result, Summary, VersionId,
+    Alias, Bucket, Error, Objects, Origin, Result, Summary, VersionId,
     schema::names::{self, ARCHIVED},
 };
 
 /// No version has this id, and a listing that goes on after it shows all of its key's.
-pub(crate) const UNKNOWN: VersionId = VersionId::Numbered(Number { time: u64::MAX, random: u64::MAX });
+const UNKNOWN: VersionId = VersionId::Numbered(Number { time: u64::MAX, random: u64::MAX });
 /// How often a walk begins again because a version has been promoted.
 const ATTEMPTS: usize = 8;
 
@@ -49,6 +49,27 @@ impl Objects {
             alias.and_then(|alias| own[&alias]).unwrap_or(if matches!(id, VersionId::Alias(_)) { UNKNOWN } else { id })
         };
         Ok(ids.into_iter().zip(aliases).map(resolve).collect())
+    }
+
+    /// What a member's deletion of versions leaves traces of: the key, and each imported version that is here. `ids` are those
+    /// that the member has sent, each with Cobble's own.
+    pub(crate) async fn traces_of_removal(
+        &self,
+        bucket: &Bucket,
+        key: &str,
+        ids: Vec<(VersionId, VersionId)>,
+    ) -> Result<Vec<Option<Origin>>> {
+        let mut traces = vec![None];
+        if !bucket.keeps_traces() || bucket.versioning().is_none() {
+            return Ok(traces);
+        }
+        if ids.iter().any(|it| it.0 == VersionId::Null) {
+            let null = self.version_by_own_id(bucket, key, VersionId::Null).await?;
+            traces.extend(null.and_then(|it| it.summary.origin).map(Some));
+        }
+        let imported = ids.into_iter().filter(|(sent, own)| sent != own && *own != UNKNOWN);
+        traces.extend(imported.map(|(sent, _)| Some(Origin::of_id(&sent.to_string()))));
+        Ok(traces)
     }
 
     /// Up to `most` of a key's versions that are `wanted`, newest first. None is missed that exists all the while.
