@@ -330,6 +330,7 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [open-after-0.6-checks.md](open-after-0.6-checks.md): open. What the checks of 0.6 found and nobody has mended yet, with causes and cures
 - [bug-2132-2135-2136-indexes-of-blocks.md](bug-2132-2135-2136-indexes-of-blocks.md): an index of blocks stayed halted, was given up for a failed write, or held up a start. Also what the crash simulation of the packs found
 - [bug-2220-exports-that-lost-the-backup.md](bug-2220-exports-that-lost-the-backup.md): after a disaster the nightly export deleted the backup, and runs ended without their files
+- [bug-2620-2626-what-a-restore-left-out.md](bug-2620-2626-what-a-restore-left-out.md): a restore left versions and settings out with exit 0, and the next export dropped them. A part is open
 - [bug-2328-2508-forged-exports-and-deleted-accounts.md](bug-2328-2508-forged-exports-and-deleted-accounts.md): a forged export was restored, and an export forgot deleted accounts
 - [bug-2190-rewinds-that-erased-and-published.md](bug-2190-rewinds-that-erased-and-published.md): a rewind erased versions, published files, and missed what differed
 - [bug-2070-close-copy-open.md](bug-2070-close-copy-open.md): imported rules deleted what the source had kept, and an imported policy published deleted files

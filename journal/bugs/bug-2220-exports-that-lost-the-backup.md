@@ -25,7 +25,7 @@ Bugs 2220, 2327, 2326, 2221, 2106, 2116, 2229, 2230 and 2231 were found by a mod
 |---|---|---|
 | A bucket | Its deleted record, or a later bucket of that name in a cluster that has had it | `--adopt BUCKET` |
 | A version, in a bucket that a restore is filling | Its trace | `import finish` |
-| A version, in any other | No loss was accepted in the bucket's partitions since the export saw it. The marks of lost registers have that date | `--adopt` |
+| A version, in any other | No loss was accepted in the bucket's partitions since the export saw it. The marks of lost registers have that date | `--adopt BUCKET` |
 | An account | Its deleted record | `--adopt`, once no bucket awaits a restore |
 
 **A run looks for its files before its manifest** (`missing.rs`). It reads its own pages again and one byte of each of its packs, and writes again what is missing, twice at most.
