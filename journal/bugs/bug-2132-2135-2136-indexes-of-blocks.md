@@ -25,11 +25,12 @@ A read of a failing index waits 2 s once.
 ## The simulation
 
 The shelf now reaches its files through `vfs`, and its index through a trait. The simulation (`blocks/shelf/crashes/`) crashes it at every step, with errors in bursts and a disk that fills.
-The fake disk writes a file's last page again when the file grows, so it finds [2130](bug-2130-2134-shared-pages.md) with the padding switched off. Ten other rules fail there too.
+The fake disk writes a file's last page again when the file grows, so it finds [2130](bug-2130-2134-shared-pages.md) with the padding switched off. Eleven other rules fail there too.
 The fake index may keep a write that has failed, halt for good, go back beyond its last sync, or be lost.
 
 **2541: a saved block was given up for a copy in a pack without a saved name.** A put failed before its new pack's folder was synced. That pack was read later, its record replaced the saved one, and that was punched out.
 A power cut then took the pack. An unread pack's name is now synced before it is read. It takes a second record of a saved block, as after the index was lost.
+Further seeds showed that such a move could also be lost with the end of the index's log. So a sound record now stays in its place, and the second one is punched out.
 
 **2542: a put was confirmed by a record that the next start would not have.** A put of a block that is there writes nothing. But its removal may have failed in an index that then halted, and show after a restart.
 Or an index that had gone back named a hole, which reads as a block of zeros. Such a put now needs an index that takes writes, and the record's header.

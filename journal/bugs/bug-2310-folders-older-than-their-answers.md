@@ -57,6 +57,7 @@ A pause of a second just before the write, with a crash before that revocation, 
 ## Tests
 
 - The crash simulation has runs with a witness, in which snapshots and backups are taken and put back at any time. Its two marked tests became plain runs.
+  A failed commit and the one that displaces it have the same count, so there the runs rely on the last-run file to expose a backup from before a start.
   Other runs have syncs that stall, and pauses. Five rules fail there when they are switched off.
 - `tests/faults/restores/test_snapshots_within_a_run.py` and `tests/faults/disks/test_kills_amid_stalls.py` have real nodes, and plain crashes beside an absent site.
 - No test runs on ZFS itself. One of the store shows that each count is synced there, and one of `last_run.rs` that nothing vouches for a folder which a count exposes.

@@ -386,16 +386,19 @@ impl Shelf {
             // No earlier index may pass for this one once there is a hole. A full disk needs the hole first.
             let _ = self.replace_anchor();
         }
-        for &place in &replaced {
-            next_step();
-            let file = self.fs.open(&pack::path(&self.root, place.pack), Mode::Update);
-            // A record that a full disk does not let go is found again when its pack has no other.
-            if let Some(error) = file.and_then(|file| pack::punch(&file, place)).err().filter(|error| !is_full(error)) {
-                self.faults.note(format_args!("cannot free a block in pack {}: {error}", place.pack));
-            }
-        }
+        replaced.into_iter().for_each(|place| self.punch(place));
         changes.live.keys().filter(|&&pack| pack != end.pack).for_each(|&pack| self.delete_if_empty(pack, end));
         Ok(())
+    }
+
+    /// The index must not name the record. The caller holds `end`.
+    fn punch(&self, place: Place) {
+        next_step();
+        let file = self.fs.open(&pack::path(&self.root, place.pack), Mode::Update);
+        // A record that a full disk does not let go is found again when its pack has no other.
+        if let Some(error) = file.and_then(|file| pack::punch(&file, place)).err().filter(|error| !is_full(error)) {
+            self.faults.note(format_args!("cannot free a block in pack {}: {error}", place.pack));
+        }
     }
 
     fn set_live(&self, pack: u32, bytes: u32) {

@@ -5,11 +5,12 @@
 
 use std::{io, sync::atomic::Ordering::Relaxed};
 
+use bytes::Bytes;
 use cobble_model::mutation::rule;
 
 use super::{
     Shelf,
-    pack::{self, Place, Records},
+    pack::{self, Name, Place, Records},
 };
 use crate::vfs::File;
 
@@ -95,7 +96,13 @@ impl Shelf {
             // Nothing may punch a record out between its being read and indexed.
             let end = self.lock_end();
             let Some((name, place)) = records.next() else { break true };
-            if !begun.was_live || self.index.place(&name)? != Some(place) {
+            let indexed = self.index.place(&name)?;
+            let other = indexed.filter(|&indexed| indexed != place && rule("sound_record_stays_in_its_place"));
+            if other.is_some_and(|other| self.has_same_record(&name, other, pack::read(&begun.file, place))) {
+                // A write that has failed may name this record.
+                self.index.resume()?;
+                self.punch(place);
+            } else if !begun.was_live || indexed != Some(place) {
                 self.record([(name, Some(place))].into(), *end)?;
                 *found_any = true;
             }
@@ -106,6 +113,14 @@ impl Shelf {
         }
         begun.error = records.error.or(begun.error.take());
         Ok(has_ended)
+    }
+
+    /// Whether the record at this place is whole, and has these bytes. The index may lose a move away from it, if a power cut spoils
+    /// the end of its log.
+    fn has_same_record(&self, name: &Name, place: Place, bytes: io::Result<Bytes>) -> bool {
+        let Ok(Some(file)) = self.open_pack(place.pack) else { return false };
+        pack::read(&file, place).is_ok_and(|held| bytes.is_ok_and(|bytes| bytes == held))
+            && Records::new(&file, place).next() == Some((*name, place))
     }
 
     fn finish(&self, pack: u32, error: Option<io::Error>) -> io::Result<()> {

@@ -102,6 +102,7 @@ mod violation_without {
         pack_is_synced,
         record_fills_its_last_page,
         record_in_a_pack_is_checked,
+        sound_record_stays_in_its_place,
         unread_pack_is_read_past_the_cache,
         unread_pack_is_synced
     );

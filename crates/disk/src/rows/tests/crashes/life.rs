@@ -57,7 +57,7 @@ pub struct World {
     index: Arc<Map>,
     model: Model,
     backup: Option<Arc<(Image, Arc<Map>)>>,
-    /// The node has begun to count anew since the backup. Its record of starts then exposes that, and no count could.
+    /// The node has started since the backup, with a count that may not expose it. Its record of starts does.
     is_backup_outdated: bool,
     notes: Notes,
     /// For the next life.
@@ -195,7 +195,9 @@ impl Life {
         world.model.is_disowned |= engine.was_put_back || lacks_commits;
         world.model.is_harmed |= engine.was_put_back && world.model.may_have_broken_waiver;
         if world.faults.witness {
-            world.is_backup_outdated |= world.model.is_disowned || engine.has_listed_all_as_lost;
+            // A failed commit and the one that displaces it have the same count.
+            let is_ambiguous = world.model.has_met_failure;
+            world.is_backup_outdated |= world.model.is_disowned || engine.has_listed_all_as_lost || is_ambiguous;
             engine.set_witness(self.witness.clone());
         }
     }
