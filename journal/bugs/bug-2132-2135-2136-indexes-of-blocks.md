@@ -30,7 +30,7 @@ The fake index may keep a write that has failed, halt for good, go back beyond i
 
 **2541: a saved block was given up for a copy in a pack without a saved name.** A put failed before its new pack's folder was synced. That pack was read later, its record replaced the saved one, and that was punched out.
 A power cut then took the pack. An unread pack's name is now synced before it is read. It takes a second record of a saved block, as after the index was lost.
-Further seeds showed that such a move could also be lost with the end of the index's log. So a sound record now stays in its place, and the second one is punched out.
+**2543.** Further seeds showed that such a move could also be lost with the end of the index's log. So a sound record now stays in its place, and the second one is punched out.
 
 **2542: a put was confirmed by a record that the next start would not have.** A put of a block that is there writes nothing. But its removal may have failed in an index that then halted, and show after a restart.
 Or an index that had gone back named a hole, which reads as a block of zeros. Such a put now needs an index that takes writes, and the record's header.

@@ -3,9 +3,7 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use cobble_model::id::short_hash;
-use cobble_objects::{
-    Alias, Attributes, Began, BucketSettings, Date, Etag, Former, Origin, Segment, Setting, SourceId, Tag,
-};
+use cobble_objects::{Attributes, Began, BucketSettings, Date, Etag, Former, Origin, Segment, Setting, SourceId, Tag};
 use futures::stream::BoxStream;
 
 use crate::Request;
@@ -173,14 +171,12 @@ impl Version {
 
     /// An id names one version for good, except `null`.
     pub fn origin(&self) -> Origin {
-        let (fingerprint, id) = match self.id.as_deref().filter(|&id| id != "null") {
-            Some(id) => (short_hash(&[id.as_bytes()]), Alias::new(id).map_or(SourceId::Dropped, SourceId::Kept)),
-            None => {
-                let [modified, size] = [self.modified.micros(), self.size].map(u64::to_be_bytes);
-                (short_hash(&[&[self.is_marker.into()], &modified, &size, self.etag.as_bytes()]), SourceId::Null)
-            }
-        };
-        Origin::new(fingerprint.to_be_bytes(), id)
+        if let Some(id) = self.id.as_deref().filter(|&id| id != "null") {
+            return Origin::of_id(id);
+        }
+        let [modified, size] = [self.modified.micros(), self.size].map(u64::to_be_bytes);
+        let fingerprint = short_hash(&[&[self.is_marker.into()], &modified, &size, self.etag.as_bytes()]);
+        Origin::new(fingerprint.to_be_bytes(), SourceId::Null)
     }
 }
 

@@ -60,6 +60,8 @@ async fn ask(w: &World, node: NodeId, bucket: &Arc<Bucket>, ask: Ask) -> Result<
 #[derive(Debug, Default)]
 struct Listed {
     bytes: u64,
+    /// Of `bytes`, those of uploads that are listed beside their objects, since their completions were cut short.
+    listed_twice: u64,
     entries: u64,
     versions: Vec<(usize, VersionId)>,
     uploads: Vec<(usize, MultipartId)>,
@@ -71,14 +73,18 @@ impl Listed {
 
     async fn by(objects: Arc<Objects>, bucket: Arc<Bucket>) -> Result<Self, Error> {
         let (mut all, request) = (Self::default(), ListRequest { limit: 1000, ..ListRequest::default() });
+        let mut sizes = Vec::new();
         for (key, version) in objects.list_versions(&bucket, request.clone(), None).await?.page.items {
+            sizes.push((key.clone(), version.summary.size));
             all.versions.push((key.parse().unwrap(), version.summary.version));
             (all.bytes, all.entries) = (all.bytes + version.summary.size, all.entries + 1);
         }
         for (key, upload) in objects.list_multiparts(&bucket, request, None).await?.items {
             all.uploads.push((key.parse().unwrap(), upload.id));
             let parts = objects.list_parts(&objects.multipart(&bucket, &key, upload.id).await?, 1, 10).await?;
-            all.bytes += parts.iter().map(|part| part.segment.size).sum::<u64>();
+            let size = parts.iter().map(|part| part.segment.size).sum::<u64>();
+            all.bytes += size;
+            all.listed_twice += if sizes.contains(&(key, size)) { size } else { 0 };
             all.entries += 1 + parts.len() as u64;
         }
         Ok(all)
@@ -239,7 +245,7 @@ fn random_run(seed: u64) -> (u32, u32) {
         let (dice, mut failed) = (w.dice(), 0);
         for _ in 0..60 {
             let before = Listed::at(w, a, bucket).await;
-            assert!(before.bytes <= QUOTA, "the quota was passed: {before:?}");
+            assert!(before.bytes - before.listed_twice <= QUOTA, "the quota was passed: {before:?}");
             let (key, size, other) = (dice.within(0..=3), dice.within(1000..=14_000), dice.pick(&[b, c]));
             let (node, request) = match dice.within(0..=6) {
                 0 | 1 if !before.versions.is_empty() => {

@@ -24,7 +24,7 @@ use crate::{
     },
     vfs::{
         FileSystem,
-        fake::{Dice, FakeFs, Image, Weather},
+        fake::{Dice, FakeFs, Image},
     },
 };
 
@@ -185,7 +185,7 @@ impl Life {
     }
 
     fn in_calm<T>(&self, look: impl FnOnce() -> T) -> T {
-        let weather = std::mem::replace(&mut self.fs.state().weather, Weather::default());
+        let weather = std::mem::take(&mut self.fs.state().weather);
         let found = look();
         self.fs.state().weather = weather;
         found
