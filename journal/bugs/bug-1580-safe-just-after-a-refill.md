@@ -33,7 +33,7 @@ Nothing at the peak. A count sends 38 bytes for each missing block to each holde
 A stand-in pays that for its old blocks at each start. No site is called spare meanwhile.
 
 A quota is still unknown for up to 10 s, or 100 s on a strained disk, whose own writes show it sooner.
-A node of an older release still judges its own refill by a sample, and newer nodes no longer make up for that by reporting late copies.
+A node of an older release still judges its own refill by a sample. [Newer ones make up for that](bug-2600-2601-2610-2612-flaws-of-the-fixes.md) until the switch to format 10.
 
 ## Not chosen
 

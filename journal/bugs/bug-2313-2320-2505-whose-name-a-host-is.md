@@ -11,7 +11,7 @@ Models found all three on real nodes. In each a node went by its own copies, and
 ## The fix
 
 - A node without a lease asks a quorum about the fronts of an unlisted host, and for a visitor about its domain (`s3/src/http/unlisted.rs`, `website.rs`). With a lease it has heard of every bucket whose making was answered.
-- The first change under an unlisted name asks a quorum in any case, and is refused if its signer has deleted such a bucket. It then notes the name in one register (`objects/src/buckets/endpoints.rs`), and members can make no bucket that would block it.
+- The first change under an unlisted name asks a quorum in any case, and is refused if its signer has deleted such a bucket. If it succeeds, it notes the name in one register (`objects/src/buckets/endpoints.rs`), and members can make no bucket that would block it.
   An account notes two names at most, and all of them 128. Listing a name in `s3_domains` frees its bucket's name and its place.
 
 | Not chosen | Why |

@@ -23,6 +23,7 @@ A household's traffic is still given way to. TCP's queue is not steady within 2 
 | Start it afresh at a new address | The steady rule takes some seconds there too, so it would be a second rule for one case |
 
 **Cost.** A few additions for each packet. A steady flood that overfills a line by under 2% now passes for a route on a lossy line, as it already could on a clean one.
+A household's flow with a fixed window kept 3.3 to 3.5 of 5 Mbit/s, where it had kept 3.8 to 4.1, in a model's runs on a crowded machine. Calls were unchanged, and flows like TCP's nearly so.
 On a link with one packet a second beside loss, a longer route takes 100 s to be learnt, and less as soon as the link is used.
 
 ## Tests

@@ -22,6 +22,7 @@ Any `timeout` or `select!` around a write would do the same.
 The others that were looked at: `in_time` in `writes/attributes.rs`, and `put_beside` and `adopt_beside` in `blocks`, which drop a commit only before its entry leaves.
 
 **Cost.** A request that is dropped within half a second of sending waits out the rest of that. A refusal in the queue, and a success, wait for nothing.
+In the first term after a node's start the hold can last until that term ends, which is 4 s more than there are sites. Two scenarios in `lines.rs` demanded a refusal within 2 or 3 s just then, which only the bug allowed. They now begin after that term, with the same limits.
 
 ## Tests
 

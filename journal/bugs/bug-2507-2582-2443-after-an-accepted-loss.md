@@ -6,8 +6,8 @@ A model that tested the operator's tools found the first two on real nodes, and 
 The review after a loss now writes the first holding of each bucket again, beside the holds of moves (`objects/src/upkeep/revival.rs`). That costs a read for each bucket whose owner's partition was lost.
 The register that leads from an identity at the provider to its account is still not restored, which locked out 7 of 24 members. That is known issue 2655, in `tests/faults/rights/test_providers_tokens.py`.
 
-**2582.** The check for older releases asked a call that 0.5 has too, and the steps that 0.5 lacks took "unknown call" for "done". So versions were hidden, and deleted ones came back. The check now asks for the release, and an unknown call is an error.
-A survivor of 0.5 must be upgraded first, as the changelog had said.
+**2582.** The check for older releases asked a call that 0.5 has too, and the steps that 0.5 lacks took "unknown call" for "done". So versions were hidden, and deleted ones came back. The command now refuses if a node that would go on with its entries runs 0.5, as the changelog had said.
+We first refused beside any holder of 0.5. An existing test showed that to be too much: an emptied node has nothing to reconcile.
 
 **2443** was the test's own fault. It waited until under 1 MB was stored, and three copies of one object take 600 kB. That object then rightly read whole. It now waits for under 200 kB, and asserts the same.
 

@@ -82,6 +82,11 @@ pub fn file_in_memory(node: NodeId) -> Option<PathBuf> {
     Some(folder?.join(node.to_string()))
 }
 
+/// Anybody may clear a cache folder while the node runs.
+pub fn make_folder_of(file: &Path) -> io::Result<()> {
+    file.parent().map_or(Ok(()), |folder| DirBuilder::new().recursive(true).mode(0o700).create(folder))
+}
+
 struct CountFile {
     path: PathBuf,
     pages: usize,
@@ -112,6 +117,7 @@ impl CountFile {
         if found.is_err_and(|error| is_damage(&error)) {
             fs::remove_file(&self.path)?;
         }
+        make_folder_of(&self.path)?;
         write_private(&self.path, &page.repeat(self.pages))?;
         Ok(open()?)
     }

@@ -219,6 +219,8 @@ impl Run {
     }
 
     fn write(&self, lineage: u64, turn: u64) {
+        // The first is in the node's own folder. A failure shows below.
+        self.notes.iter().skip(1).for_each(|file| _ = commit_count::make_folder_of(file));
         for file in &self.notes {
             if let Err(error) = write_checked(file, &Note { lineage, turn, touched: self.touched() }) {
                 tracing::warn!("cannot note this run in {}: {error:#}", file.display());

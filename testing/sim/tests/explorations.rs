@@ -209,7 +209,7 @@ fn a_seed_replays_message_for_message() {
 fn random_runs_find_planted_bugs_without_being_told_where() {
     let rules = [
         ("two_copies", 0),
-        ("stamp_above_what_was_heard", 5083),
+        ("stamp_above_what_was_heard", 8929),
         ("write_back", 1250),
         ("list_merges_tombstones", 125),
         ("joining_does_not_count", 188),

@@ -13,15 +13,18 @@ def tables_of(node):
 
 
 def merge_tables(node):
-    """Each restart adds a table or two to the index, and four are merged into one. The next two then stay apart."""
+    """Each restart adds a table or two to the index, and four are merged into one. The second of a restart may come too
+    late for that, and can do so every time. The next two then stay apart all the same."""
+    is_merged = lambda: len(tables := tables_of(node)) <= 2 and not tables & before
     for _ in range(12):
         node.stop()
+        before = tables_of(node)
         node.start()
         need(eventually(node.status, 60), "a restart")
-        if eventually(lambda: len(tables_of(node)) == 1, 2):
+        if before and eventually(is_merged, 2):
             break
-    need(len(tables := tables_of(node)) == 1, "the tables to be merged")
-    return {table: table.read_bytes() for table in tables}
+    need(is_merged(), "the tables to be merged")
+    return {table: table.read_bytes() for table in tables_of(node)}
 
 
 def lose_newer_tables(nodes, older):

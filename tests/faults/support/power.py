@@ -154,7 +154,7 @@ def cut_power(*nodes):
         node.disk.switch[POWER] = 0
     for node in nodes:
         node.process.kill()
-    each(lambda node: (kill(node), node.disk.unmount()), nodes)
+    each(lambda node: (kill(node), node.lose_memory(), node.disk.unmount()), nodes)
     # A process outlives its disk by a moment, and what it says then does not count.
     for node, length in zip(nodes, logged):
         os.truncate(node.log, length)

@@ -435,10 +435,13 @@ impl Blocks {
             let own = (0..self.table.partitions()).map(PartitionId).filter(|&partition| self.duty(partition).resyncs);
             return own.map(|partition| (partition, Vec::new())).collect();
         }
+        // A node of 0.5 judges its own losses by a sample, so nobody knows that it has what is late here.
+        let may_be_uncounted = self.peers.formats.state().format < cobble_model::Format::RELEASE_0_6;
         let holders = |partition, ledger: &AuditState| {
             let placement = state.placement(partition).filter(|it| it.replicas.contains(&state.id))?;
             let others = placement.holders().filter(|&node| node != state.id);
             match ledger.doubt.holders() {
+                _ if may_be_uncounted && ledger.missed() > 0 => Some(Vec::new()),
                 Some(holders) => Some(others.filter(|node| holders.contains(node)).collect()),
                 None if ledger.missed() == 0 => None,
                 None if !rule("late_copy_calls_for_no_proof") => Some(Vec::new()),

@@ -153,7 +153,12 @@ impl Blocks {
         let has = match damage {
             Some(BlockDamage::WrongBytes) => Some(false),
             Some(BlockDamage::Unreadable) => self.read_own(block.partition, block.hash).await.map(|_| true),
-            None => self.disk.has(block.partition, block.hash).await.ok(),
+            None => match self.disk.has(block.partition, block.hash).await {
+                Ok(has) => Some(has),
+                Err(DiskError::Busy | DiskError::Hung) => None,
+                // Only this node reports a copy that it has lost, and nobody who was told "cannot tell" will read it.
+                Err(_) => self.read_own(block.partition, block.hash).await.map(|_| true),
+            },
         };
         has.or((!mutation::rule("unreadable_is_not_absent")).then_some(false))
     }

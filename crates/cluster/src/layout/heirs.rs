@@ -14,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 use cobble_model::{
-    BucketId, Epoch, Kind, Layout, NodeId, PartitionId, Placement, Watermark, mutation::rule, ranges::Ranges,
+    BucketId, Epoch, Format, Kind, Layout, NodeId, PartitionId, Placement, Watermark, mutation::rule, ranges::Ranges,
 };
 use cobble_peers::rpc::{Call, Failure, Refusal, Router};
 use cobble_table::{Forward, Gather, ListSets, Reconcile, Underlay, replica::rows};
@@ -108,8 +108,33 @@ impl Succession {
 }
 
 impl Cluster {
-    /// Chooses the heirs of these partitions among the `holders`, and has them gather.
-    pub(super) async fn hand_down(
+    /// Those of `nodes` that do not answer.
+    pub(super) async fn unable_to_hand_down(self: &Arc<Self>, mut nodes: BTreeSet<NodeId>) -> BTreeSet<NodeId> {
+        let nothing = AskRemains { epoch: Epoch::default(), partitions: BTreeSet::new() };
+        for (node, _) in self.poll_all(Vec::from_iter(nodes.clone()), &nothing).await {
+            nodes.remove(&node);
+        }
+        nodes
+    }
+
+    /// Those of `holders` that would go on with some entries, and run a release that cannot reconcile them.
+    pub(super) async fn outdated_heirs(
+        self: &Arc<Self>,
+        layout: &Layout,
+        partitions: BTreeSet<PartitionId>,
+        holders: &BTreeSet<NodeId>,
+    ) -> Result<Vec<NodeId>> {
+        let (needed, releases) = (self.newest_format().min(Format::RELEASE_0_6), self.newest_formats_of(holders).await);
+        let mut old =
+            Vec::from_iter(holders.iter().copied().filter(|it| releases.get(it).is_none_or(|it| *it < needed)));
+        if !old.is_empty() {
+            let successions = self.choose_heirs(layout, partitions, holders).await?;
+            old.retain(|node| successions.values().any(|it| it.takers().contains(node) && it.sources.contains(node)));
+        }
+        Ok(old)
+    }
+
+    async fn choose_heirs(
         self: &Arc<Self>,
         layout: &Layout,
         partitions: BTreeSet<PartitionId>,
@@ -118,11 +143,24 @@ impl Cluster {
         let ask = &AskRemains { epoch: layout.epoch, partitions };
         let answers = try_join_all(holders.iter().map(|&node| self.call_patiently(node, ask))).await?;
         let answers: BTreeMap<NodeId, _> = holders.iter().copied().zip(answers).collect();
-        let (mut successions, mut pairs) = (BTreeMap::new(), Vec::new());
+        let mut successions = BTreeMap::new();
         for (partition, placement) in layout.partitions().filter(|(it, _)| ask.partitions.contains(it)) {
             let succession = Succession::new(placement, |node| answers.get(&node)?.get(&partition).copied());
-            pairs.extend(succession.takers().iter().map(|&taker| (partition, taker)).filter(|_| rule("heir_gathers")));
             successions.insert(partition, succession);
+        }
+        Ok(successions)
+    }
+
+    /// Chooses the heirs of these partitions among the `holders`, and has them gather.
+    pub(super) async fn hand_down(
+        self: &Arc<Self>,
+        layout: &Layout,
+        partitions: BTreeSet<PartitionId>,
+        holders: &BTreeSet<NodeId>,
+    ) -> Result<BTreeMap<PartitionId, Succession>> {
+        let (successions, mut pairs) = (self.choose_heirs(layout, partitions, holders).await?, Vec::new());
+        for (&partition, succession) in &successions {
+            pairs.extend(succession.takers().iter().map(|&taker| (partition, taker)).filter(|_| rule("heir_gathers")));
         }
         let gathering = stream::iter(pairs).map(|(it, taker)| self.gather(it, taker, &successions[&it]));
         gathering.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
@@ -158,7 +196,11 @@ impl Cluster {
         }
         let heirs = successions.iter().flat_map(|(&partition, it)| it.heirs.iter().map(move |&heir| (heir, partition)));
         let ask = |(heir, partition)| async move {
-            Result::<_>::Ok((heir, partition, self.call_patiently(heir, &ListSets(partition)).await?))
+            Result::<_>::Ok((
+                heir,
+                partition,
+                self.call_if_known(heir, &ListSets(partition)).await?.unwrap_or_default(),
+            ))
         };
         let answers: Vec<_> = stream::iter(Vec::from_iter(heirs)).map(ask).buffered(AT_ONCE).try_collect().await?;
         let mut places = BTreeMap::<BucketId, Vec<(NodeId, PartitionId)>>::new();
@@ -233,7 +275,7 @@ impl Cluster {
         from: fn(&mut C) -> &mut Bytes,
     ) -> Result<()> {
         let run = |(node, mut call): (NodeId, C)| async move {
-            while let Some(next) = self.call_patiently(node, &call).await? {
+            while let Some(next) = self.call_if_known(node, &call).await?.flatten() {
                 *from(&mut call) = next;
             }
             Ok(())
@@ -242,13 +284,17 @@ impl Cluster {
     }
 
     pub(super) async fn call_patiently<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<C::Reply> {
+        let is_too_old = || Error::Refused(format!("node {node} runs a release that cannot do its part"));
+        self.call_if_known(node, call).await?.ok_or_else(is_too_old)
+    }
+
+    /// `None` if the node's release does not have the call.
+    async fn call_if_known<C: Call>(self: &Arc<Self>, node: NodeId, call: &C) -> Result<Option<C::Reply>> {
         let mut first_failure = None;
         loop {
             match self.peers.call(node, call).await {
-                Ok(reply) => return Ok(reply),
-                Err(Failure::Refused(Refusal::UnknownCall(_))) => {
-                    return Err(Error::Refused(format!("node {node} runs a release that cannot do its part")));
-                }
+                Ok(reply) => return Ok(Some(reply)),
+                Err(Failure::Refused(Refusal::UnknownCall(_))) => return Ok(None),
                 Err(why) if first_failure.get_or_insert_with(Instant::now).elapsed() > PATIENCE => {
                     return Err(Error::Refused(format!("node {node} could not do its part ({why}); run this again")));
                 }

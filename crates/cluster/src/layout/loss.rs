@@ -17,7 +17,7 @@ use std::{
 
 use cobble_blocks::Walk;
 use cobble_model::{
-    Epoch, Format, Key, Kind, Layout, NodeId, PartitionId, Placement,
+    Epoch, Key, Kind, Layout, NodeId, PartitionId, Placement,
     damage::ALL_NAMES,
     layout::{LayoutVoter, MoveProgressStep, Plan, Step},
     mutation::rule,
@@ -276,7 +276,15 @@ impl Cluster {
 
     /// Nobody is shut out for the sake of a change that would be refused, and no holder's entries are passed over.
     async fn check_acceptable(self: &Arc<Self>, survey: &LossSurvey) -> Result<()> {
-        self.require_holders(survey.holders_in(&survey.layout), "where the last copy of some objects may be").await?;
+        let (holders, why) = (survey.holders_in(&survey.layout), "where the last copy of some objects may be");
+        self.require_holders(holders.clone(), why).await?;
+        // One that has forgotten everything cannot say what it has left before the layout names its new life.
+        let remembers = |node: &NodeId| survey.answers.get(node).is_some_and(|report| report.joining.is_some());
+        let survivors = holders.into_iter().filter(remembers).collect();
+        let old = self.outdated_heirs(&survey.layout, survey.lost().into_keys().collect(), &survivors).await?;
+        if !old.is_empty() {
+            return Err(Error::Refused(format!("an older release runs on {}, {why}; upgrade first", self.named(&old))));
+        }
         let are_votes_lost = !survey.struck().is_empty();
         let needs_records = !survey.silent.is_empty() && !survey.lost().is_empty();
         if (are_votes_lost || needs_records && !self.is_caught_up() && self.catch_up().await.is_err())
@@ -304,15 +312,7 @@ impl Cluster {
     }
 
     async fn require_holders(self: &Arc<Self>, nodes: BTreeSet<NodeId>, why: &str) -> Result<()> {
-        let releases = self.newest_formats_of(&nodes).await;
-        self.require_answers(&Vec::from_iter(nodes.into_iter().filter(|it| !releases.contains_key(it))), why)?;
-        // Earlier releases cannot reconcile what is left, and would hide versions or bring deleted ones back.
-        let needed = self.newest_format().min(Format::RELEASE_0_6);
-        let old = Vec::from_iter(releases.into_iter().filter(|(_, newest)| *newest < needed).map(|(node, _)| node));
-        if !old.is_empty() {
-            return Err(Error::Refused(format!("an older release runs on {}, {why}; upgrade first", self.named(&old))));
-        }
-        Ok(())
+        self.require_answers(&Vec::from_iter(self.unable_to_hand_down(nodes).await), why)
     }
 
     fn require_answers(&self, silent: &[NodeId], why: &str) -> Result<()> {

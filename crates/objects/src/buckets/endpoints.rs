@@ -1,7 +1,7 @@
 //! The host names under which members change objects by path, although no setting lists them.
 //!
 //! A bucket called `store` would make `store.example.net` ambiguous, and so stop every backup that uses that name. So the
-//! first change under such a name notes it here, and members can then make no bucket that would stand at its front.
+//! first change that succeeds under such a name notes it here, and members can then make no bucket that would stand at its front.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -36,13 +36,23 @@ impl Registered for Endpoints {
     }
 }
 
-/// What a quorum knows of a name that stands at the front of a host.
+/// What is known of a name that stands at the front of a host.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Front {
     Unused,
     Bucket,
     /// With the id of its last owner.
     DeletedBucket(String),
+}
+
+impl From<Option<Bucket>> for Front {
+    fn from(record: Option<Bucket>) -> Self {
+        match record {
+            None => Self::Unused,
+            Some(bucket) if bucket.exists() => Self::Bucket,
+            Some(deleted) => Self::DeletedBucket(deleted.owner),
+        }
+    }
 }
 
 impl Endpoints {
@@ -79,12 +89,13 @@ impl Objects {
         Ok(())
     }
 
+    /// By this node's copy, which forgets a deleted bucket after an hour or two.
+    pub fn known_front(&self, name: &str) -> Front {
+        self.cached(name).into()
+    }
+
     pub async fn look_up_front(&self, name: &str) -> Result<Front> {
-        Ok(match self.admit(self.lookup::<Bucket>(name)).await? {
-            None => Front::Unused,
-            Some(bucket) if bucket.exists() => Front::Bucket,
-            Some(deleted) => Front::DeletedBucket(deleted.owner),
-        })
+        Ok(self.admit(self.lookup(name)).await?.into())
     }
 }
 

@@ -72,6 +72,8 @@ pub(super) struct Published {
 #[derive(Clone, Copy)]
 struct Counted {
     charge: Charge,
+    /// The same just after the last count of all buckets. No other gateway has heard of what it has grown by since.
+    of_all: Charge,
     at: Instant,
     /// The version of the published count that it overrules.
     overrules: u64,
@@ -104,7 +106,7 @@ impl Estimate {
     fn stored(&self, published: Published, now: Instant) -> Charge {
         let counted = match self.counted {
             Some(own) if own.overrules == published.version && now < own.at + LOWERED_AFTER => own.charge,
-            Some(own) => own.charge.combine(published.charge, u64::max),
+            Some(own) => own.charge.combine(published.charge.plus(own.charge.minus(own.of_all)), u64::max),
             None => published.charge,
         };
         counted.plus(self.added)
@@ -169,8 +171,9 @@ impl Estimate {
     /// After a count of all buckets, which began `at` that time.
     pub(super) fn end_count(&mut self, before: Before, charge: Charge, is_agreed: bool, overrules: u64, at: Instant) {
         self.unpublished = self.unpublished.minus(before.unpublished);
-        self.counted = Some(Counted { charge, at, overrules });
+        self.counted = Some(Counted { charge, of_all: charge, at, overrules });
         self.end_partial_count(before, charge, is_agreed);
+        self.counted.iter_mut().for_each(|it| it.of_all = it.charge);
     }
 
     /// After a count of the buckets that this gateway has written to, where `charge` has the others as last counted. It
@@ -229,7 +232,7 @@ mod tests {
         estimate.add(bytes(800), now);
         let newer = Published { version: 7, charge: bytes(600) };
         estimate.end_partial_count(estimate.begin_count(newer, now), bytes(200), true);
-        assert_eq!((room(&estimate, none, now), room(&estimate, newer, now)), (800, 400));
+        assert_eq!((room(&estimate, none, now), room(&estimate, newer, now)), (800, 300));
         assert!(estimate.is_count_due(QUOTA, 1));
     }
 

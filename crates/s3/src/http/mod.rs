@@ -222,7 +222,13 @@ impl Shared {
         } else if form::is_form(&request) {
             Box::pin(form::upload(context, client, request, exchange)).await
         } else {
-            self.call_api(client, request, exchange).await
+            let mut new_endpoint = None;
+            let answer = self.call_api(client, request, exchange, &mut new_endpoint).await;
+            let is_served = |it: &Response| it.extensions().get().copied().unwrap_or(it.status()).is_success();
+            if let Some(endpoint) = new_endpoint.filter(|_| answer.as_ref().is_ok_and(is_served)) {
+                Box::pin(endpoint.note(context)).await;
+            }
+            answer
         };
         let mut response = exchange.body_fault().map_or(result, Err).unwrap_or_else(error_response);
         if let Some(status) = response.extensions_mut().remove::<StatusCode>() {
@@ -238,7 +244,13 @@ impl Shared {
         response
     }
 
-    async fn call_api(&self, client: &Client, request: Request, exchange: &Arc<Exchange>) -> Result<Response> {
+    async fn call_api(
+        &self,
+        client: &Client,
+        request: Request,
+        exchange: &Arc<Exchange>,
+        new_endpoint: &mut Option<unlisted::NewEndpoint>,
+    ) -> Result<Response> {
         let (mut head, mut body) = request.into_parts();
         let query = Query::parse(head.uri.query());
         let is_old_link = query.has(signature::V2_PARAMETER);
@@ -258,7 +270,7 @@ impl Shared {
         }
         let (payer, key) = identify_as(&self.context, client, signer, is_presigned).await?;
         exchange.hold(self.context.admission.enter(&payer, self.bytes_to_charge(&head, &query, &body)).await?);
-        unlisted::check_is_understood(&self.context, &payer, &head, &query).await?;
+        *new_endpoint = unlisted::check_is_understood(&self.context, &payer, &head, &query).await?;
         if is_old_link && !matches!(names::path(&self.context.names.settings(), &head)?, S3Path::Object { .. }) {
             old_links::check_is_no_listing(&head.method, &query)?;
         }

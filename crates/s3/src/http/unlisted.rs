@@ -3,6 +3,7 @@
 //! Invariant: a request is addressed by its path only if no **front** of its host is a bucket. Whichever came first keeps
 //! the name: a bucket blocks the endpoint, and an endpoint that has taken a change blocks members' new buckets.
 
+use cobble_names::Settings;
 use cobble_objects::Front;
 use futures::future::try_join_all;
 use hyper::{header::HOST, http::request::Parts};
@@ -24,21 +25,47 @@ fn fronts(host: &str) -> impl Iterator<Item = &str> {
     host.match_indices('.').map(|(end, _)| &host[..end]).filter(|front| s3s::path::check_bucket_name(front))
 }
 
+/// Whether a setting says what this host means.
+fn is_explained(host: &str, settings: &Settings) -> bool {
+    is_listed(host, settings) || addressed_by_host(host, settings).is_some()
+}
+
+/// A host that is to be noted if its request succeeds, and the id of the account that uses it.
+pub(super) struct NewEndpoint(String, String);
+
+impl NewEndpoint {
+    pub(super) async fn note(self, context: &Context) {
+        let settings = context.names.settings();
+        // The next change tries again.
+        if let Err(error) = context.objects.note_endpoint(&self.0, &self.1, |it| is_explained(it, &settings)).await {
+            tracing::debug!(%error, "could not note an unlisted endpoint");
+        }
+    }
+}
+
 /// Refuses a request that would be addressed by its path, although its host seems to name a bucket.
 pub(super) async fn check_is_understood(
     context: &Context,
     payer: &Payer,
     request: &Parts,
     query: &Query,
-) -> Result<()> {
+) -> Result<Option<NewEndpoint>> {
     let (sent, settings) = (text(&request.headers, HOST).unwrap_or_default(), context.names.settings());
-    let is_known = |_: &String| addressed_by_host(sent, &settings).is_some() || is_listed(sent, &settings);
-    let Some(host) = site_host(sent).filter(|host| !is_known(host)) else { return Ok(()) };
-    let lists_objects = request.uri.path() == "/" && OF_A_LISTING.iter().any(|name| query.has(name));
-    let is_endpoint = match bucket_in_host(&host, settings.domain.as_slice()) {
-        Some(front) => matches!(front.split_once('.'), Some((_, "site" | "ns"))),
-        None => !lists_objects && Box::pin(is_endpoint(context, payer, &host, !request.method.is_safe())).await?,
-    };
+    let Some(host) = site_host(sent).filter(|_| !is_explained(sent, &settings)) else { return Ok(None) };
+    if let Some(front) = bucket_in_host(&host, settings.domain.as_slice()) {
+        return check(matches!(front.split_once('.'), Some((_, "site" | "ns")))).map(|()| None);
+    }
+    check(request.uri.path() != "/" || !OF_A_LISTING.iter().any(|name| query.has(name)))?;
+    let is_new = fronts(&host).next().is_some() && context.objects.unlisted_endpoints().all(|it| it != host);
+    let is_first_change = is_new && !request.method.is_safe();
+    Box::pin(check_fronts(context, payer, &host, (is_new, is_first_change))).await?;
+    Ok(match payer {
+        Payer::Member(account) | Payer::Limited(account) if is_first_change => Some(NewEndpoint(host, account.clone())),
+        _ => None,
+    })
+}
+
+fn check(is_endpoint: bool) -> Result<()> {
     require!(
         is_endpoint,
         InvalidRequest,
@@ -48,45 +75,33 @@ pub(super) async fn check_is_understood(
     Ok(())
 }
 
-async fn is_endpoint(context: &Context, payer: &Payer, host: &str, is_change: bool) -> Result<bool> {
+async fn check_fronts(
+    context: &Context,
+    payer: &Payer,
+    host: &str,
+    (is_new, is_first_change): (bool, bool),
+) -> Result<()> {
     let objects = &context.objects;
-    // Before the copies are read: with a lease, this node has heard of every bucket whose creation was answered.
-    let has_lease = objects.judges_by_gossip();
-    if fronts(host).any(|front| objects.known_bucket(front).is_some()) {
-        return Ok(false);
-    }
-    let is_first_change =
-        is_change && fronts(host).next().is_some() && objects.unlisted_endpoints().all(|it| it != host);
-    if has_lease && !is_first_change {
-        return Ok(true);
-    }
-    context.admission.charge(payer, COST_OF_LOOKUP * fronts(host).count() as u64).await?;
-    let found = try_join_all(fronts(host).map(|front| objects.look_up_front(front))).await?;
     // Another member's deleted bucket does not count, or it would block the name for good.
-    let may_be_meant = |front: &Front| match front {
+    let may_be_meant = |front: Front| match front {
         Front::Unused => false,
         Front::Bucket => true,
-        Front::DeletedBucket(owner) => is_first_change && payer.member() == Some(owner),
+        Front::DeletedBucket(owner) => is_new && payer.member() == Some(&owner),
     };
-    if found.iter().any(may_be_meant) {
-        return Ok(false);
+    // Before the copies are read: with a lease, this node has heard of every bucket whose creation was answered.
+    let has_lease = objects.judges_by_gossip();
+    check(!fronts(host).any(|front| may_be_meant(objects.known_front(front))))?;
+    if has_lease && !is_first_change {
+        return Ok(());
     }
-    if let Payer::Member(account) | Payer::Limited(account) = payer
-        && is_first_change
-    {
-        let settings = context.names.settings();
-        // The change is safe without it, and the next one tries again.
-        if let Err(error) = objects.note_endpoint(host, account, |it| is_listed(it, &settings)).await {
-            tracing::debug!(%error, "could not note an unlisted endpoint");
-        }
-    }
-    Ok(true)
+    context.admission.charge(payer, COST_OF_LOOKUP * fronts(host).count() as u64).await?;
+    check(!try_join_all(fronts(host).map(|front| objects.look_up_front(front))).await?.into_iter().any(may_be_meant))
 }
 
 /// Refuses a member's new bucket that would block an endpoint which is in use.
 pub(super) fn check_blocks_no_endpoint(context: &Context, bucket: &str) -> Result<()> {
     let (objects, settings) = (&context.objects, context.names.settings());
-    let is_blocked = |host: &String| !is_listed(host, &settings) && fronts(host).any(|front| front == bucket);
+    let is_blocked = |host: &String| !is_explained(host, &settings) && fronts(host).any(|front| front == bucket);
     match objects.unlisted_endpoints().find(is_blocked).filter(|_| objects.known_bucket(bucket).is_none()) {
         None => Ok(()),
         Some(host) => Err(refusal!(

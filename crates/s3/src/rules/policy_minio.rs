@@ -14,6 +14,7 @@ use wildmatch::WildMatch;
 
 use super::policy::{Policy, STRANGERS};
 
+const NO_RETENTION: &str = "a stranger's upload is refused if it has a retention";
 const NO_TAGS_OR_ACL: &str = "a stranger's upload is refused if it has a public ACL, or tags without PutObjectTagging";
 
 fn texts(value: &Value) -> Vec<&str> {
@@ -80,7 +81,12 @@ fn translate(original: &Value, bucket: &str, losses: &mut BTreeSet<String>) -> O
     if !is_denial && actions.has_any(Actions::PUT) {
         losses.insert(NO_TAGS_OR_ACL.into());
     }
-    let spelt = Vec::from_iter(actions.each().map(|name| format!("s3:{name}")).filter(|it| can_apply(&statement, it)));
+    let mut spelt =
+        Vec::from_iter(actions.each().map(|name| format!("s3:{name}")).filter(|it| can_apply(&statement, it)));
+    // MinIO lets a stranger lock only what he uploads. Here the same right locks any object.
+    if !is_denial && spelt.extract_if(.., |it| it == "s3:PutObjectRetention").count() > 0 {
+        losses.insert(NO_RETENTION.into());
+    }
     statement["Action"] = json!(spelt);
     sort_lists(&mut statement);
     (!spelt.is_empty()).then_some(statement)

@@ -81,6 +81,8 @@ pub struct Shelf {
     first_own: u32,
     /// Their lengths, as far as they have been looked at.
     lengths: Mutex<BTreeMap<u32, u64>>,
+    /// The partitions in which a pack has lacked a record that the index names. Their next listing checks all.
+    suspect: Mutex<BTreeSet<PartitionId>>,
     faults: Arc<Faults>,
     /// Whether the anchor is missing, or older than a hole.
     needs_new_anchor: AtomicBool,
@@ -120,6 +122,7 @@ impl Shelf {
             unread,
             first_own,
             lengths,
+            suspect: Mutex::default(),
             faults,
             needs_new_anchor: true.into(),
             next_anchor: first_anchor.into(),
@@ -217,9 +220,13 @@ impl Shelf {
         let name = pack::name(partition, hash);
         let has = loop {
             let Some(place) = self.index.place(&name)? else { break false };
-            let holds = self.open_pack(place.pack)?.map_or(Ok(false), |file| pack::holds(&file, place, &name))?;
+            let found = self.open_pack(place.pack)?.map(|file| pack::holds(&file, place, &name)).transpose()?;
+            let holds = found == Some(true);
             // Otherwise it was replaced or removed meanwhile.
             if holds || self.index.place(&name)? == Some(place) {
+                if found == Some(false) && self.reaches(place) && self.suspect.lock().insert(partition) {
+                    self.faults.note_surprise();
+                }
                 break holds;
             }
         };
@@ -228,11 +235,12 @@ impl Shelf {
 
     pub fn list(&self, partition: PartitionId) -> io::Result<Vec<BlockHash>> {
         self.index.check_in_place()?;
-        if !self.index.is_read_only() && self.index.is_doubted(partition)? {
+        let is_suspect = self.suspect.lock().contains(&partition);
+        if !self.index.is_read_only() && (is_suspect || self.index.is_doubted(partition)?) {
             match self.forget_what_is_not_there(partition) {
                 // An error would hide all the blocks of a disk that is only full. The next listing looks again.
                 Err(error) if is_full(&error) => {}
-                outcome => outcome?,
+                outcome => outcome.map(|()| _ = self.suspect.lock().remove(&partition))?,
             }
         }
         let (mut blocks, live) = (self.index.partition(partition)?, self.live.lock());
