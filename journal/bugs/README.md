@@ -346,3 +346,4 @@ Each file tells how a bug showed, what caused it, how it was mended, what that c
 - [bug-2077-one-reading-of-minios-rights.md](bug-2077-one-reading-of-minios-rights.md): imported policies and keys allowed more than MinIO had, or less with no word
 - [bug-2114-2506-2570-small-holes.md](bug-2114-2506-2570-small-holes.md): a copy set denied tags, a URL of version 2 erased a version, and a join token was logged. Forms that outlast a week are open
 - [bug-2600-2601-2610-2612-flaws-of-the-fixes.md](bug-2600-2601-2610-2612-flaws-of-the-fixes.md): refused requests reserved names, a cleared cache stopped the count, and two more false verdicts
+- [bug-56-a-copy-of-a-provisional-object.md](bug-56-a-copy-of-a-provisional-object.md): open; a copy of an upload that is being completed can take over 4 s

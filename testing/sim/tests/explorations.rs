@@ -32,6 +32,18 @@ fn a_plain_write_beside_a_change_of_tags_succeeds_promptly() {
     });
 }
 
+/// Known issue 56. The copy was owed a prompt success.
+#[test]
+#[ignore = "it may take hundreds of seeds"]
+fn a_copy_of_an_upload_that_is_being_completed_succeeds_promptly() {
+    cobble_sim::known_issue(cobble_sim::Shows::Always, "a copy waited for its source", || {
+        let failures_of = |seed| explore::run_in(&explore::Mix::SHARDS, seed).known_failures;
+        let is_one = |(failure, _): &(_, String)| *failure == explore::KnownFailure::CopyWaitsForItsSource;
+        let found = (0..5000).into_par_iter().find_map_any(|seed| failures_of(seed).into_iter().find(is_one));
+        assert!(found.is_none(), "a copy waited for its source: {found:?}");
+    });
+}
+
 #[test]
 fn the_first_seeds_with_damaged_rows_keep_every_promise() {
     let reports = (0..32).into_par_iter().map(|seed| explore::run_in(&explore::Mix::DAMAGE, seed));

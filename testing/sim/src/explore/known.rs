@@ -15,8 +15,10 @@ pub(super) const LOSES_A_BALLOT: &str = "swap_loses_a_ballot";
 const FINDS_A_GAP: &str = "fate_of_a_swap_is_unknown";
 const MEETS_A_FREEZE: &str = "edit_met_a_frozen_set";
 const MEETS_A_MOVE: &str = "request_met_a_seal";
+const MEETS_A_PROVISIONAL: &str = "read_met_a_provisional_object";
 /// The branches of the product that tell the causes apart.
-pub(super) const CAUSES: &[&str] = &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP, MEETS_A_FREEZE, MEETS_A_MOVE];
+pub(super) const CAUSES: &[&str] =
+    &[IS_LATE, LOSES_A_BALLOT, FINDS_A_GAP, MEETS_A_FREEZE, MEETS_A_MOVE, MEETS_A_PROVISIONAL];
 
 /// How long a slow request may take in all.
 pub(super) const LONGEST_WAIT: Duration = Duration::from_secs(12);
@@ -33,6 +35,9 @@ pub enum KnownFailure {
     /// It found the key late at too many replicas. So it had to settle it among the same proposers, or to wait for the
     /// freeze of a move, in which no key can be settled. Known issues 56 and 60.
     ReadWaitsAmongSwaps,
+    /// Its source was an upload in parts that was still provisional, so it read several times before it could begin to
+    /// write. Known issue 56.
+    CopyWaitsForItsSource,
     /// A conditional write or a change of tags can be decided only once the old shards of a move are final.
     ChangeWaitsForAFreeze,
 }
@@ -42,8 +47,10 @@ pub enum KnownFailure {
 pub(super) enum Exposed {
     /// A PUT or DELETE of a key that others swap.
     PlainWriteAmongSwaps,
-    /// A GET, LIST or copy that reads such a key.
+    /// A GET or LIST that reads such a key.
     ReadAmongSwaps,
+    /// A copy of such a key. It can also meet all that a read can.
+    CopyAmongSwaps,
     /// A conditional creation or a change of tags, on a key of its own.
     ChangeWithoutARival,
 }
@@ -96,6 +103,9 @@ impl Miss {
             Exposed::ReadAmongSwaps => ((met_in_time(LOSES_A_BALLOT) || met_in_time(MEETS_A_FREEZE))
                 && has_only_waited)
                 .then_some(KnownFailure::ReadWaitsAmongSwaps),
+            Exposed::CopyAmongSwaps => self.known_failure(Exposed::ReadAmongSwaps).or_else(|| {
+                (met_in_time(MEETS_A_PROVISIONAL) && has_only_waited).then_some(KnownFailure::CopyWaitsForItsSource)
+            }),
             Exposed::ChangeWithoutARival => {
                 (met_in_time(MEETS_A_FREEZE) && has_only_waited).then_some(KnownFailure::ChangeWaitsForAFreeze)
             }
@@ -180,6 +190,26 @@ mod tests {
         let (lost, frozen) = (&[LOSES_A_BALLOT][..], &[MEETS_A_FREEZE][..]);
         let ends = [(SUCCEEDED, lost), (STRUCK, lost), (SUCCEEDED, frozen), (STRUCK, frozen)];
         only_this_counts_as(ReadWaitsAmongSwaps, ReadAmongSwaps, 6, &ends);
+    }
+
+    #[test]
+    fn a_wait_for_a_provisional_source_is_known_only_of_a_copy_that_was_not_refused() {
+        let known = |request, end, cause, met_at, took| {
+            let branches = [(cause, Duration::from_secs(met_at))].into_iter().collect();
+            Miss { end, took: Duration::from_secs(took), branches, last_lost_ballot: None }.known_failure(request)
+        };
+        for (index, end) in ENDS.iter().enumerate() {
+            let has_only_waited = [SUCCEEDED, STRUCK].contains(&index);
+            for (cause, failure) in
+                [(MEETS_A_PROVISIONAL, CopyWaitsForItsSource), (LOSES_A_BALLOT, ReadWaitsAmongSwaps)]
+            {
+                assert_eq!(known(CopyAmongSwaps, end(), cause, 1, 6), has_only_waited.then_some(failure));
+                assert_eq!(known(CopyAmongSwaps, end(), cause, 5, 6), None);
+                assert_eq!(known(CopyAmongSwaps, end(), cause, 1, 13), None);
+            }
+            assert_eq!(known(CopyAmongSwaps, end(), MEETS_A_MOVE, 1, 6), None);
+            assert_eq!(known(ReadAmongSwaps, end(), MEETS_A_PROVISIONAL, 1, 6), None);
+        }
     }
 
     #[test]

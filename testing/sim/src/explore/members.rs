@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use super::{
-    known::Exposed::PlainWriteAmongSwaps,
+    known::Exposed::{CopyAmongSwaps, PlainWriteAmongSwaps},
     load::{Load, PROMPT},
 };
 use crate::World;
@@ -52,7 +52,8 @@ impl Members {
             _ => {
                 let copy = format!("copy{}", self.copies.borrow().len());
                 self.copies.borrow_mut().push(copy.clone());
-                load.read_among_swaps((node, "copy"), || world.copy_object(node, bucket, &existing, &copy)).await;
+                let start = || world.copy_object(node, bucket, &existing, &copy);
+                load.exposed_request((node, "copy"), CopyAmongSwaps, start).await;
             }
         }
     }
