@@ -10,5 +10,5 @@ By the trace of messages the read took about 2.8 s, and the write its usual four
 
 **Wrong guess: the hold of [2430](bug-2430-dropped-writes.md).** The answer came in the instant of the last replica's reply.
 
-**No cure was tried.** The simulator lists it as the known failure `CopyWaitsForItsSource`: a copy that met a provisional object within 4 s, and was not refused, for up to 12 s.
-That excuses more than before, for copies alone. `a_copy_of_an_upload_that_is_being_completed_succeeds_promptly` is the marked case.
+**No cure was tried.** The simulator lists it as the known failure `CopyWaitsForItsSource`: a copy that met a provisional object within 4 s, and then succeeded within 12 s or had its own site struck.
+That excuses more than before, for copies alone. `a_copy_of_an_upload_that_is_being_completed_succeeds_promptly` is the marked case, which runs only with `--ignored`.
