@@ -42,7 +42,7 @@ amid kills, cuts and hang-ups. They judge each 403 by her listings before and af
 for the two sets' overlap, also a completion's parts, and takes that off later counts. An untried cure is to keep an overlap only from a walk whose counts before and after agree.
 
 **Open.** Under the seed shifts 2000 and 3000 one random run each finds more listed than the quota. In the one that was traced, a client had hung up amid the swap of a completion.
-The member then lists both the object and its upload, which share their blocks, and the quota counts them once. So the judge probably has to leave out such an upload. That is not tried yet.
+The member then lists both the object and its upload, which share their blocks, and the quota counts them once. So the judge probably has to leave out such an upload.
 
 **The judge of the random runs** now counts such an upload once, if a listed version has its key and size. A second reader found that reasonable, and weaker: it does not check that a completion was sent.
 Those two shifts were not run again.
