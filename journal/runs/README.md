@@ -41,3 +41,4 @@ Benchmarks, outside checks and reviews, each of the commit that it names.
 - [cobblenet-passes.md](cobblenet-passes.md): the first whole run in which old desktops fail no request, restarts and growth included
 - [cobblenet-three-times.md](cobblenet-three-times.md): three whole runs, of which one failed a request, and three of stand-ins, which all missed their ten minutes
 - [untuned-traffic.md](untuned-traffic.md): the other map, real drives, versions, bursts and members away from home; late copies after a peak; why restarts lengthen the p99
+- [what-the-bug-fixes-cost.md](what-the-bug-fixes-cost.md): cobblenet before and after the fixes up to 4d712345; one whole run failed 379 requests in two void phases
