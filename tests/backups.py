@@ -58,7 +58,7 @@ def form_anew(cluster: Cluster, machines_kept: int) -> Node:
         node.start()
     for zone in ZONES[machines_kept:]:
         cluster.add(zone)
-    first = cluster.running()[0]
+    first: Node = cluster.running()[0]
     wait_for("a layout", lambda: attempt(first, "layout", "apply", "--yes").returncode == 0)
     if machines_kept == 3:
         wait_for("the loss", lambda: "Accepted" in attempt(first, "layout", "accept-loss", "--yes").stdout)
